@@ -1,0 +1,28 @@
+package io.driftwood.collector;
+
+/**
+ * How the collector is paced. None of this affects safety, so the simulator draws it at random.
+ *
+ * @param sliceWork how many objects and references a slice of marking visits
+ * @param resendNs how long marks, moves and commands wait for an answer before they are sent again
+ * @param absentNs how long a shard or program is silent before cycles go on without it (Q1)
+ * @param idleCycleNs the least time between cycles when nothing is being allocated
+ * @param garbagePercent how much garbage, as a share of the live objects, the pace of cycles aims to stay under
+ * @param leastGarbage allocations that are always allowed between cycles, and between local collections
+ * @param maxOwed the bound on a shard's {@code owed} (G7)
+ * @param filterSize entries in each half of a leader's filter of marks; a power of two
+ * @param directShards the most shards that the coordinator asks itself, without a tree
+ */
+public record CollectorSettings(
+        int sliceWork,
+        long resendNs,
+        long absentNs,
+        long idleCycleNs,
+        int garbagePercent,
+        int leastGarbage,
+        int maxOwed,
+        int filterSize,
+        int directShards) {
+    public static final CollectorSettings DEFAULT =
+            new CollectorSettings(8192, 200_000_000, 2_000_000_000L, 1_000_000_000L, 42, 2_000, 2 << 20, 1 << 14, 24);
+}

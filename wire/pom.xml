@@ -1,0 +1,15 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.driftwood</groupId>
+    <artifactId>driftwood</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>driftwood-wire</artifactId>
+  <description>What nodes and programs say to each other, and the platform that protocol code is given.</description>
+
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+</project>

@@ -1,0 +1,22 @@
+package io.driftwood.platform;
+
+import io.driftwood.wire.Reader;
+
+/**
+ * A node or a program, as its loop sees it. A <em>turn</em> is some frames, timers and disk completions, then {@link
+ * #endTurn}, and then the sending of all that was queued on links. So whatever arrives together is batched together.
+ */
+public interface Actor {
+    /**
+     * Takes one frame, whose bytes are lent only until this returns.
+     *
+     * @throws MalformedException and the loop closes the link
+     */
+    void receive(Link from, Reader frame);
+
+    /** A link has failed to connect or has lost its connection. Only a hint: a silent peer gives none. */
+    void disconnected(Link link);
+
+    /** Sends what the turn has batched and does a slice of background work. True asks for another turn at once. */
+    boolean endTurn();
+}

@@ -1,0 +1,33 @@
+package io.driftwood.platform;
+
+import io.driftwood.wire.Writer;
+
+/**
+ * A way to send frames to one peer. Protocol code assumes only that frames arrive whole and unaltered: they may be
+ * lost, delayed, repeated or reordered. Links compare by identity, so never iterate over a hash table of them.
+ */
+public interface Link {
+    int MAX_FRAME_BYTES = 8 << 20;
+
+    /** What the peer proved when it connected. A link that we opened always leads to a node. */
+    enum Role {
+        NODE,
+        PROGRAM,
+        OPERATOR
+    }
+
+    Role role();
+
+    /** Copies the frame into this link's bounded queue. False means that it was dropped. It never blocks. */
+    boolean send(byte[] frame, int offset, int length);
+
+    default boolean send(Writer frame) {
+        return send(frame.array(), 0, frame.length());
+    }
+
+    /** Whether the link is connected now. Asking an outgoing link that is not starts a connection, as sending does. */
+    boolean isConnected();
+
+    /** Bytes waiting to leave. Bulk senders hold back while this is high. */
+    int queuedBytes();
+}

@@ -1,0 +1,15 @@
+package io.driftwood.platform;
+
+import java.util.random.RandomGenerator;
+
+/** The one thread that owns an {@link Actor}: its clock, its timers and its luck. */
+public interface Loop {
+    /** Monotonic, from an arbitrary origin. It paces things; no safety rule rests on it. */
+    long nanoTime();
+
+    /** Runs the task on this loop after at least the delay. There is no cancelling: tasks check if they still matter. */
+    void schedule(long delayNs, Runnable task);
+
+    /** Seeded in the simulator, unguessable in production. Not for hot paths. */
+    RandomGenerator random();
+}

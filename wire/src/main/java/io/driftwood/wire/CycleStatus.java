@@ -1,0 +1,28 @@
+package io.driftwood.wire;
+
+/**
+ * Where the global mark stands.
+ *
+ * @param cycle the number of the latest cycle to begin
+ * @param phase IDLE, ARM, ROOTS, TRACE, MARK or SWEEP
+ * @param horizon who is absent, if cycles are partial
+ * @param lastCycleMs how long the latest cycle to finish took
+ */
+public record CycleStatus(
+        long cycle,
+        String phase,
+        long phaseMs,
+        int[] waitingForShards,
+        int[] waitingForPrograms,
+        Horizon horizon,
+        long lastCycleMs) {
+    public void write(Writer out) {
+        out.i64(cycle).string(phase).i64(phaseMs).ints(waitingForShards).ints(waitingForPrograms);
+        horizon.write(out);
+        out.i64(lastCycleMs);
+    }
+
+    public static CycleStatus read(Reader in) {
+        return new CycleStatus(in.i64(), in.string(), in.i64(), in.ints(), in.ints(), Horizon.read(in), in.i64());
+    }
+}

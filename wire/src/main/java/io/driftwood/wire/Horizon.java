@@ -1,0 +1,34 @@
+package io.driftwood.wire;
+
+import java.util.Arrays;
+
+/**
+ * The start of an outage (Q1): who was absent, and so cannot know of objects born since.
+ *
+ * @param id the number of the cycle that opened it, or 0 for {@link #NONE}
+ * @param absentShards in order
+ * @param absentPrograms in order
+ */
+public record Horizon(long id, int[] absentShards, int[] absentPrograms) {
+    public static final Horizon NONE = new Horizon(0, new int[0], new int[0]);
+
+    public boolean isNone() {
+        return id == 0;
+    }
+
+    public boolean lacksShard(int shard) {
+        return Arrays.binarySearch(absentShards, shard) >= 0;
+    }
+
+    public boolean lacksProgram(int program) {
+        return Arrays.binarySearch(absentPrograms, program) >= 0;
+    }
+
+    public void write(Writer out) {
+        out.i64(id).ints(absentShards).ints(absentPrograms);
+    }
+
+    public static Horizon read(Reader in) {
+        return new Horizon(in.i64(), in.ints(), in.ints());
+    }
+}

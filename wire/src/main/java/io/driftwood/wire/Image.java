@@ -1,0 +1,100 @@
+package io.driftwood.wire;
+
+/**
+ * An object's bytes. They are the same on the wire, in the log and in the heap, so moving an object is one copy.
+ *
+ * <pre>
+ * header: i64      | type: 16 | blobs: 12 | longs: 18 | refs: 18 |
+ * refs:   i64 each
+ * longs:  i64 each
+ * ends:   i32 for each blob: where it ends, counted from the start of the blobs' bytes
+ * the blobs' bytes
+ * </pre>
+ *
+ * A blob is a variable-length byte field. Each kind of field is numbered from 0. Offsets are from the header.
+ */
+public final class Image {
+    public static final int HEADER_BYTES = 8;
+    public static final int MAX_BYTES = 2 << 20;
+    public static final int MAX_REFS = (1 << 18) - 1;
+    public static final int MAX_LONGS = (1 << 18) - 1;
+    public static final int MAX_BLOBS = (1 << 12) - 1;
+
+    /** Programs choose types from 0 to this. The rest are the runtime's, and only it writes their fields. */
+    public static final int MAX_USER_TYPE = 0xFFEF;
+
+    /** Reserved and not yet filled. It has no fields. */
+    public static final int BLANK = 0xFFF0;
+
+    /** What a migrated object leaves behind: one reference, to where it went. */
+    public static final int FORWARDER = 0xFFF1;
+
+    /** References: first cell, last cell. Longs: length, capacity. */
+    public static final int CHANNEL = 0xFFF2;
+
+    /** A place in a channel's queue. References: next cell, message. */
+    public static final int CELL = 0xFFF3;
+
+    private Image() {}
+
+    public static long header(int type, int refs, int longs, int blobs) {
+        return (long) type << 48 | (long) blobs << 36 | (long) longs << 18 | refs;
+    }
+
+    public static int type(long header) {
+        return (int) (header >>> 48);
+    }
+
+    public static int refs(long header) {
+        return (int) header & MAX_REFS;
+    }
+
+    public static int longs(long header) {
+        return (int) (header >>> 18) & MAX_LONGS;
+    }
+
+    public static int blobs(long header) {
+        return (int) (header >>> 36) & MAX_BLOBS;
+    }
+
+    public static int refOffset(int field) {
+        return HEADER_BYTES + 8 * field;
+    }
+
+    public static int longOffset(long header, int field) {
+        return refOffset(refs(header) + field);
+    }
+
+    public static int endOffset(long header, int blob) {
+        return longOffset(header, longs(header)) + 4 * blob;
+    }
+
+    /** Where the blobs' bytes begin, which is the whole size of an object without any. */
+    public static int dataOffset(long header) {
+        return endOffset(header, blobs(header));
+    }
+
+    /** Where a blob begins in the valid image at {@code at}. One past the last begins at the end. */
+    public static int blobOffset(byte[] bytes, int at, int blob) {
+        long header = Bytes.i64(bytes, at);
+        return dataOffset(header) + (blob == 0 ? 0 : Bytes.i32(bytes, at + endOffset(header, blob - 1)));
+    }
+
+    /** Checks the image at the reader's position, moves past it, and returns its size. */
+    public static int skip(Reader in) {
+        int at = in.position();
+        long header = in.i64();
+        in.skip(8 * (refs(header) + longs(header)));
+        int end = 0;
+        for (int left = blobs(header); left > 0; left--) {
+            int next = in.i32();
+            if (next < end) throw new MalformedException("a byte field ends before it begins");
+            end = next;
+        }
+        in.skip(end);
+        int size = in.position() - at;
+        if (size > MAX_BYTES)
+            throw new MalformedException("an object of " + size + " bytes is over the limit of " + MAX_BYTES);
+        return size;
+    }
+}

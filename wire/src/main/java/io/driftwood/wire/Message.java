@@ -1,0 +1,111 @@
+package io.driftwood.wire;
+
+/**
+ * The types of frame. A frame is {@code type:u8 group:u16} and then the body shown. The group is a shard, or 0 for the
+ * directory. A frame {@link Sender#PROGRAM from a program} has {@code program:i32 key:i64} before its body.
+ */
+public enum Message {
+    /**
+     * {@code number:i64 resolved:i64 (length:i32 op...)...}: requests that only read. A program numbers its READ and
+     * WRITE frames to each shard from 1, in one series. All up to {@code resolved} are answered or given up (R5).
+     */
+    READ(Sender.PROGRAM),
+    /**
+     * {@code number:i64 resolved:i64 previous:i64 (length:i32 op...)...}. It runs exactly once, and only after the
+     * WRITE numbered {@code previous} (0 for the first), so it is resent until it is answered, and never given up.
+     */
+    WRITE(Sender.PROGRAM),
+    /** {@code number:i64 (outcome:u8 length:i32 bytes)...}, one for each request of the frame. */
+    REPLY(Sender.NODE),
+    /** {@code term:i64 leader:i32}. This node does not lead the group. The leader is a node, or 0 if unknown (R7). */
+    REDIRECT(Sender.NODE),
+    /** {@code program:i32}. It has expired (T3). From the directory or from a shard. */
+    EXPIRED(Sender.NODE),
+    /**
+     * {@code sequence:i64 resolved:i64 exportAll:bool held:i64[] sent:i64[]} (L2). {@code exportAll} stands in for
+     * lists that are too long: every loan to this program becomes exported. It is repeated as {@code sent} is.
+     */
+    NOTICE(Sender.PROGRAM),
+    /** {@code sequence:i64}. Only for a notice that exported something. */
+    NOTICE_ACK(Sender.NODE),
+    /** {@code cycle:i64 token:i64 refs:i64[]}: part of a program's report (G2, G4). */
+    MARK(Sender.PROGRAM),
+    /** {@code cycle:i64 token:i64} */
+    MARK_ACK(Sender.NODE),
+    /** {@code channel:i64}. Asks for one WAKE when it has a message. A leader may forget, so ask now and then (T2). */
+    WATCH(Sender.PROGRAM),
+    /** {@code channel:i64} */
+    WAKE(Sender.NODE),
+
+    /** {@code cluster:i64 version:i64}, both 0 at first. Any node answers, if its map differs. */
+    GET_MAP(Sender.ANYONE),
+    /** A {@link ClusterMap}. */
+    MAP(Sender.NODE),
+    /** {@code nonce:i64 name:string leaseMs:i64}. A lease of 0 is the cluster's default, and -1 is "never". */
+    JOIN(Sender.ANYONE),
+    /** {@code nonce:i64 program:i32 key:i64 leaseMs:i64 horizon}: the latest {@link Horizon} (Q1). */
+    JOINED(Sender.NODE),
+    /** {@code handles:i64}. Sent twice a second. It renews the lease, and tells the coordinator which link to use. */
+    RENEW(Sender.PROGRAM),
+    /** {@code mapVersion:i64} */
+    RENEWED(Sender.NODE),
+    /** {@code horizon:i64}: the one that it leaves behind, or 0 (Q4). Answered by EXPIRED. */
+    LEAVE(Sender.PROGRAM),
+    /**
+     * {@code cycle:i64 horizon shards:i32[]}: asks for a report (G2). The shards are those that take part. Marks for
+     * any other are dropped, and requests outstanding at any other are not waited for (Q2).
+     */
+    ROOTS(Sender.NODE),
+    /** {@code cycle:i64 horizon:i64}: the report is acknowledged, and this is the horizon that is kept, or 0 (Q4). */
+    REPORTED(Sender.PROGRAM),
+    /** {@code id:i64 verb:string arguments:bytes}: status, and operators' commands. */
+    ASK(Sender.ANYONE),
+    /** {@code id:i64 ok:bool bytes}: the verb's answer, or the text of an error. */
+    ANSWER(Sender.NODE),
+
+    /** Between the members of a group. */
+    REPLICATION(Sender.NODE),
+    /** Between nodes and the directory. */
+    MEMBERSHIP(Sender.NODE),
+    /** The coordinator's commands on their way down the tree, and the shards' answers on their way up. */
+    CYCLE(Sender.NODE),
+    /** {@code source:u16 cycle:i64 token:i64 refs:i64[]} (G4). */
+    SHARD_MARK(Sender.NODE),
+    /** {@code destination:u16 cycle:i64 token:i64}, to the source's group. */
+    SHARD_MARK_ACK(Sender.NODE),
+    /** A step of a migration, from its source (T4). */
+    MOVE(Sender.NODE),
+    MOVE_ACK(Sender.NODE);
+
+    /** A program keeps at most this many WRITE frames unanswered at one shard. */
+    public static final int MAX_WRITES_IN_FLIGHT = 64;
+
+    /** The longest READ or WRITE frame. */
+    public static final int MAX_REQUEST_BYTES = 3 << 20;
+
+    /** The most references in one MARK, or in each list of a NOTICE. */
+    public static final int MAX_REFS = 8192;
+
+    private static final Message[] ALL = values();
+
+    /** Who may send a frame. */
+    public enum Sender {
+        ANYONE,
+        PROGRAM,
+        NODE
+    }
+
+    private final Sender sender;
+
+    Message(Sender sender) {
+        this.sender = sender;
+    }
+
+    public Sender sender() {
+        return sender;
+    }
+
+    public static Message read(Reader in) {
+        return in.oneOf(ALL);
+    }
+}

@@ -1,0 +1,108 @@
+package io.driftwood.wire;
+
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Network;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The cached map, and a guess at each group's leader that redirects and silence correct (R7). */
+public final class Routes {
+    private final Network network;
+    private final Map<Integer, String> addresses = new HashMap<>();
+    private ClusterMap map = ClusterMap.EMPTY;
+    private @Nullable Route[] routes = new Route[0];
+
+    private static final class Route {
+        int[] nodes = {};
+        long limitBytes;
+        int leader;
+        long term;
+    }
+
+    public Routes(Network network) {
+        this.network = network;
+    }
+
+    public ClusterMap map() {
+        return map;
+    }
+
+    /** Takes a map, unless it is no newer than ours or is another cluster's. */
+    public boolean update(ClusterMap next) {
+        if (map.cluster() != 0 && (next.cluster() != map.cluster() || next.version() <= map.version())) return false;
+        map = next;
+        for (var node : next.nodes()) addresses.put(node.id(), node.address());
+        place(Refs.DIRECTORY, next.directory());
+        for (var shard : next.shards()) place(shard.id(), shard.nodes()).limitBytes = shard.limitBytes();
+        return true;
+    }
+
+    private Route place(int group, int[] nodes) {
+        if (group >= routes.length) routes = Arrays.copyOf(routes, 2 * group + 1);
+        Route route = routes[group];
+        if (route == null) {
+            route = new Route();
+            routes[group] = route;
+        }
+        if (route.leader == 0 && nodes.length > 0) route.leader = nodes[0];
+        route.nodes = nodes;
+        return route;
+    }
+
+    private @Nullable Route route(int group) {
+        return group < routes.length ? routes[group] : null;
+    }
+
+    /** The nodes that should have a member of the group; none if it is unknown. Do not change the array. */
+    public int[] members(int group) {
+        Route route = route(group);
+        return route == null ? new int[0] : route.nodes;
+    }
+
+    public long limitBytes(int shard) {
+        Route route = route(shard);
+        return route == null ? 0 : route.limitBytes;
+    }
+
+    /** The node to try next, or 0 if the group is unknown. */
+    public int leader(int group) {
+        Route route = route(group);
+        return route == null ? 0 : route.leader;
+    }
+
+    /** The highest term that has been heard of for the group. */
+    public long term(int group) {
+        Route route = route(group);
+        return route == null ? 0 : route.term;
+    }
+
+    public @Nullable Link toNode(int node) {
+        String address = addresses.get(node);
+        return address == null ? null : network.link(address);
+    }
+
+    public @Nullable Link toLeader(int group) {
+        return toNode(leader(group));
+    }
+
+    /** Takes a redirect, unless it is from an older term. Returns whether the guess changed. */
+    public boolean redirect(int group, long term, int leader) {
+        Route route = route(group);
+        if (route == null || term < route.term || !addresses.containsKey(leader)) return false;
+        boolean changed = route.leader != leader;
+        route.term = term;
+        route.leader = leader;
+        return changed;
+    }
+
+    /** The guess was silent, or knew no leader: try the next member. */
+    public void suspect(int group) {
+        Route route = route(group);
+        if (route == null || route.nodes.length == 0) return;
+        int at = route.nodes.length - 1;
+        while (at >= 0 && route.nodes[at] != route.leader) at--;
+        route.leader = route.nodes[(at + 1) % route.nodes.length];
+    }
+}

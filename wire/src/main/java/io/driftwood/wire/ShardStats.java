@@ -1,0 +1,47 @@
+package io.driftwood.wire;
+
+/**
+ * One member's counters. The first five are replicated. The rest count since this member started.
+ *
+ * @param objects stored objects, with blanks, forwarders and channels' cells
+ * @param bytes what they take, as counted against the shard's limit
+ * @param allocated objects ever created
+ * @param residentBytes off-heap memory in use, with the collector's bitmaps
+ * @param requests requests that it has answered as leader
+ * @param collectorNs time spent in slices of collection
+ * @param slowSlices slices that took over 5 ms
+ */
+public record ShardStats(
+        long objects,
+        long bytes,
+        long allocated,
+        long freedBySweeps,
+        long freedLocally,
+        long residentBytes,
+        long requests,
+        long marksSent,
+        long marksReceived,
+        long collectorNs,
+        long longestSliceNs,
+        long slowSlices) {
+    public void write(Writer out) {
+        out.i64(objects)
+                .i64(bytes)
+                .i64(allocated)
+                .i64(freedBySweeps)
+                .i64(freedLocally)
+                .i64(residentBytes);
+        out.i64(requests)
+                .i64(marksSent)
+                .i64(marksReceived)
+                .i64(collectorNs)
+                .i64(longestSliceNs)
+                .i64(slowSlices);
+    }
+
+    public static ShardStats read(Reader in) {
+        return new ShardStats(
+                in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(),
+                in.i64(), in.i64());
+    }
+}
