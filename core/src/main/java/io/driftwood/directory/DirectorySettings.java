@@ -1,0 +1,41 @@
+package io.driftwood.directory;
+
+/**
+ * How the cluster is run. The coordinator's own settings apply, so give every node the same. None affects safety.
+ *
+ * @param shardsPerNode how many shards each node leads, until the heap outgrows them
+ * @param shardCapBytes the most that one shard may hold. It bounds the time that replacing a member takes
+ * @param heartbeatNs how often a node reports to the coordinator. A large cluster slows this by itself
+ * @param graceNs how long a node is silent before its members are replaced (R3)
+ * @param leaseMs the lease of a program that asks for none in particular, or {@link #NEVER} (T3)
+ */
+public record DirectorySettings(int shardsPerNode, long shardCapBytes, long heartbeatNs, long graceNs, long leaseMs) {
+    public static final long NEVER = -1;
+
+    public static final DirectorySettings DEFAULT =
+            new DirectorySettings(1, 3L << 30, 250_000_000, 30_000_000_000L, 600_000);
+
+    public DirectorySettings {
+        require(shardsPerNode >= 1 && shardsPerNode <= 16, "shards per node must be from 1 to 16");
+        require(shardCapBytes > 0, "a shard's cap must be positive");
+        require(heartbeatNs > 0, "the heartbeat interval must be positive");
+        require(graceNs >= 4 * heartbeatNs, "the grace period must be at least four heartbeats");
+        require(leaseMs > 0 || leaseMs == NEVER, "a lease must be positive, or never");
+    }
+
+    private static void require(boolean holds, String message) {
+        if (!holds) throw new IllegalArgumentException(message);
+    }
+
+    public DirectorySettings withShardsPerNode(int count) {
+        return new DirectorySettings(count, shardCapBytes, heartbeatNs, graceNs, leaseMs);
+    }
+
+    public DirectorySettings withGraceNs(long ns) {
+        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, ns, leaseMs);
+    }
+
+    public DirectorySettings withLeaseMs(long ms) {
+        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, graceNs, ms);
+    }
+}

@@ -1,0 +1,11 @@
+package io.driftwood.node;
+
+import io.driftwood.wire.ProcessStats;
+
+/** What only the process around a node can tell it. Called on the loop at each heartbeat, so it must not block. */
+@FunctionalInterface
+public interface Host {
+    Host NONE = () -> ProcessStats.NONE;
+
+    ProcessStats stats();
+}

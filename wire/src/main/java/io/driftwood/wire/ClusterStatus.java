@@ -1,0 +1,195 @@
+package io.driftwood.wire;
+
+import java.util.List;
+
+/**
+ * The answer to {@link Verb#STATUS}. It is put together from the nodes' latest heartbeats, so each figure is as old as
+ * its node's {@link Node#silentMs}. No method here looks like a getter, so it prints as JSON just as it is declared.
+ *
+ * @param cluster 0 until the cluster has formed
+ * @param coordinator the node that leads the directory, or 0 if this is only what one node knows by itself
+ * @param ready whether the named roots have a shard, and every shard is open and has a leader
+ * @param settled whether, besides, every group has just the members that it should, and is led from where it should be
+ * @param problems what is wrong, in plain words; empty when all is well
+ * @param objects stored objects, counting one copy of each
+ * @param fullCycles cycles that every shard has swept, since the cluster formed
+ * @param partialCycles cycles that were completed without some absent party (Q2)
+ * @param lastFullCycle the number of the latest full cycle to be completed, to compare with {@link CycleStatus#cycle}
+ */
+public record ClusterStatus(
+        long cluster,
+        long mapVersion,
+        int coordinator,
+        boolean ready,
+        boolean settled,
+        List<String> problems,
+        long objects,
+        long bytes,
+        long fullCycles,
+        long partialCycles,
+        long lastFullCycle,
+        CycleStatus cycle,
+        List<Node> nodes,
+        Group directory,
+        List<Group> shards,
+        List<Program> programs) {
+
+    public enum NodeState {
+        UP,
+        /** It has missed some heartbeats. */
+        SILENT,
+        /** It has been silent for the grace period, so its members are being replaced (R3). */
+        DEAD,
+        DRAINING,
+        /** It holds nothing, and can be stopped. */
+        DRAINED,
+        /** The node that answered has no way to tell. */
+        UNKNOWN
+    }
+
+    /**
+     * @param silentMs the age of its latest heartbeat
+     * @param incarnation different after each restart
+     * @param uptimeMs by its own clock when it sent that heartbeat, for working out rates
+     */
+    public record Node(
+            int id,
+            String address,
+            String host,
+            NodeState state,
+            long silentMs,
+            long incarnation,
+            long uptimeMs,
+            long memoryLimitBytes,
+            ProcessStats process) {
+        void write(Writer out) {
+            out.i32(id).string(address).string(host).code(state).i64(silentMs);
+            out.i64(incarnation).i64(uptimeMs).i64(memoryLimitBytes);
+            process.write(out);
+        }
+
+        static Node read(Reader in) {
+            return new Node(
+                    in.i32(),
+                    in.string(),
+                    in.string(),
+                    in.oneOf(NodeState.values()),
+                    in.i64(),
+                    in.i64(),
+                    in.i64(),
+                    in.i64(),
+                    ProcessStats.read(in));
+        }
+    }
+
+    /**
+     * A shard, or the directory.
+     *
+     * @param leader a node, or 0
+     * @param epoch how many times an operator has forced it on
+     * @param objects as the member that is furthest on counts them
+     * @param nodes those that should have a member; the first should lead
+     * @param members one for each of those nodes, and for any other that still has one
+     */
+    public record Group(
+            int id,
+            boolean open,
+            int leader,
+            long term,
+            int epoch,
+            long objects,
+            long bytes,
+            long limitBytes,
+            int[] nodes,
+            List<Member> members) {
+        void write(Writer out) {
+            out.u16(id).bool(open).i32(leader).i64(term).u8(epoch);
+            out.i64(objects).i64(bytes).i64(limitBytes).ints(nodes).list(members, Member::write);
+        }
+
+        static Group read(Reader in) {
+            return new Group(
+                    in.u16(),
+                    in.bool(),
+                    in.i32(),
+                    in.i64(),
+                    in.u8(),
+                    in.i64(),
+                    in.i64(),
+                    in.i64(),
+                    in.ints(),
+                    in.list(Member::read));
+        }
+    }
+
+    public enum MemberState {
+        LEADER,
+        FOLLOWER,
+        /** It is being copied to, and does not vote yet (R3). */
+        LEARNER,
+        /** Its node has restarted or has not had this group before, and it can't vouch for its disk (R4). */
+        RECOVERING,
+        /** Its node is up and has no member of the group. */
+        MISSING,
+        /** Its node is silent. The figures are the last that were heard. */
+        SILENT
+    }
+
+    /** @param applied the index of the latest log entry that it has applied */
+    public record Member(int node, MemberState state, long term, long applied, ShardStats stats) {
+        public static final ShardStats NO_STATS = new ShardStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+        public void write(Writer out) {
+            out.i32(node).code(state).i64(term).i64(applied);
+            stats.write(out);
+        }
+
+        public static Member read(Reader in) {
+            return new Member(in.i32(), in.oneOf(MemberState.values()), in.i64(), in.i64(), ShardStats.read(in));
+        }
+    }
+
+    /**
+     * @param leaseMs -1 for "never"
+     * @param handles how many references it held at its latest renewal
+     */
+    public record Program(int id, String name, long leaseMs, long silentMs, long handles) {
+        public void write(Writer out) {
+            out.i32(id).string(name).i64(leaseMs).i64(silentMs).i64(handles);
+        }
+
+        public static Program read(Reader in) {
+            return new Program(in.i32(), in.string(), in.i64(), in.i64(), in.i64());
+        }
+    }
+
+    public void write(Writer out) {
+        out.i64(cluster).i64(mapVersion).i32(coordinator).bool(ready).bool(settled);
+        out.list(problems, (problem, to) -> to.string(problem));
+        out.i64(objects).i64(bytes).i64(fullCycles).i64(partialCycles).i64(lastFullCycle);
+        cycle.write(out);
+        out.list(nodes, Node::write);
+        directory.write(out);
+        out.list(shards, Group::write).list(programs, Program::write);
+    }
+
+    public static ClusterStatus read(Reader in) {
+        return new ClusterStatus(
+                in.i64(),
+                in.i64(),
+                in.i32(),
+                in.bool(),
+                in.bool(),
+                in.list(Reader::string),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                CycleStatus.read(in),
+                in.list(Node::read),
+                Group.read(in),
+                in.list(Group::read),
+                in.list(Program::read));
+    }
+}

@@ -1,0 +1,23 @@
+package io.driftwood.wire;
+
+/** What a node's process has used since it started. Whatever its host does not measure is 0. */
+public record ProcessStats(
+        long cpuNs,
+        long residentBytes,
+        long packetsSent,
+        long packetsReceived,
+        long bytesSent,
+        long bytesReceived,
+        long longestJvmPauseNs,
+        long longestTurnNs) {
+    public static final ProcessStats NONE = new ProcessStats(0, 0, 0, 0, 0, 0, 0, 0);
+
+    public void write(Writer out) {
+        out.i64(cpuNs).i64(residentBytes).i64(packetsSent).i64(packetsReceived);
+        out.i64(bytesSent).i64(bytesReceived).i64(longestJvmPauseNs).i64(longestTurnNs);
+    }
+
+    public static ProcessStats read(Reader in) {
+        return new ProcessStats(in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
+    }
+}

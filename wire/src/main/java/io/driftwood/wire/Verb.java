@@ -1,0 +1,54 @@
+package io.driftwood.wire;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an {@link Message#ASK} can ask. Arguments are UTF-8 words with spaces between, and an answer is UTF-8 text for a
+ * person unless it says otherwise here. Ask any node, as group 0, and follow redirects. A repeat does no harm.
+ */
+public enum Verb {
+    /** Answers a {@link ClusterStatus}. A node that can't find the coordinator answers as for {@link #NODE_STATUS}. */
+    STATUS(false),
+    /** Answers a {@link ClusterStatus} of what this node knows by itself. It is never redirected. */
+    NODE_STATUS(false),
+    /** Starts a cycle soon. */
+    COLLECT(false),
+    /** Answers a list of {@link ClusterStatus.Program}. */
+    PROGRAMS(false),
+    /** {@code PROGRAM}: expires it now (T3). */
+    EVICT(true),
+    /** {@code NODE}, an id or an address: moves every member off it. {@code status} shows it DRAINED when done. */
+    DRAIN(true),
+    /** {@code NODE}: lets a drained node hold members again. */
+    UNDRAIN(true),
+    /** {@code NODE}: takes a node that holds nothing off the map. If it is still running, it joins again. */
+    FORGET(true),
+    /**
+     * {@code SHARD [force]}, where shard 0 is the directory: takes a group that has lost its majority for good on with
+     * the members that are left (R4). Without {@code force} it only says what would be done, and what may be lost.
+     */
+    RECOVER(true);
+
+    private final boolean operatorsOnly;
+
+    Verb(boolean operatorsOnly) {
+        this.operatorsOnly = operatorsOnly;
+    }
+
+    public boolean isOperatorsOnly() {
+        return operatorsOnly;
+    }
+
+    /** As it goes on the wire, such as {@code node-status}. */
+    public String word() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    public static @Nullable Verb of(String word) {
+        for (Verb verb : values()) {
+            if (verb.word().equals(word)) return verb;
+        }
+        return null;
+    }
+}
