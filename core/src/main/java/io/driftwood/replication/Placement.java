@@ -1,0 +1,36 @@
+package io.driftwood.replication;
+
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Where a group should be. It is a wish, which the group's leader makes true, and it may be out of date.
+ *
+ * @param nodes those that should have a member, at least two; the first should lead. None abandons the group, and
+ *     deletes its data.
+ * @param epoch raised by an operator to force the group on from the best log that survives
+ * @param founders the only identities that may start the group empty. Name them until the group is first used, and
+ *     never afterwards: while they are named, an empty disk is not taken for a lost one.
+ */
+public record Placement(List<Integer> nodes, int epoch, List<Identity> founders) {
+    public static final int MAX_EPOCH = 15;
+
+    public Placement {
+        nodes = List.copyOf(nodes);
+        founders = List.copyOf(founders);
+    }
+
+    public static Placement of(int[] nodes, int epoch, List<Identity> founders) {
+        return new Placement(Arrays.stream(nodes).boxed().toList(), epoch, founders);
+    }
+
+    public void write(Writer out) {
+        out.list(nodes, (node, to) -> to.i32(node)).u8(epoch).list(founders, Identity::write);
+    }
+
+    public static Placement read(Reader in) {
+        return new Placement(in.list(Reader::i32), in.u8(), in.list(Identity::read));
+    }
+}
