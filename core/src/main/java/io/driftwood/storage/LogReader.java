@@ -1,0 +1,103 @@
+package io.driftwood.storage;
+
+import static io.driftwood.storage.LogFormat.RECORD_HEADER_BYTES;
+
+import io.driftwood.platform.Loop;
+import io.driftwood.wire.Reader;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Reads entries back, in the order asked, through a window: whoever wants one entry soon wants the next. */
+final class LogReader {
+    private record Request(long handle, int length, EntryCallback callback) {
+        long end() {
+            return handle + RECORD_HEADER_BYTES + length;
+        }
+    }
+
+    private final Disk disk;
+    private final Loop loop;
+    private final SharedLog log;
+    private final int pageBytes;
+    private final LogFormat format = new LogFormat();
+    private final ArrayDeque<Request> requests = new ArrayDeque<>();
+    private final Reader reader = new Reader();
+    private byte[] payload = {};
+    private ByteBuffer window;
+    private long windowStart;
+    private long windowEnd;
+    private boolean busy;
+
+    LogReader(Disk disk, Loop loop, SharedLog log, int pageBytes) {
+        this.disk = disk;
+        this.loop = loop;
+        this.log = log;
+        this.pageBytes = pageBytes;
+        window = disk.allocate(disk.blockBytes());
+    }
+
+    void read(long handle, int length, EntryCallback callback) {
+        requests.addLast(new Request(handle, length, callback));
+        if (!busy) loop.schedule(0, this::serve);
+        busy = true;
+    }
+
+    /** Serves about a page of requests, which keeps the turn short. */
+    private void serve() {
+        for (int served = 0; !requests.isEmpty(); ) {
+            if (served >= pageBytes) {
+                loop.schedule(0, this::serve);
+                return;
+            }
+            Request request = requests.getFirst();
+            Segment segment = log.segment(Segment.sequenceOf(request.handle));
+            if (segment == null) {
+                requests.removeFirst().callback.failed("the entry has been trimmed from the log");
+            } else if (request.handle >= log.durable()) {
+                Batch batch = log.pendingBatch(request.handle);
+                deliver(batch.buffer, Segment.offsetOf(request.handle) - batch.offset);
+            } else if (request.handle < windowStart || request.end() > windowEnd) {
+                fillWindow(segment, request);
+                return;
+            } else {
+                checkAndDeliver(segment, request);
+            }
+            served += RECORD_HEADER_BYTES + request.length;
+        }
+        busy = false;
+    }
+
+    private void fillWindow(Segment segment, Request request) {
+        long start = request.handle & -disk.blockBytes();
+        int bytes = Format.roundUp(Math.max(pageBytes, (int) (request.end() - start)), disk.blockBytes());
+        if (window.capacity() < bytes) window = disk.allocate(Math.max(bytes, 2 * window.capacity()));
+        // What becomes durable during the read may or may not be in the window.
+        long end = Math.min(start + bytes, log.durable());
+        windowEnd = 0;
+        disk.read(segment.file(), Segment.offsetOf(start), window.limit(bytes), (@Nullable String failure) -> {
+            if (failure == null && request.end() <= end) {
+                windowStart = start;
+                windowEnd = end;
+            } else {
+                requests.removeFirst().callback.failed(failure != null ? failure : "no entry has that length");
+            }
+            serve();
+        });
+    }
+
+    private void checkAndDeliver(Segment segment, Request request) {
+        int offset = Segment.offsetOf(request.handle);
+        int at = (int) (request.handle - windowStart);
+        int end = at + RECORD_HEADER_BYTES + request.length;
+        if (format.isRecord(window, at, end, LogFormat.salt(segment, offset))) deliver(window, at);
+        else requests.removeFirst().callback.failed(segment.file() + " is corrupt at byte " + offset);
+    }
+
+    private void deliver(ByteBuffer buffer, int at) {
+        int length = LogFormat.payloadBytes(buffer, at);
+        if (payload.length < length) payload = new byte[Math.max(length, 2 * payload.length)];
+        buffer.get(at + RECORD_HEADER_BYTES, payload, 0, length);
+        requests.removeFirst().callback.read(reader.wrap(payload, 0, length));
+    }
+}

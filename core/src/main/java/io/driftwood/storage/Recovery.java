@@ -1,0 +1,166 @@
+package io.driftwood.storage;
+
+import io.driftwood.storage.LogFormat.BatchHeader;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Reader;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays the log at start-up. A group comes back as it was after some batch, no earlier than the last durable one, or
+ * else is reported lost. There is one exception, which no disk could reveal and R4 covers: damage to the very last
+ * batch, or the loss of whole newest segments, looks like a crash just before they were written.
+ */
+final class Recovery {
+    /**
+     * @param segments the ones replayed, oldest first
+     * @param end the position after the last sound batch, or 0
+     */
+    record Result(
+            SortedMap<Integer, Found> groups,
+            SortedMap<Integer, String> lost,
+            List<Segment> segments,
+            long end,
+            long highestSequence) {}
+
+    /** A group as replayed so far. Its entries are consecutive, and end at {@code lastIndex} if there are any. */
+    static final class Found {
+        final ArrayDeque<LogEntry> entries = new ArrayDeque<>();
+        Summary summary;
+        long lastIndex;
+
+        Found(Summary summary) {
+            this.summary = summary;
+        }
+
+        void apply(Summary next) {
+            summary = next;
+            lastIndex = next.lastIndex();
+            while (!entries.isEmpty() && entries.getLast().index() > lastIndex) entries.removeLast();
+            while (!entries.isEmpty() && entries.getFirst().index() <= next.checkpointIndex()) entries.removeFirst();
+            if (!entries.isEmpty() && entries.getLast().index() != lastIndex) entries.clear();
+        }
+
+        void apply(LogEntry entry) {
+            if (entry.index() != lastIndex + 1) throw new MalformedException("an entry is out of order");
+            entries.addLast(entry);
+            lastIndex++;
+        }
+    }
+
+    private final Disk disk;
+    private final int pageBytes;
+    private final SegmentScanner scanner;
+    private final TreeMap<Long, Segment> segments = new TreeMap<>();
+    private final TreeMap<Integer, Found> groups = new TreeMap<>();
+    private final TreeMap<Integer, String> lost = new TreeMap<>();
+    private String gap = "a segment of the log is missing or corrupt";
+
+    private Recovery(Disk disk, int pageBytes) {
+        this.disk = disk;
+        this.pageBytes = pageBytes;
+        scanner = new SegmentScanner(disk, pageBytes);
+    }
+
+    static Result of(Disk disk, List<String> segmentFiles, int pageBytes) {
+        try {
+            return new Recovery(disk, pageBytes).run(segmentFiles);
+        } catch (MalformedException e) {
+            throw new StorageException("the log passes its checksums but makes no sense: " + e.getMessage(), e);
+        }
+    }
+
+    private Result run(List<String> segmentFiles) {
+        for (String file : segmentFiles) {
+            BatchHeader header = scanner.identify(file);
+            if (header != null) segments.put(header.segment().sequence(), header.segment());
+        }
+        long highestSequence = segments.isEmpty() ? 0 : segments.lastKey();
+        while (!segments.isEmpty() && wasNeverBegun(segments.lastEntry().getValue())) segments.pollLastEntry();
+        if (segments.isEmpty()) return new Result(groups, lost, List.of(), 0, highestSequence);
+
+        List<Segment> chain = chainTo(segments.lastEntry().getValue());
+        for (int i = 0; i + 1 < chain.size(); i++) {
+            replayOlder(chain.get(i), Segment.offsetOf(chain.get(i + 1).previousEnd()));
+        }
+        Segment newest = chain.getLast();
+        int end = scanner.replay(newest, Integer.MAX_VALUE, this::apply);
+        if (scanner.continuesAfter(newest, end)) {
+            // Any group may have had records in the batch that can't be read.
+            for (int group : groups.keySet()) lost.put(group, corruptAt(newest, end));
+            groups.clear();
+            return new Result(groups, lost, chain, 0, highestSequence);
+        }
+        groups.forEach((group, found) -> {
+            String damage = damage(found);
+            if (damage != null) lost.put(group, damage);
+        });
+        groups.keySet().removeAll(lost.keySet());
+        return new Result(groups, lost, chain, newest.position(end), highestSequence);
+    }
+
+    private boolean wasNeverBegun(Segment segment) {
+        return scanner.replay(segment, 1, (_, _, _) -> {}) == 0 && !scanner.continuesAfter(segment, 0);
+    }
+
+    private List<Segment> chainTo(Segment newest) {
+        List<Segment> chain = new ArrayList<>();
+        for (Segment each = newest; each != null; ) {
+            chain.add(each);
+            long previous = Segment.sequenceOf(each.previousEnd());
+            each = previous >= newest.oldest() && previous < each.sequence() ? segments.get(previous) : null;
+        }
+        return chain.reversed();
+    }
+
+    private void replayOlder(Segment segment, int expectedEnd) {
+        int end = scanner.replay(segment, expectedEnd, this::apply);
+        if (end == expectedEnd) return;
+        // The unread part may have truncated any entry seen so far. S3 restores all else at the next segment.
+        gap = corruptAt(segment, end);
+        groups.clear();
+    }
+
+    private static String corruptAt(Segment segment, int offset) {
+        return segment.file() + " is corrupt after byte " + offset;
+    }
+
+    private void apply(ByteBuffer buffer, int at, long position) {
+        int group = LogFormat.group(buffer, at);
+        switch (LogFormat.type(buffer, at)) {
+            case LogFormat.ENTRY -> {
+                Found found = groups.get(group);
+                if (found == null) throw new MalformedException("an entry belongs to no group");
+                found.apply(LogFormat.entry(buffer, at, position));
+            }
+            case LogFormat.SUMMARY -> {
+                byte[] payload = new byte[LogFormat.payloadBytes(buffer, at)];
+                buffer.get(at + LogFormat.RECORD_HEADER_BYTES, payload);
+                Summary summary = Summary.decode(Reader.of(payload));
+                groups.computeIfAbsent(group, _ -> new Found(summary)).apply(summary);
+            }
+            case LogFormat.DROP -> groups.remove(group);
+            default -> throw new MalformedException("a record is of no known type");
+        }
+    }
+
+    private @Nullable String damage(Found found) {
+        if (found.entries.size() != found.lastIndex - found.summary.checkpointIndex()) return gap;
+        CheckpointFile file = found.summary.checkpoint();
+        if (file == null) return null;
+        if (!disk.list().contains(file.name())) return file.name() + " is missing";
+        var decoder = new ChunkDecoder(file);
+        ByteBuffer page = disk.allocate(pageBytes);
+        for (long offset = 0; !decoder.isDone() && decoder.failure() == null; offset += pageBytes) {
+            disk.readNow(file.name(), offset, page.clear());
+            decoder.feed(page);
+            while (decoder.next() != null) {}
+        }
+        return decoder.failure();
+    }
+}

@@ -1,0 +1,203 @@
+package io.driftwood.storage;
+
+import static io.driftwood.storage.LogFormat.RECORD_HEADER_BYTES;
+
+import io.driftwood.platform.Loop;
+import io.driftwood.wire.Invariants;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Appends records to segments, and commits all that gathered during one write with the next (S1). */
+final class SharedLog {
+    private static final int FULL_BATCH_BYTES = 2 << 20;
+    private static final int SPARE_BATCHES = 3;
+    private static final long RETRY_NS = 100_000_000;
+
+    private record Waiter(long position, long order, Runnable task) implements Comparable<Waiter> {
+        @Override
+        public int compareTo(Waiter other) {
+            return position != other.position
+                    ? Long.compare(position, other.position)
+                    : Long.compare(order, other.order);
+        }
+    }
+
+    private final Disk disk;
+    private final Loop loop;
+    private final StorageSettings settings;
+    private final FilePool files;
+    private final Health health;
+    private final LogFormat format = new LogFormat();
+    private final TreeMap<Long, Segment> segments = new TreeMap<>();
+    private final ArrayDeque<Batch> pending = new ArrayDeque<>();
+    private final ArrayDeque<Batch> spareBatches = new ArrayDeque<>();
+    private final PriorityQueue<Waiter> waiters = new PriorityQueue<>();
+    private final Disk.Completion onWritten = this::written;
+
+    private Segment head;
+    /** The last pending batch, while it takes more records. */
+    private @Nullable Batch open;
+    /** Where in the head the batch after the sealed ones begins. */
+    private int nextOffset;
+
+    private long position;
+    private long durable;
+    private long pendingBytes;
+    private long waiterCount;
+    private long syncs;
+    private long writtenBytes;
+    private boolean writing;
+
+    /** Goes on in a new segment, so that a torn tail is never written over. */
+    SharedLog(Disk disk, Loop loop, StorageSettings settings, FilePool files, Health health, Recovery.Result found) {
+        this.disk = disk;
+        this.loop = loop;
+        this.settings = settings;
+        this.files = files;
+        this.health = health;
+        for (Segment segment : found.segments()) segments.put(segment.sequence(), segment);
+        position = found.end();
+        durable = found.end();
+        head = beginSegment(found.highestSequence() + 1, found.end());
+    }
+
+    private Segment beginSegment(long sequence, long previousEnd) {
+        long oldest = segments.isEmpty() ? sequence : segments.firstKey();
+        var segment = new Segment(files.take(), sequence, loop.random().nextLong(), previousEnd, oldest);
+        segments.put(sequence, segment);
+        nextOffset = 0;
+        position = openBatch(segment).end();
+        return segment;
+    }
+
+    /** Ends a full batch or segment. True if a segment began, which must get its summaries next (S3). */
+    boolean advance() {
+        if (open != null && open.length >= FULL_BATCH_BYTES) seal(open);
+        if (Segment.offsetOf(position) < settings.segmentBytes()) return false;
+        if (open != null) seal(open);
+        head = beginSegment(head.sequence() + 1, position);
+        return true;
+    }
+
+    /** Returns the record's position. Records added with no {@link #advance} or flush between them are atomic. */
+    long add(int type, int kind, int group, long index, long term, byte[] payload, int offset, int length) {
+        Invariants.check(length <= LogFormat.MAX_PAYLOAD_BYTES, "a record fits the log");
+        Batch batch = open != null ? open : openBatch(head);
+        int at = batch.reserve(RECORD_HEADER_BYTES + length);
+        LogFormat.putRecordHeader(batch.buffer, at, type, kind, group, index, term);
+        batch.buffer.put(at + RECORD_HEADER_BYTES, payload, offset, length);
+        format.sealRecord(batch.buffer, at, length, LogFormat.salt(head, batch.offset + at));
+        pendingBytes += RECORD_HEADER_BYTES + length;
+        position = batch.end();
+        return head.position(batch.offset + at);
+    }
+
+    private Batch openBatch(Segment segment) {
+        Batch batch = spareBatches.isEmpty() ? new Batch(disk, segment) : spareBatches.removeLast();
+        batch.begin(segment, nextOffset);
+        pending.addLast(batch);
+        pendingBytes += batch.length;
+        open = batch;
+        return batch;
+    }
+
+    private void seal(Batch batch) {
+        format.putBatchHeader(batch.buffer, batch.segment, batch.offset, batch.length);
+        Format.zero(batch.buffer, batch.length, batch.paddedLength());
+        nextOffset = batch.offset + batch.paddedLength();
+        open = null;
+    }
+
+    void flush() {
+        if (!writing && !pending.isEmpty()) writeFirst();
+    }
+
+    private void writeFirst() {
+        Batch batch = pending.getFirst();
+        if (batch == open) seal(batch);
+        writing = true;
+        batch.buffer.limit(batch.paddedLength());
+        disk.write(Disk.Lane.LOG, batch.segment.file(), batch.offset, batch.buffer, true, onWritten);
+    }
+
+    private void written(@Nullable String failure) {
+        health.report(Health.Part.LOG, failure);
+        if (failure != null) {
+            // S1: after a failed sync the kernel may call the pages clean, so syncing again would prove nothing.
+            loop.schedule(RETRY_NS, this::writeFirst);
+            return;
+        }
+        Batch batch = pending.removeFirst();
+        durable = batch.end();
+        pendingBytes -= batch.length;
+        writtenBytes += batch.paddedLength();
+        syncs++;
+        if (spareBatches.size() < SPARE_BATCHES) spareBatches.addLast(batch);
+        writing = false;
+        runWaiters();
+    }
+
+    void whenDurable(long upTo, Runnable task) {
+        waiters.add(new Waiter(upTo, waiterCount++, task));
+        if (upTo <= durable) loop.schedule(0, this::runWaiters);
+    }
+
+    private void runWaiters() {
+        while (!waiters.isEmpty() && waiters.element().position() <= durable) {
+            waiters.remove().task().run();
+        }
+    }
+
+    /** Gives up the segments before a sequence number, once all that has been added so far is durable (S5). */
+    void trimBefore(long sequence) {
+        if (segments.firstKey() >= sequence) return;
+        whenDurable(position, () -> {
+            var needless = segments.headMap(sequence);
+            for (Segment segment : List.copyOf(needless.values())) files.giveBack(segment.file());
+            needless.clear();
+        });
+    }
+
+    @Nullable
+    Segment segment(long sequence) {
+        return segments.get(sequence);
+    }
+
+    /** The batch in memory that holds a position which is not durable yet. */
+    Batch pendingBatch(long at) {
+        for (Batch batch : pending) if (batch.holds(at)) return batch;
+        throw new AssertionError("a handle names a record of this log");
+    }
+
+    long headSequence() {
+        return head.sequence();
+    }
+
+    long position() {
+        return position;
+    }
+
+    long durable() {
+        return durable;
+    }
+
+    long pendingBytes() {
+        return pendingBytes;
+    }
+
+    long syncs() {
+        return syncs;
+    }
+
+    long writtenBytes() {
+        return writtenBytes;
+    }
+
+    /** An upper bound: a segment that a restart ended counts as full. */
+    long bytesFrom(long sequence) {
+        return (head.sequence() - sequence) * settings.segmentBytes() + Segment.offsetOf(position);
+    }
+}

@@ -1,0 +1,182 @@
+package io.driftwood.storage;
+
+import io.driftwood.platform.Loop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All that one node keeps on its disk. It is used on the node's loop, and only {@link #open} blocks. */
+public final class Storage {
+    private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+
+    private final StorageSettings settings;
+    private final Health health = new Health();
+    private final TreeMap<Integer, GroupLog> groups = new TreeMap<>();
+    private final SortedMap<Integer, String> lost;
+    private final NamedRecords records;
+    private final Checkpoints checkpoints;
+    private final SharedLog log;
+    private final LogReader reader;
+
+    /**
+     * Recovers what the disk holds, and checks every entry and checkpoint that is still needed. What it finds is
+     * durable already. Nothing is written before the first {@link #flush}.
+     *
+     * @throws StorageException if the disk can't be read or is in another version's format
+     */
+    public static Storage open(Disk disk, Loop loop, StorageSettings settings) {
+        var storage = new Storage(disk, loop, settings);
+        storage.groups.values().forEach(GroupLog::summarise);
+        storage.lost.forEach((group, why) -> {
+            LOG.error("This node's copy of group {} is lost, and must come from the other members: {}", group, why);
+            storage.log.add(LogFormat.DROP, 0, group, 0, 0, new byte[0], 0, 0);
+        });
+        storage.trim();
+        return storage;
+    }
+
+    private Storage(Disk disk, Loop loop, StorageSettings settings) {
+        this.settings = settings;
+        records = new NamedRecords(disk, loop, health);
+        checkpoints = new Checkpoints(disk, loop, health, settings.pageBytes());
+        var segmentFiles = new FilePool(disk, loop, "log-", settings.spareSegments());
+        List<String> unusedSegments = new ArrayList<>(segmentFiles.existing());
+        List<String> unusedCheckpoints = new ArrayList<>(checkpoints.files.existing());
+
+        Recovery.Result found = Recovery.of(disk, unusedSegments, settings.pageBytes());
+        lost = Collections.unmodifiableSortedMap(found.lost());
+        for (Segment segment : found.segments()) unusedSegments.remove(segment.file());
+        unusedSegments.forEach(segmentFiles::giveBack);
+        log = new SharedLog(disk, loop, settings, segmentFiles, health, found);
+        reader = new LogReader(disk, loop, log, settings.pageBytes());
+        found.groups().forEach((id, group) -> {
+            groups.computeIfAbsent(id, _ -> new GroupLog(this, id)).recover(group, checkpoints);
+            CheckpointFile file = group.summary.checkpoint();
+            if (file != null) unusedCheckpoints.remove(file.name());
+        });
+        unusedCheckpoints.forEach(checkpoints.files::giveBack);
+    }
+
+    /** The groups stored here, by id. */
+    public List<GroupLog> groups() {
+        return List.copyOf(groups.values());
+    }
+
+    /** Groups that {@link #open} found damaged, with why. They have been removed, as if the disk were empty. */
+    public SortedMap<Integer, String> lost() {
+        return lost;
+    }
+
+    /** A group's log, which starts empty if it isn't stored here yet. */
+    public GroupLog group(int id) {
+        GroupLog group = groups.get(id);
+        if (group == null) {
+            advance();
+            group = new GroupLog(this, id);
+            groups.put(id, group);
+            group.summarise();
+        }
+        return group;
+    }
+
+    /** Starts writing what has gathered, unless a write is under way. Call it last in every turn. */
+    public void flush() {
+        log.flush();
+    }
+
+    /** The end of all changes to groups so far. Positions only rise, but are not byte counts. */
+    public long position() {
+        return log.position();
+    }
+
+    /** Every change up to this position has been synced. */
+    public long durable() {
+        return log.durable();
+    }
+
+    /** Runs the task once a position is durable: in order of position, and never within this call. */
+    public void whenDurable(long position, Runnable task) {
+        log.whenDurable(position, task);
+    }
+
+    /** False while the disk is behind or failing. Appends are never refused, so whoever makes them must ask. */
+    public boolean hasRoom() {
+        return log.pendingBytes() < settings.pendingBytes() && !health.isFailing(Health.Part.LOG);
+    }
+
+    /** Why writes are failing, for an operator, or null. The log and the records try again by themselves. */
+    public @Nullable String trouble() {
+        return health.worst();
+    }
+
+    /** About how much of the log can't be trimmed yet. */
+    public long logBytes() {
+        GroupLog oldest = oldestGroup();
+        return log.bytesFrom(oldest == null ? log.headSequence() : oldest.oldestSequence());
+    }
+
+    /** The group that holds up trimming until it checkpoints and releases; null if only the newest segment is needed. */
+    public @Nullable GroupLog oldestGroup() {
+        GroupLog oldest = null;
+        long sequence = log.headSequence();
+        for (GroupLog group : groups.values()) {
+            if (group.oldestSequence() >= sequence) continue;
+            oldest = group;
+            sequence = group.oldestSequence();
+        }
+        return oldest;
+    }
+
+    /** Syncs of the log since start-up. */
+    public long syncs() {
+        return log.syncs();
+    }
+
+    /** Bytes written to the log since start-up, padding included. */
+    public long writtenBytes() {
+        return log.writtenBytes();
+    }
+
+    /** The latest value put under a name, or null. */
+    public byte @Nullable [] record(String name) {
+        return records.get(name);
+    }
+
+    /** Replaces a small value atomically. The name becomes part of a file's name. */
+    public void putRecord(String name, byte[] value, Runnable whenDurable) {
+        records.put(name, value, whenDurable);
+    }
+
+    void advance() {
+        if (!log.advance()) return;
+        groups.values().forEach(GroupLog::summarise); // S3
+        trim();
+    }
+
+    void trim() {
+        GroupLog oldest = oldestGroup();
+        log.trimBefore(oldest == null ? log.headSequence() : oldest.oldestSequence());
+    }
+
+    void forget(int id) {
+        groups.remove(id);
+        trim();
+    }
+
+    SharedLog log() {
+        return log;
+    }
+
+    LogReader reader() {
+        return reader;
+    }
+
+    Checkpoints checkpoints() {
+        return checkpoints;
+    }
+}

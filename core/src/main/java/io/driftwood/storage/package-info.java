@@ -1,0 +1,16 @@
+/**
+ * What a node keeps on its {@link io.driftwood.storage.Disk}: one log that all its groups share, their checkpoints, and
+ * a few named records. Start at {@link io.driftwood.storage.Storage}.
+ *
+ * <ul>
+ *   <li><b>S1.</b> The log has one write in flight, of whole blocks that hold nothing durable. So a crash tears only
+ *       the last batch, and a failed write or sync is made good by repeating it.
+ *   <li><b>S2.</b> Files are overwritten, not replaced. Every checksum is salted for one use of one file, so what an
+ *       earlier use left there never passes.
+ *   <li><b>S3.</b> Every segment opens with a summary of every group. Older segments matter only for their entries,
+ *       and recovery knows which entries it should find.
+ *   <li><b>S4.</b> A checkpoint becomes current through a record in the log, written after its file is durable.
+ *   <li><b>S5.</b> A file is given up only when the records that made it needless are durable.
+ * </ul>
+ */
+package io.driftwood.storage;

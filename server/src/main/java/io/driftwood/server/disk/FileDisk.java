@@ -1,0 +1,200 @@
+package io.driftwood.server.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.driftwood.storage.Disk;
+import io.driftwood.storage.StorageException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A locked data directory, with a thread for each lane. It bypasses the page cache where the file system allows, so
+ * that a checkpoint leaves no heap of dirty pages for the log's next sync to wait behind.
+ */
+public final class FileDisk implements Disk, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
+    private static final int BLOCK_BYTES = 4096;
+    private static final String LOCK_FILE = "lock";
+
+    private final Path directory;
+    private final FileChannel lock;
+    private final boolean direct;
+    private final OpenFiles recovering;
+    private final List<LaneThread> lanes;
+
+    /**
+     * Makes the directory if need be, locks it and syncs what it holds.
+     *
+     * @param loop runs completions on the node's loop, each followed by the end of a turn
+     * @throws StorageException if it can't be used, or another node is using it
+     */
+    public static FileDisk open(Path directory, Executor loop) {
+        return open(directory.toAbsolutePath(), loop, true);
+    }
+
+    static FileDisk open(Path directory, Executor loop, boolean preferDirect) {
+        try {
+            makeDurably(directory);
+            FileChannel lock = lock(directory);
+            var disk = new FileDisk(directory, lock, preferDirect && allowsDirect(directory), loop);
+            // R1: a killed process leaves writes that can be read but that a power cut would still take back.
+            for (String file : disk.list()) {
+                try (FileChannel channel = FileChannel.open(directory.resolve(file), READ)) {
+                    channel.force(false);
+                }
+            }
+            OpenFiles.syncDirectory(directory);
+            return disk;
+        } catch (IOException e) {
+            throw new StorageException("cannot use the data directory " + directory + ": " + e, e);
+        }
+    }
+
+    private FileDisk(Path directory, FileChannel lock, boolean direct, Executor loop) {
+        this.directory = directory;
+        this.lock = lock;
+        this.direct = direct;
+        recovering = new OpenFiles(directory, direct);
+        lanes = Arrays.stream(Lane.values())
+                .map(lane -> "disk-" + lane.name().toLowerCase(Locale.ROOT))
+                .map(name -> new LaneThread(name, new OpenFiles(directory, direct), loop))
+                .toList();
+    }
+
+    private static void makeDurably(Path directory) throws IOException {
+        Path parent = directory.getParent();
+        if (parent == null || Files.isDirectory(directory)) return;
+        makeDurably(parent);
+        Files.createDirectories(directory);
+        OpenFiles.syncDirectory(parent);
+    }
+
+    private static FileChannel lock(Path directory) throws IOException {
+        FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE), WRITE, CREATE);
+        String holder = "another process";
+        try {
+            if (channel.tryLock() != null) return channel;
+        } catch (OverlappingFileLockException e) {
+            holder = "this process";
+        }
+        channel.close();
+        throw new StorageException("the data directory " + directory + " is in use by a node in " + holder);
+    }
+
+    /** Probes with a file of its own: closing any channel on the lock file would give up the lock. */
+    private static boolean allowsDirect(Path directory) throws IOException {
+        Path probe = directory.resolve("probe");
+        try (FileChannel channel = FileChannel.open(probe, READ, WRITE, CREATE, OpenFiles.directOption())) {
+            channel.read(aligned(BLOCK_BYTES), 0);
+            return true;
+        } catch (IOException | UnsupportedOperationException e) {
+            LOG.info("{} allows no direct I/O ({}), so the page cache is used", directory, e.getMessage());
+            return false;
+        } finally {
+            Files.deleteIfExists(probe);
+        }
+    }
+
+    private static ByteBuffer aligned(int bytes) {
+        ByteBuffer buffer = ByteBuffer.allocateDirect(bytes + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
+        return buffer.slice(0, bytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Whether the page cache is bypassed. */
+    public boolean isDirect() {
+        return direct;
+    }
+
+    @Override
+    public int blockBytes() {
+        return BLOCK_BYTES;
+    }
+
+    @Override
+    public ByteBuffer allocate(int bytes) {
+        return aligned(bytes);
+    }
+
+    @Override
+    public List<String> list() {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(Files::isRegularFile)
+                    .map(file -> file.getFileName().toString())
+                    .filter(name -> !name.equals(LOCK_FILE))
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw unreadable("", e);
+        }
+    }
+
+    @Override
+    public long size(String file) {
+        try {
+            return Files.size(directory.resolve(file));
+        } catch (IOException e) {
+            throw unreadable(file, e);
+        }
+    }
+
+    @Override
+    public void readNow(String file, long offset, ByteBuffer into) {
+        try {
+            recovering.read(file, offset, into);
+        } catch (IOException e) {
+            throw unreadable(file, e);
+        }
+    }
+
+    private StorageException unreadable(String file, IOException e) {
+        return new StorageException("cannot read " + directory.resolve(file) + ": " + e, e);
+    }
+
+    // Reads and writes go through duplicates, because the loop may be reading the same buffer meanwhile.
+
+    @Override
+    public void read(String file, long offset, ByteBuffer into, Completion completion) {
+        ByteBuffer view = into.duplicate();
+        lanes.get(Lane.READ.ordinal()).submit(file, files -> files.read(file, offset, view), completion);
+    }
+
+    @Override
+    public void write(Lane lane, String file, long offset, ByteBuffer from, boolean sync, Completion completion) {
+        ByteBuffer view = from.duplicate();
+        // Without direct I/O, syncing every page is what keeps dirty pages from piling up.
+        boolean syncs = sync || !direct;
+        lanes.get(lane.ordinal()).submit(file, files -> files.write(file, offset, view, syncs), completion);
+    }
+
+    @Override
+    public void shrink(String file, long bytes, Completion completion) {
+        lanes.get(Lane.BULK.ordinal()).submit(file, files -> files.shrink(file, bytes), completion);
+    }
+
+    /** Stops the threads and unlocks the directory. What has not completed is lost, as in a crash. */
+    @Override
+    public void close() {
+        try (lock) {
+            for (LaneThread lane : lanes) lane.close();
+            recovering.close();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (IOException e) {
+            LOG.warn("Could not close {}", directory, e);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.driftwood.server.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's blocking access to the directory. It keeps open the file that it used last. */
+final class OpenFiles {
+    /** Freeing a large file at once holds up the journal, and with it every sync that needs the journal. */
+    private static final long SHRINK_STEP_BYTES = 16 << 20;
+
+    private final Path directory;
+    private final boolean direct;
+    private @Nullable FileChannel channel;
+    private String name = "";
+    private boolean writable;
+    /** Files whose names this thread has made durable. */
+    private final Set<String> named = new HashSet<>();
+
+    OpenFiles(Path directory, boolean direct) {
+        this.directory = directory;
+        this.direct = direct;
+    }
+
+    void read(String file, long offset, ByteBuffer into) throws IOException {
+        FileChannel from = open(file, false);
+        into.position(0);
+        while (from.read(into, offset + into.position()) > 0) {
+            if (!into.hasRemaining() || offset + into.position() >= from.size()) break;
+        }
+        while (into.hasRemaining()) into.put((byte) 0);
+    }
+
+    void write(String file, long offset, ByteBuffer from, boolean sync) throws IOException {
+        FileChannel to = open(file, true);
+        for (from.position(0); from.hasRemaining(); ) to.write(from, offset + from.position());
+        if (!sync) return;
+        to.force(false);
+        if (named.contains(file)) return;
+        syncDirectory(directory);
+        if (named.size() >= 4096) named.clear();
+        named.add(file);
+    }
+
+    void shrink(String file, long bytes) throws IOException {
+        FileChannel shrinking = open(file, true);
+        for (long size = shrinking.size(); size > bytes; ) {
+            size = Math.max(bytes, size - SHRINK_STEP_BYTES);
+            shrinking.truncate(size);
+        }
+        if (bytes > 0) return;
+        close();
+        named.remove(file);
+        Files.delete(directory.resolve(file));
+    }
+
+    /** O_DIRECT. It is looked up by name because it is in {@code jdk.unsupported}, which a runtime may leave out. */
+    static OpenOption directOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new UnsupportedOperationException("this Java runtime has no direct I/O", e);
+        }
+    }
+
+    static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel entries = FileChannel.open(directory, READ)) {
+            entries.force(true);
+        }
+    }
+
+    private FileChannel open(String file, boolean write) throws IOException {
+        if (channel != null && name.equals(file) && writable == write) return channel;
+        close();
+        Set<OpenOption> options = new HashSet<>(write ? Set.of(WRITE, CREATE) : Set.of(READ));
+        if (direct) options.add(directOption());
+        channel = FileChannel.open(directory.resolve(file), options);
+        name = file;
+        writable = write;
+        return channel;
+    }
+
+    void close() throws IOException {
+        FileChannel closing = channel;
+        channel = null;
+        if (closing != null) closing.close();
+    }
+}

@@ -1,0 +1,223 @@
+package io.driftwood.simulator.disk;
+
+import io.driftwood.platform.Loop;
+import io.driftwood.storage.Disk;
+import io.driftwood.storage.StorageException;
+import io.driftwood.wire.Invariants;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One machine's disk, which outlives the node's processes. Each of them {@link #mount}s it. */
+public final class SimulatedDisk {
+    /** Small, so that short writes can tear and a thousand nodes fit in memory. */
+    private static final int BLOCK_BYTES = 64;
+
+    private final RandomGenerator random;
+    private final TreeMap<String, SimulatedFile> files = new TreeMap<>();
+    private @Nullable Mount mounted;
+    private long minLatencyNs = 100_000;
+    private long maxLatencyNs = 1_000_000;
+    private boolean full;
+    private boolean failing;
+
+    public SimulatedDisk(RandomGenerator random) {
+        this.random = random;
+    }
+
+    /** The disk as a new process sees it. Completions come as the loop's timers. Any earlier process has crashed. */
+    public Disk mount(Loop loop) {
+        crash();
+        mounted = new Mount(loop);
+        return mounted;
+    }
+
+    /** Cuts the power. Nothing more completes; unsynced writes are kept, lost or torn, and unsynced files may go. */
+    public void crash() {
+        mounted = null;
+        files.values().removeIf(file -> !file.wasEverSynced() && random.nextBoolean());
+        for (SimulatedFile file : files.values()) file.crash(random, BLOCK_BYTES);
+    }
+
+    /** A snapshot of the files as they are now, to mount later as an old disk. */
+    public SimulatedDisk copy() {
+        var copy = new SimulatedDisk(random);
+        files.forEach((name, file) -> copy.files.put(name, file.copy()));
+        copy.setLatencyNs(minLatencyNs, maxLatencyNs);
+        return copy;
+    }
+
+    /** Crashes, and loses everything. */
+    public void wipe() {
+        mounted = null;
+        files.clear();
+    }
+
+    /** Flips one bit in one file, which may or may not still matter. False if there was nothing to flip. */
+    public boolean rot() {
+        List<SimulatedFile> candidates =
+                files.values().stream().filter(file -> file.size() > 0).toList();
+        if (candidates.isEmpty()) return false;
+        SimulatedFile file = candidates.get(random.nextInt(candidates.size()));
+        file.flipBit(random.nextInt(file.size()), random.nextInt(8));
+        return true;
+    }
+
+    /** While it is full, no file can grow. */
+    public void setFull(boolean isFull) {
+        full = isFull;
+    }
+
+    /** While it is failing, every write fails, after doing some or all of its work. */
+    public void setFailing(boolean isFailing) {
+        failing = isFailing;
+    }
+
+    /** Each later operation takes a time drawn from this range, ends included. */
+    public void setLatencyNs(long min, long max) {
+        minLatencyNs = min;
+        maxLatencyNs = max;
+    }
+
+    public long usedBytes() {
+        return files.values().stream().mapToLong(SimulatedFile::size).sum();
+    }
+
+    /** An operation: what it does when its lane reaches it, and what it does when its time is up. */
+    private record Operation(Runnable begin, Supplier<@Nullable String> end, Disk.Completion completion) {}
+
+    private final class Mount implements Disk {
+        private final Loop loop;
+        private final List<ArrayDeque<Operation>> lanes = new ArrayList<>();
+
+        Mount(Loop loop) {
+            this.loop = loop;
+            for (int i = 0; i < Lane.values().length; i++) lanes.add(new ArrayDeque<>());
+        }
+
+        @Override
+        public int blockBytes() {
+            return BLOCK_BYTES;
+        }
+
+        @Override
+        public ByteBuffer allocate(int bytes) {
+            checkAligned(0, bytes);
+            return ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        }
+
+        @Override
+        public List<String> list() {
+            return List.copyOf(files.keySet());
+        }
+
+        @Override
+        public long size(String name) {
+            return existing(name).size();
+        }
+
+        @Override
+        public void readNow(String name, long offset, ByteBuffer into) {
+            checkAligned(offset, into.limit());
+            existing(name).read(Math.toIntExact(offset), into);
+        }
+
+        private SimulatedFile existing(String name) {
+            SimulatedFile file = files.get(name);
+            if (file == null) throw new StorageException("there is no file " + name);
+            return file;
+        }
+
+        @Override
+        public void read(String name, long offset, ByteBuffer into, Completion completion) {
+            Supplier<@Nullable String> end = () -> {
+                if (!files.containsKey(name)) return name + ": no such file";
+                readNow(name, offset, into);
+                return null;
+            };
+            submit(Lane.READ, new Operation(() -> {}, end, completion));
+        }
+
+        @Override
+        public void write(Lane lane, String name, long offset, ByteBuffer from, boolean sync, Completion completion) {
+            checkAligned(offset, from.limit());
+            var write = new Write(name, Math.toIntExact(offset), from, sync);
+            submit(lane, new Operation(write::begin, write::end, completion));
+        }
+
+        @Override
+        public void shrink(String name, long bytes, Completion completion) {
+            Supplier<@Nullable String> end = () -> {
+                if (bytes == 0) files.remove(name);
+                else if (files.containsKey(name)) existing(name).shrink(Math.toIntExact(bytes));
+                return null;
+            };
+            submit(Lane.BULK, new Operation(() -> {}, end, completion));
+        }
+
+        private void submit(Lane lane, Operation operation) {
+            ArrayDeque<Operation> queue = lanes.get(lane.ordinal());
+            queue.addLast(operation);
+            if (queue.size() == 1) begin(queue);
+        }
+
+        private void begin(ArrayDeque<Operation> queue) {
+            if (mounted != this) return;
+            queue.getFirst().begin().run();
+            loop.schedule(random.nextLong(minLatencyNs, maxLatencyNs + 1), () -> {
+                if (mounted != this) return;
+                Operation operation = queue.removeFirst();
+                String failure = operation.end().get();
+                if (!queue.isEmpty()) begin(queue);
+                operation.completion().completed(failure);
+            });
+        }
+
+        private static void checkAligned(long offset, int length) {
+            Invariants.check((offset | length) % BLOCK_BYTES == 0, "the disk is used in whole blocks");
+        }
+    }
+
+    /** The bytes land when it begins and are synced when it ends, so a crash in between can tear them. */
+    private final class Write {
+        private final String name;
+        private final int offset;
+        private final ByteBuffer from;
+        private final boolean sync;
+        private @Nullable String failure;
+
+        Write(String name, int offset, ByteBuffer from, boolean sync) {
+            this.name = name;
+            this.offset = offset;
+            this.from = from;
+            this.sync = sync;
+        }
+
+        void begin() {
+            SimulatedFile file = files.computeIfAbsent(name, _ -> new SimulatedFile());
+            int count = from.limit();
+            if (failing) {
+                failure = name + ": Input/output error";
+                count = random.nextBoolean() ? count : random.nextInt(count) & -BLOCK_BYTES;
+            } else if (full && offset + count > file.size()) {
+                failure = name + ": No space left on device";
+                count = Math.max(0, file.size() - offset);
+            }
+            if (count > 0) file.write(offset, from, count);
+        }
+
+        @Nullable
+        String end() {
+            SimulatedFile file = files.get(name);
+            if (file != null && failure != null) file.failSync();
+            else if (file != null && sync) file.sync();
+            return failure;
+        }
+    }
+}
