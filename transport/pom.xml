@@ -11,6 +11,8 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <!-- Nearly every call to Netty returns a future, though its failures also go to the pipeline. -->
+    <errorprone.exceptions>-Xep:FutureReturnValueIgnored:OFF</errorprone.exceptions>
   </properties>
 
   <dependencies>
@@ -26,6 +28,17 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
+    </dependency>
+    <!-- Used where its native library is on the class path too. Otherwise the JDK's selector is. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-native-epoll</artifactId>
+      <classifier>linux-x86_64</classifier>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

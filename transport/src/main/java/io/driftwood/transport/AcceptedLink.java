@@ -1,0 +1,36 @@
+package io.driftwood.transport;
+
+/** A link that a peer opened. It lasts as long as its connection: a peer that comes back gets a new one. */
+final class AcceptedLink extends SocketLink {
+    private final Role role;
+    private final String name;
+
+    AcceptedLink(Sockets sockets, Role role, String name) {
+        super(sockets);
+        this.role = role;
+        this.name = name;
+    }
+
+    @Override
+    public Role role() {
+        return role;
+    }
+
+    @Override
+    public boolean isConnected() {
+        return connection != null;
+    }
+
+    @Override
+    boolean isGone() {
+        return connection == null;
+    }
+
+    @Override
+    void connect() {}
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

@@ -1,0 +1,139 @@
+package io.driftwood.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one party shows, and what it asks of others. A cluster has its own authority, which signs only nodes: so its
+ * signature is what makes a node, whatever the host's name. Programs and operators show a token instead. Nodes keep
+ * only the digests of tokens, one on each line, so that an old and a new token can both be good for a while.
+ */
+public final class Credentials {
+    /** No TLS, and every peer is taken at its word. */
+    public static final Credentials NONE = new Credentials(null, null, "", List.of(), List.of());
+
+    public static final String AUTHORITY_FILE = "ca.pem";
+    public static final String CERTIFICATE_FILE = "node.pem";
+    public static final String KEY_FILE = "node.key";
+    public static final String PROGRAM_DIGESTS_FILE = "program-tokens.sha256";
+    public static final String OPERATOR_DIGESTS_FILE = "operator-tokens.sha256";
+    public static final String TOKEN_FILE = "token";
+
+    final @Nullable SslContext dialing;
+    final @Nullable SslContext accepting;
+    final String token;
+    private final List<String> programDigests;
+    private final List<String> operatorDigests;
+
+    private Credentials(
+            @Nullable SslContext dialing,
+            @Nullable SslContext accepting,
+            String token,
+            List<String> programDigests,
+            List<String> operatorDigests) {
+        this.dialing = dialing;
+        this.accepting = accepting;
+        this.token = token;
+        this.programDigests = programDigests;
+        this.operatorDigests = operatorDigests;
+    }
+
+    /** A program's or an operator's, from the authority's certificate in PEM form and a token. */
+    public static Credentials ofToken(String authorityPem, String token) {
+        try {
+            return new Credentials(client(authorityPem).build(), null, token.strip(), List.of(), List.of());
+        } catch (SSLException e) {
+            throw new IllegalArgumentException("the authority's certificate cannot be used: " + e.getMessage(), e);
+        }
+    }
+
+    /** From the {@code program} or {@code operator} directory that {@code driftwood certs} makes. */
+    public static Credentials ofToken(Path directory) {
+        return ofToken(read(directory, AUTHORITY_FILE), read(directory, TOKEN_FILE));
+    }
+
+    /** From the {@code node} directory that {@code driftwood certs} makes. */
+    public static Credentials ofNode(Path directory) {
+        String authority = read(directory, AUTHORITY_FILE);
+        String certificate = read(directory, CERTIFICATE_FILE);
+        String key = read(directory, KEY_FILE);
+        try {
+            return new Credentials(
+                    client(authority)
+                            .keyManager(stream(certificate), stream(key))
+                            .build(),
+                    SslContextBuilder.forServer(stream(certificate), stream(key))
+                            .trustManager(stream(authority))
+                            .clientAuth(ClientAuth.OPTIONAL)
+                            .protocols("TLSv1.3")
+                            .build(),
+                    "",
+                    read(directory, PROGRAM_DIGESTS_FILE)
+                            .lines()
+                            .map(String::strip)
+                            .toList(),
+                    read(directory, OPERATOR_DIGESTS_FILE)
+                            .lines()
+                            .map(String::strip)
+                            .toList());
+        } catch (SSLException e) {
+            throw new IllegalArgumentException("the credentials in " + directory + " cannot be used: " + e, e);
+        }
+    }
+
+    public static String digest(String token) {
+        try {
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8)));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Why the peer may not have the role that it asks for, or nothing if it may. */
+    String refusal(Hello hello, boolean encrypted, boolean certified) {
+        if (accepting == null) return "";
+        if (!encrypted) return "this cluster requires TLS and credentials";
+        // Comparing digests leaks nothing of a token through timing. An operator may do all that a program may.
+        String digest = digest(hello.token());
+        boolean operator = operatorDigests.contains(digest);
+        return switch (hello.role()) {
+            case NODE -> certified ? "" : "a node must show a certificate of this cluster";
+            case PROGRAM -> operator || programDigests.contains(digest) ? "" : "the token is wrong";
+            case OPERATOR -> operator ? "" : "the token is not an operator's";
+        };
+    }
+
+    private static SslContextBuilder client(String authorityPem) {
+        return SslContextBuilder.forClient()
+                .trustManager(stream(authorityPem))
+                .endpointIdentificationAlgorithm(null)
+                .protocols("TLSv1.3");
+    }
+
+    private static InputStream stream(String text) {
+        return new ByteArrayInputStream(text.getBytes(UTF_8));
+    }
+
+    private static String read(Path directory, String name) {
+        try {
+            return Files.readString(directory.resolve(name));
+        } catch (IOException e) {
+            throw new IllegalArgumentException(
+                    "cannot read " + directory.resolve(name) + "; `driftwood certs` makes it", e);
+        }
+    }
+}

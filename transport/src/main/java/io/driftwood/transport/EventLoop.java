@@ -1,0 +1,270 @@
+package io.driftwood.transport;
+
+import io.driftwood.platform.Actor;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.Network;
+import io.driftwood.wire.Reader;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread that drives one {@link Actor}. A turn is the input that is ready, the tasks from other threads and the
+ * timers that are due, then {@link Actor#endTurn}, then one write for each link that has frames.
+ *
+ * <p>Once it has started, other threads may call only {@link #execute}, {@link #wake}, {@link #traffic}, {@link
+ * #stopped} and {@link #close}.
+ */
+public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
+    private static final int MAX_TASKS_A_TURN = 4096;
+    private static final long MAX_DELAY_NS = Long.MAX_VALUE / 4;
+
+    private final Thread thread;
+    private final ManualIoEventLoop io;
+    private final Sockets sockets;
+    private final Timers timers = new Timers();
+    private final Map<String, DialedLink> links = new HashMap<>();
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final RandomGenerator random = new SecureRandom();
+    private final CompletableFuture<Void> started = new CompletableFuture<>();
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final Runnable sweep = this::sweep;
+    private BiConsumer<String, String> onRefused = (address, reason) -> {};
+    private @Nullable Address listen;
+    private @Nullable ChannelFuture listening;
+    private @Nullable Supplier<? extends Actor> factory;
+    private @Nullable Actor actor;
+    private @Nullable Throwable failure;
+    private boolean turnBegun;
+    private long turnBeganNs;
+    private volatile boolean woken;
+    private volatile boolean closing;
+
+    private EventLoop(String name, Hello hello, Credentials credentials) {
+        thread = new FastThreadLocalThread(this::run, name);
+        thread.setDaemon(true);
+        io = new ManualIoEventLoop(thread, Sockets.ioHandler()) {
+            // Netty asks this after it has announced that it may sleep, so no wake-up can fall in between.
+            @Override
+            protected boolean canBlock() {
+                return !woken;
+            }
+        };
+        sockets = new Sockets(this, io, hello, credentials);
+    }
+
+    /** The loop of a program or an operator, which only dials. */
+    public static EventLoop forClient(String threadName, Link.Role role, Credentials credentials) {
+        return new EventLoop(threadName, new Hello(role, "", credentials.token), credentials);
+    }
+
+    /** The loop of a node, which listens too. */
+    public static EventLoop forNode(Address listen, String advertised, Credentials credentials) {
+        var loop = new EventLoop("driftwood-node", new Hello(Link.Role.NODE, advertised, ""), credentials);
+        loop.listen = listen;
+        return loop;
+    }
+
+    /**
+     * Before {@link #start}: who to tell, on the loop, of an address and why it cannot be used, when trying again will
+     * not help: a wrong token, a foreign certificate, another version of the protocol.
+     */
+    public EventLoop onRefused(BiConsumer<String, String> listener) {
+        onRefused = listener;
+        return this;
+    }
+
+    /** Binds, makes the actor on the loop's thread, and returns once it is running. Throws what either threw. */
+    public void start(Supplier<? extends Actor> actorFactory) {
+        factory = actorFactory;
+        thread.start();
+        try {
+            started.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    /** The port that a started node listens on. */
+    public int port() {
+        return ((InetSocketAddress) Objects.requireNonNull(listening).channel().localAddress()).getPort();
+    }
+
+    /** Completes when the loop has ended: exceptionally, if the actor, a timer or a task threw. */
+    public CompletableFuture<Void> stopped() {
+        return stopped;
+    }
+
+    public Traffic traffic() {
+        return sockets.counters.snapshot(sockets.connections.size());
+    }
+
+    public boolean inLoop() {
+        return Thread.currentThread() == thread;
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void schedule(long delayNs, Runnable task) {
+        timers.add(System.nanoTime() + Math.max(0, Math.min(delayNs, MAX_DELAY_NS)), task);
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public Link link(String address) {
+        DialedLink link = links.get(address);
+        if (link == null) {
+            link = new DialedLink(sockets, address);
+            links.put(address, link);
+        }
+        return link;
+    }
+
+    /** Runs the task in a coming turn, or never if the loop stops first. Callers bound how many they have waiting. */
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+        wake();
+    }
+
+    /**
+     * Asks for a turn whose {@link Actor#endTurn} begins after this call. It costs one volatile read if that has been
+     * asked already, and a system call only if the loop is asleep.
+     */
+    public void wake() {
+        if (woken) return;
+        woken = true;
+        io.wakeup();
+    }
+
+    /** Ends the loop after a last turn. From any other thread, it waits for that. */
+    @Override
+    public void close() {
+        closing = true;
+        if (thread.getState() == Thread.State.NEW) thread.start(); // only its own thread can free the selector
+        wake();
+        if (!inLoop()) stopped.exceptionally(thrown -> null).join();
+    }
+
+    private void run() {
+        try {
+            if (factory != null) serve(factory);
+        } catch (Throwable e) {
+            fail(e);
+        }
+        try {
+            shutDown();
+        } finally {
+            if (failure == null) stopped.complete(null);
+            else stopped.completeExceptionally(failure);
+            if (failure != null) started.completeExceptionally(failure);
+        }
+    }
+
+    private void serve(Supplier<? extends Actor> actorFactory) {
+        if (listen != null) {
+            listening = sockets.bind(listen.resolve());
+            while (!listening.isDone()) io.runNow();
+            if (!listening.isSuccess())
+                throw new IllegalArgumentException(
+                        "cannot listen on " + listen + ": " + listening.cause().getMessage());
+        }
+        actor = actorFactory.get();
+        sweep();
+        started.complete(null);
+        for (boolean more = true, last = false; !last && failure == null; ) {
+            last = closing;
+            more = turn(more || closing);
+        }
+    }
+
+    private boolean turn(boolean hurry) {
+        long sleepNs = hurry || sockets.needsAttention() ? 0 : timers.untilNextNs(System.nanoTime());
+        if (sleepNs > 0) io.run(sleepNs);
+        else io.runNow();
+        if (failure != null) return false;
+        long nowNs = beginTurn();
+        if (woken) {
+            woken = false;
+            runTasks();
+        }
+        timers.runDue(nowNs);
+        boolean more = Objects.requireNonNull(actor).endTurn();
+        sockets.endTurn();
+        sockets.counters.turnTook(System.nanoTime() - turnBeganNs);
+        turnBegun = false;
+        return more;
+    }
+
+    private void runTasks() {
+        for (int left = MAX_TASKS_A_TURN; left > 0; left--) {
+            Runnable task = tasks.poll();
+            if (task == null) return;
+            task.run();
+        }
+        woken = true;
+    }
+
+    private void sweep() {
+        sockets.sweep();
+        schedule(Sockets.SWEEP_NS, sweep);
+    }
+
+    private void shutDown() {
+        if (listening != null) listening.channel().close();
+        sockets.close();
+        for (DialedLink link : links.values()) link.outbox.clear();
+        var ended = io.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        while (!ended.isDone() && !io.isTerminated()) io.runNow();
+    }
+
+    /** Returns the time, which is also the turn's start if nothing has happened in it yet. */
+    long beginTurn() {
+        long nowNs = System.nanoTime();
+        if (!turnBegun) turnBeganNs = nowNs;
+        turnBegun = true;
+        return nowNs;
+    }
+
+    void receive(Link from, Reader frame) {
+        if (failure == null) Objects.requireNonNull(actor).receive(from, frame);
+    }
+
+    /** Through a timer, so that the actor is never entered from within its own call. */
+    void disconnected(Link link) {
+        schedule(0, () -> Objects.requireNonNull(actor).disconnected(link));
+    }
+
+    void refused(String address, String reason) {
+        schedule(0, () -> onRefused.accept(address, reason));
+    }
+
+    /** After this the actor gets no more calls, and nothing that it has queued is sent. */
+    void fail(Throwable thrown) {
+        if (failure == null) failure = thrown;
+    }
+}

@@ -1,0 +1,54 @@
+package io.driftwood.transport;
+
+import io.driftwood.platform.Link.Role;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/**
+ * The first frame of a connection: {@code magic:i32 version:u16 role:u8 advertised:string token:string}. The answer is
+ * {@code magic:i32 version:u16 refusal:string}, with no refusal for a welcome. The magic, the version and the answer
+ * keep their form in every version, so that any two versions can tell each other that they differ.
+ *
+ * @param advertised the address of the node that connects; empty for a program or an operator
+ */
+record Hello(Role role, String advertised, String token) {
+    static final int VERSION = 1;
+    static final int MAX_BYTES = 1024;
+    private static final int MAGIC = 0x54465244; // "DRFT"
+
+    Writer write() {
+        return new Writer()
+                .i32(MAGIC)
+                .u16(VERSION)
+                .code(role)
+                .string(advertised)
+                .string(token);
+    }
+
+    static Hello read(Reader in) {
+        int version = version(in);
+        if (version != VERSION)
+            throw new MalformedException("this node speaks protocol version " + VERSION + ", not " + version);
+        return new Hello(in.oneOf(Role.values()), in.string(), in.string());
+    }
+
+    static Writer answer(String refusal) {
+        return new Writer().i32(MAGIC).u16(VERSION).string(refusal);
+    }
+
+    static String readRefusal(Reader in) {
+        version(in);
+        return in.string();
+    }
+
+    private static int version(Reader in) {
+        if (in.i32() != MAGIC) throw new MalformedException("the peer does not speak Driftwood's protocol");
+        return in.u16();
+    }
+
+    @Override
+    public String toString() {
+        return role + " " + advertised; // never the token
+    }
+}

@@ -1,0 +1,64 @@
+package io.driftwood.transport;
+
+import io.driftwood.platform.Link;
+import org.jspecify.annotations.Nullable;
+
+/** A link as its actor sees it. Sending only queues: the loop writes at the end of the turn. */
+abstract class SocketLink implements Link {
+    final Sockets sockets;
+    final Outbox outbox;
+    /** Set once the hello has been accepted. */
+    @Nullable
+    Connection connection;
+
+    private boolean listed;
+
+    SocketLink(Sockets sockets) {
+        this.sockets = sockets;
+        this.outbox = new Outbox(sockets);
+    }
+
+    @Override
+    public boolean send(byte[] frame, int offset, int length) {
+        if (length == 0 || length > MAX_FRAME_BYTES || isGone() || !outbox.hasRoomFor(length)) {
+            sockets.counters.framesDropped++;
+            return false;
+        }
+        outbox.add(frame, offset, length);
+        needsAttention();
+        return true;
+    }
+
+    @Override
+    public int queuedBytes() {
+        return outbox.bytes() + (connection == null ? 0 : connection.unwrittenBytes());
+    }
+
+    /** Asks for {@link #endTurn} to be called. */
+    final void needsAttention() {
+        if (!listed) sockets.attend(this);
+        listed = true;
+    }
+
+    final void endTurn() {
+        listed = false;
+        if (connection != null) connection.write(outbox);
+        else connect();
+    }
+
+    void opened(Connection opened) {
+        connection = opened;
+        needsAttention();
+    }
+
+    void closed() {
+        connection = null;
+        outbox.clear();
+        sockets.loop.disconnected(this);
+    }
+
+    /** Whether it can never connect again. */
+    abstract boolean isGone();
+
+    abstract void connect();
+}

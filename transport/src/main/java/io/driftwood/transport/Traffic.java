@@ -1,0 +1,53 @@
+package io.driftwood.transport;
+
+/**
+ * What a loop has done since it started. A packet is one write to a socket, or one read from it.
+ *
+ * @param longestTurnNs from the first input of a turn to the end of its sending
+ * @param slowTurns those that took over 5 ms
+ */
+public record Traffic(
+        long packetsSent,
+        long packetsReceived,
+        long bytesSent,
+        long bytesReceived,
+        long framesDropped,
+        long peersRefused,
+        int connections,
+        long turns,
+        long longestTurnNs,
+        long slowTurns) {
+
+    /** Written by the loop alone, without fences: other threads may read figures that are a moment old. */
+    static final class Counters {
+        long packetsSent;
+        long packetsReceived;
+        long bytesSent;
+        long bytesReceived;
+        long framesDropped;
+        long peersRefused;
+        long turns;
+        long longestTurnNs;
+        long slowTurns;
+
+        void turnTook(long ns) {
+            turns++;
+            if (ns > longestTurnNs) longestTurnNs = ns;
+            if (ns > 5_000_000) slowTurns++;
+        }
+
+        Traffic snapshot(int connections) {
+            return new Traffic(
+                    packetsSent,
+                    packetsReceived,
+                    bytesSent,
+                    bytesReceived,
+                    framesDropped,
+                    peersRefused,
+                    connections,
+                    turns,
+                    longestTurnNs,
+                    slowTurns);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+package io.driftwood.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.platform.Actor;
+import io.driftwood.platform.Link;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class EventLoopTest {
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+    private final List<EventLoop> loops = new ArrayList<>();
+    private final BlockingQueue<byte[]> replies = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Link> lost = new LinkedBlockingQueue<>();
+    private final EventLoop client = EventLoop.forClient("test", Link.Role.PROGRAM, Credentials.NONE);
+
+    private record Peer(BiConsumer<Link, byte[]> onFrame, BlockingQueue<Link> lost) implements Actor {
+        @Override
+        public void receive(Link from, Reader frame) {
+            onFrame.accept(
+                    from, Arrays.copyOfRange(frame.array(), frame.position(), frame.position() + frame.remaining()));
+        }
+
+        @Override
+        public void disconnected(Link link) {
+            lost.add(link);
+        }
+
+        @Override
+        public boolean endTurn() {
+            return false;
+        }
+    }
+
+    EventLoopTest() {
+        client.start(() -> new Peer((from, frame) -> replies.add(frame), lost));
+        loops.add(client);
+    }
+
+    @AfterEach
+    void closeLoops() {
+        loops.forEach(EventLoop::close);
+    }
+
+    private EventLoop node(int port, BiConsumer<Link, byte[]> onFrame) {
+        var loop = EventLoop.forNode(new Address("127.0.0.1", port), "test:1", Credentials.NONE);
+        loops.add(loop);
+        loop.start(() -> new Peer(onFrame, new LinkedBlockingQueue<>()));
+        return loop;
+    }
+
+    private EventLoop echo(int port) {
+        return node(port, (from, frame) -> from.send(frame, 0, frame.length));
+    }
+
+    private void send(int port, byte... frame) {
+        client.execute(() -> client.link("localhost:" + port).send(frame, 0, frame.length));
+    }
+
+    private static void write(Socket socket, Writer frame) throws IOException {
+        socket.getOutputStream().write(new Writer().bytes(frame.toArray()).toArray());
+    }
+
+    @Test
+    void framesOfEverySizeArriveWhole() throws Exception {
+        int port = echo(0).port();
+        var random = new Random(1);
+        for (int round = 0; round < 20; round++) {
+            List<byte[]> frames = new ArrayList<>();
+            for (int i = 0; i < 50; i++) frames.add(new byte[1 + random.nextInt(1 << random.nextInt(19))]);
+            if (round == 10) frames.add(new byte[Link.MAX_FRAME_BYTES]);
+            frames.forEach(random::nextBytes);
+            frames.forEach(frame -> send(port, frame));
+            for (byte[] frame : frames) assertArrayEquals(frame, replies.take());
+        }
+    }
+
+    @Test
+    void theFramesOfATurnShareOnePacket() throws Exception {
+        int port = echo(0).port();
+        client.execute(() -> {
+            for (int i = 0; i < 100; i++) client.link("127.0.0.1:" + port).send(new byte[100], 0, 100);
+        });
+        for (int i = 0; i < 100; i++) replies.take();
+        assertTrue(client.traffic().packetsSent() <= 2, client.traffic().toString());
+    }
+
+    @Test
+    void aLinkReconnectsToARestartedNode() throws Exception {
+        EventLoop first = echo(0);
+        int port = first.port();
+        send(port, (byte) 1);
+        replies.take();
+        first.close();
+        lost.take();
+        echo(port);
+        send(port, (byte) 2);
+        assertArrayEquals(new byte[] {2}, replies.take());
+    }
+
+    @Test
+    void aSilentPeerIsDroppedAndItsQueueIsBounded() throws Exception {
+        try (var server = new ServerSocket(0, 5, LOOPBACK)) {
+            send(server.getLocalPort(), (byte) 1);
+            try (Socket socket = server.accept()) {
+                write(socket, Hello.answer(""));
+                Thread.sleep(400);
+                var accepted = new CompletableFuture<Integer>();
+                client.execute(() -> {
+                    int count = 0;
+                    while (client.link("localhost:" + server.getLocalPort()).send(new byte[1 << 20], 0, 1 << 20))
+                        count++;
+                    accepted.complete(count);
+                });
+                assertTrue(accepted.get() < 20);
+                assertNotNull(lost.poll(10, SECONDS));
+            }
+        }
+    }
+
+    @Test
+    void aPeerThatOnlyListensIsKept() throws Exception {
+        int port = node(0, (from, frame) -> {}).port();
+        for (int i = 0; i < 25; i++) {
+            send(port, (byte) 1);
+            Thread.sleep(100);
+        }
+        assertNull(lost.poll());
+    }
+
+    @Test
+    void anotherVersionIsRefusedInWords() throws Exception {
+        try (var socket = new Socket(LOOPBACK, echo(0).port())) {
+            Writer hello = new Hello(Link.Role.PROGRAM, "", "").write();
+            hello.array()[4] = 99;
+            write(socket, hello);
+            Reader answer =
+                    Reader.of(Reader.of(socket.getInputStream().readAllBytes()).bytes());
+            assertEquals("this node speaks protocol version 1, not 99", Hello.readRefusal(answer));
+        }
+    }
+
+    @Test
+    void badInputClosesOnlyItsOwnLink() throws Exception {
+        int port = node(0, (from, frame) -> {
+                    if (frame[0] == 0) throw new MalformedException("bad");
+                    from.send(frame, 0, frame.length);
+                })
+                .port();
+        try (var socket = new Socket(LOOPBACK, port)) {
+            write(socket, new Hello(Link.Role.PROGRAM, "", "").write());
+            socket.getOutputStream()
+                    .write(new Writer().i32(Link.MAX_FRAME_BYTES + 1).toArray());
+            assertTrue(socket.getInputStream().readAllBytes().length > 0);
+        }
+        send(port, (byte) 0);
+        lost.take();
+        send(port, (byte) 1);
+        assertArrayEquals(new byte[] {1}, replies.take());
+    }
+
+    @Test
+    void anyOtherExceptionStopsTheLoop() {
+        EventLoop node = node(0, (from, frame) -> {
+            throw new IllegalStateException("broken");
+        });
+        send(node.port(), (byte) 1);
+        var thrown = assertThrows(ExecutionException.class, () -> node.stopped().get());
+        assertTrue(thrown.getCause() instanceof IllegalStateException);
+    }
+
+    @Test
+    void aPortInUseIsAClearError() {
+        int port = echo(0).port();
+        var thrown = assertThrows(IllegalArgumentException.class, () -> echo(port));
+        assertTrue(String.valueOf(thrown.getMessage()).startsWith("cannot listen on 127.0.0.1:" + port));
+    }
+
+    @Test
+    void timersAreNeverEarlyAndNoWakeUpIsLost() throws Exception {
+        long[] lateNs = new long[2000];
+        for (int i = 0; i < lateNs.length; i++) {
+            var fired = new CompletableFuture<Long>();
+            long dueNs = System.nanoTime() + 200_000;
+            client.execute(() -> client.schedule(200_000, () -> fired.complete(System.nanoTime())));
+            lateNs[i] = fired.get() - dueNs;
+        }
+        Arrays.sort(lateNs);
+        assertTrue(lateNs[0] >= 0);
+        assertTrue(lateNs[lateNs.length / 2] < Sockets.SWEEP_NS / 10, "the sweep, not the wake-up, ran the tasks");
+    }
+}
