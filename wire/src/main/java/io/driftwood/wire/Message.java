@@ -83,6 +83,9 @@ public enum Message {
     /** The longest READ or WRITE frame. */
     public static final int MAX_REQUEST_BYTES = 3 << 20;
 
+    /** The most requests in one READ or WRITE frame. */
+    public static final int MAX_REQUESTS = 16_384;
+
     /** The most references in one MARK, or in each list of a NOTICE. */
     public static final int MAX_REFS = 8192;
 

@@ -5,6 +5,7 @@ import io.driftwood.platform.Network;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The cached map, and a guess at each group's leader that redirects and silence correct (R7). */
@@ -85,6 +86,14 @@ public final class Routes {
 
     public @Nullable Link toLeader(int group) {
         return toNode(leader(group));
+    }
+
+    /** Visits the links to the group's members other than the guess at its leader. */
+    public void toOthers(int group, Consumer<Link> visitor) {
+        for (int node : members(group)) {
+            Link link = node == leader(group) ? null : toNode(node);
+            if (link != null) visitor.accept(link);
+        }
     }
 
     /** Takes a redirect, unless it is from an older term. Returns whether the guess changed. */

@@ -1,0 +1,225 @@
+package io.driftwood.collector;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.ShardStats;
+import io.driftwood.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's collector. The shard tells it of every birth and every reference that is removed, and passes it its
+ * records from the log. Only these records ever free an object.
+ */
+public final class Collector {
+    private static final int PIN = Refs.MAX_SLOTS;
+
+    private final Heap heap;
+    private final Owner owner;
+    private final Surroundings around;
+    private final CycleState state;
+    private final Counters counters = new Counters();
+    private @Nullable Leader leader;
+
+    public Collector(Heap heap, Owner owner, Surroundings around) {
+        this.heap = heap;
+        this.owner = owner;
+        this.around = around;
+        this.state = new CycleState(heap, around.settings().maxOwed());
+    }
+
+    public Leader startLeading(Proposer log) {
+        leader = new Leader(heap, state, owner, log, around, counters);
+        return leader;
+    }
+
+    public void stopLeading() {
+        leader = null;
+    }
+
+    public void born(int slot) {
+        state.born(slot);
+        if (leader == null) return;
+        leader.marker.born(slot);
+        leader.local.born(slot);
+    }
+
+    /** The request that made this object has failed, so nobody ever saw it. */
+    public void unborn(int slot) {
+        state.died(slot);
+    }
+
+    /** G1: the barrier. */
+    public void removed(int holder, long ref) {
+        if (ref == Refs.NULL) return;
+        if (leader != null) leader.local.removed(ref);
+        if (state.guards(holder)) keep(ref);
+    }
+
+    /** G1: the barrier, for every reference that the holder has. */
+    public void removedAll(int holder) {
+        for (int field = Image.refs(heap.header(holder)) - 1; field >= 0; field--) {
+            removed(holder, heap.get(holder, Image.refOffset(field)));
+        }
+    }
+
+    /** G1: the barrier, for a pin. */
+    public void unpinned(long ref) {
+        removed(PIN, ref);
+    }
+
+    private void keep(long ref) {
+        if (state.phase.isMarking() && state.keep(ref) && leader != null) leader.marker.seeded(Refs.slot(ref));
+    }
+
+    /** L1: another shard is about to learn of this object. */
+    public void export(long ref) {
+        if (leader != null) leader.local.export(ref);
+    }
+
+    public boolean isFenced(int program) {
+        return state.fence.excludes(program);
+    }
+
+    /** The horizon that this shard keeps. It must be forgotten before a party that it lacks is answered (Q3). */
+    public Horizon horizon() {
+        return state.kept;
+    }
+
+    /** Only while applying an entry. */
+    public void forgetHorizon() {
+        state.kept = Horizon.NONE;
+    }
+
+    /** G7: a forced recovery may have lost part of the cycle's state. */
+    public void giveUpCycle() {
+        forgetHorizon();
+        end(Phase.GAVE_UP);
+    }
+
+    public void apply(Reader record) {
+        long startNs = around.loop().nanoTime();
+        switch (Step.read(record)) {
+            case COMMAND -> obey(Command.read(record));
+            case SEED -> seed(record);
+            case SWEEP -> sweep(record);
+            case END -> {
+                if (record.i64() == state.cycle && !state.phase.isOver()) end(Phase.read(record));
+            }
+            case FREE -> freeLocally(record);
+            case FORGET -> forgetHorizon();
+        }
+        counters.slice(around.loop().nanoTime() - startNs);
+    }
+
+    private void obey(Command command) {
+        switch (command) {
+            case Command.Open open -> fence(open.fence());
+            case Command.Arm arm -> {
+                if (arm.cycle() <= state.cycle) return;
+                if (leader != null) leader.marker.end();
+                state.arm(arm);
+            }
+            case Command.Trace trace -> {
+                if (trace.cycle() != state.cycle || state.phase != Phase.ARMED) return;
+                // G3. An expired program made no report, so from here on it must not store what it holds.
+                fence(trace.fence());
+                owner.forEachPin(this::keep);
+                if (state.phase == Phase.GAVE_UP) return;
+                state.phase = Phase.TRACING;
+                if (leader != null) leader.marker.begin();
+            }
+            case Command.Poll _, Command.Sweep _ -> check(false, "only OPEN, ARM and TRACE are logged");
+        }
+    }
+
+    private void fence(Fence fence) {
+        state.fence = state.fence.and(fence);
+        if (leader != null) leader.local.fenced(state.fence);
+        owner.fenced(state.fence);
+    }
+
+    private void seed(Reader record) {
+        if (record.i64() != state.cycle || !state.phase.isMarking()) return;
+        while (record.hasMore()) {
+            int slot = record.i32();
+            if (state.seed(slot) && leader != null) leader.marker.seeded(slot);
+        }
+    }
+
+    private void sweep(Reader record) {
+        if (record.i64() != state.cycle || state.phase.isOver()) return;
+        check(state.phase != Phase.ARMED && !state.opening, "G6: only a finished mark is swept");
+        state.phase = Phase.SWEEPING;
+        for (int index = record.i32(); record.hasMore(); index++) {
+            long garbage = record.i64() & heap.live().word(index) & ~state.bornSinceArm.word(index);
+            counters.freedBySweeps += Long.bitCount(garbage);
+            for (; garbage != 0; garbage &= garbage - 1) free(64 * index + Long.numberOfTrailingZeros(garbage), false);
+        }
+    }
+
+    private void freeLocally(Reader record) {
+        while (record.hasMore()) {
+            long ref = record.i64();
+            int slot = Refs.slot(ref);
+            // L5, again: a cycle may have begun since the leader looked.
+            if (!heap.contains(ref) || !state.mayFreeLocally(slot)) continue;
+            // L5. A program may have read one of its fields after reporting, and only then let go of it.
+            if (state.guards(slot)) removedAll(slot);
+            counters.freedLocally++;
+            free(slot, true);
+        }
+    }
+
+    private void free(int slot, boolean locally) {
+        owner.freeing(heap.refAt(slot), locally);
+        state.died(slot);
+        heap.free(slot);
+    }
+
+    private void end(Phase outcome) {
+        state.end(outcome);
+        if (leader != null) leader.marker.end();
+    }
+
+    /** Does a slice of compaction if there is call to, and returns whether it did. */
+    public boolean compact() {
+        if (!heap.wantsCompaction()) return false;
+        long startNs = around.loop().nanoTime();
+        heap.compact();
+        counters.slice(around.loop().nanoTime() - startNs);
+        return true;
+    }
+
+    public ShardStats stats(long requests) {
+        long residentBytes = heap.residentBytes() + state.residentBytes();
+        if (leader != null) residentBytes += leader.marker.residentBytes() + leader.local.residentBytes();
+        return new ShardStats(
+                heap.objects(),
+                heap.bytes(),
+                heap.allocated(),
+                counters.freedBySweeps,
+                counters.freedLocally,
+                residentBytes,
+                requests,
+                counters.marksSent,
+                counters.marksReceived,
+                counters.collectorNs,
+                counters.longestSliceNs,
+                counters.slowSlices);
+    }
+
+    public void write(Writer out) {
+        state.write(out.i64(counters.freedBySweeps).i64(counters.freedLocally));
+    }
+
+    public void read(Reader in) {
+        counters.freedBySweeps = in.i64();
+        counters.freedLocally = in.i64();
+        state.read(in);
+    }
+}

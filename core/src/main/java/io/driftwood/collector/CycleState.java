@@ -1,0 +1,159 @@
+package io.driftwood.collector;
+
+import io.driftwood.heap.Bitmap;
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.BitSet;
+import java.util.List;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * What a mark must not forget, and so is replicated: the same on every member, and changed only by the log. From it a
+ * new leader takes up the mark where the last one left it.
+ */
+final class CycleState {
+    private final Heap heap;
+    private final int maxOwed;
+
+    long cycle;
+    Phase phase = Phase.SWEPT;
+    Fence fence = Fence.NONE;
+
+    /** The shards that take part in this cycle. */
+    BitSet present = new BitSet();
+
+    /** This shard's objects that must be traced. */
+    final Bitmap seeds = new Bitmap();
+
+    /** Remote references that the barrier has caught, in order. */
+    LongArrayList owed = new LongArrayList();
+
+    final Bitmap bornSinceArm = new Bitmap();
+    final Bitmap bornSinceTrace = new Bitmap();
+
+    /** The horizon that this shard has taken and not forgotten (Q1, Q3). */
+    Horizon kept = Horizon.NONE;
+
+    /** Whether this cycle opens a horizon, and so frees nothing. */
+    boolean opening;
+
+    /** Q1: the objects born since the SWEEP of the cycle that opened the kept horizon. All others are old. */
+    private final Bitmap fresh = new Bitmap();
+
+    CycleState(Heap heap, int maxOwed) {
+        this.heap = heap;
+        this.maxOwed = maxOwed;
+    }
+
+    void born(int slot) {
+        if (!kept.isNone() && !(opening && phase != Phase.SWEPT)) fresh.set(slot);
+        if (phase.isOver()) return;
+        bornSinceArm.set(slot);
+        // G1. A deposed leader may have acknowledged a mark for this object, taking it for stale.
+        if (phase == Phase.ARMED) seeds.set(slot);
+        else bornSinceTrace.set(slot);
+    }
+
+    void died(int slot) {
+        seeds.clear(slot);
+    }
+
+    /**
+     * G1, the barrier: whether a reference that is removed from this holder must be kept. Without it a program could
+     * copy the only reference out of an unscanned object, after its report, and then erase the original.
+     *
+     * <p>It holds for scanned holders too, because their mark bits die with the leader. A holder born since TRACE is
+     * never scanned, and holds only what a program could reach after its report.
+     */
+    boolean guards(int holder) {
+        return phase.isMarking() && !bornSinceTrace.get(holder);
+    }
+
+    /** Puts a reference into seeds or owed. Returns whether it names an object here. */
+    boolean keep(long ref) {
+        if (heap.isLocal(ref)) return heap.contains(ref) && seed(Refs.slot(ref));
+        if (!present.get(Refs.shard(ref))) return false;
+        // G7: the cycle is given up, rather than the write refused.
+        if (owed.size() == maxOwed) end(Phase.GAVE_UP);
+        else owed.addLong(ref);
+        return false;
+    }
+
+    /** Returns whether the slot holds an object that can be traced. */
+    boolean seed(int slot) {
+        if (!heap.live().get(slot) || bornSinceTrace.get(slot)) return false;
+        seeds.set(slot);
+        return true;
+    }
+
+    void arm(Command.Arm arm) {
+        end(Phase.ARMED);
+        cycle = arm.cycle();
+        present = new BitSet();
+        for (int shard : arm.shards()) present.set(shard);
+        Horizon horizon = arm.horizon();
+        opening = horizon.id() == cycle;
+        if (opening || horizon.id() != kept.id()) {
+            kept = opening ? horizon : Horizon.NONE;
+            fresh.clearAll();
+        }
+        if (horizon.isNone() || opening) return;
+        // Q2: an absent party may hold any old object, and so anything that an old object leads to.
+        for (int word = 0; word < heap.words(); word++)
+            seeds.setWord(word, heap.live().word(word) & ~fresh.word(word));
+    }
+
+    /** Leaves the current cycle, for this phase. */
+    void end(Phase next) {
+        phase = next;
+        seeds.clearAll();
+        bornSinceArm.clearAll();
+        bornSinceTrace.clearAll();
+        owed = new LongArrayList();
+    }
+
+    /**
+     * L5: whether a local collection may free this object. An older one may be the target of a mark that is on its
+     * way. Freed, it would turn that mark into no work, and G5 would not wait for the references that it held.
+     */
+    boolean mayFreeLocally(int slot) {
+        return (freeableLocally(slot >>> 6) & 1L << slot) != 0;
+    }
+
+    long freeableLocally(int word) {
+        return switch (phase) {
+            case ARMED -> bornSinceArm.word(word);
+            case TRACING, SWEEPING -> bornSinceTrace.word(word);
+            case SWEPT, GAVE_UP -> -1;
+        };
+    }
+
+    long residentBytes() {
+        return seeds.sizeBytes()
+                + bornSinceArm.sizeBytes()
+                + bornSinceTrace.sizeBytes()
+                + fresh.sizeBytes()
+                + 8L * owed.size();
+    }
+
+    void write(Writer out) {
+        out.i64(cycle).code(phase).bool(opening).longs(present.toLongArray()).longs(owed.toLongArray());
+        fence.write(out);
+        kept.write(out);
+        for (Bitmap bits : List.of(seeds, bornSinceArm, bornSinceTrace, fresh)) bits.write(out);
+    }
+
+    void read(Reader in) {
+        cycle = in.i64();
+        phase = Phase.read(in);
+        opening = in.bool();
+        present = BitSet.valueOf(in.longs());
+        for (long ref : in.longs()) owed.addLong(ref);
+        fence = Fence.read(in);
+        kept = Horizon.read(in);
+        for (Bitmap bits : List.of(seeds, bornSinceArm, bornSinceTrace, fresh)) bits.read(in);
+    }
+}

@@ -1,0 +1,75 @@
+package io.driftwood.collector;
+
+import io.driftwood.heap.Bitmap;
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import java.util.Arrays;
+
+/** L2: the unexported objects that a leader has handed to one program, and that the program may still hold. */
+public final class Loans {
+    /** Beyond this they become exported, which is always safe, and the global mark deals with them. */
+    private static final int MAX_LOANS = 1 << 16;
+
+    private static final int SLOT_BITS = 26;
+
+    private final Heap heap;
+    private final Bitmap exported;
+
+    /** {@code number << 26 | slot}, where the number is that of the frame whose reply made the loan. */
+    private long[] lent = new long[16];
+
+    private int count;
+
+    /** What the program's latest notice said that it still held. */
+    private long[] held = {};
+
+    private long latestNotice = Long.MIN_VALUE;
+
+    Loans(Heap heap, Bitmap exported) {
+        this.heap = heap;
+        this.exported = exported;
+    }
+
+    public void lend(long ref, long number) {
+        int slot = Refs.slot(ref);
+        if (!heap.isLocal(ref) || exported.get(slot)) return;
+        if (count == MAX_LOANS) exportAll();
+        if (count == lent.length) lent = Arrays.copyOf(lent, 2 * count);
+        lent[count++] = number << SLOT_BITS | slot;
+    }
+
+    /** Takes the body of a NOTICE. Returns whether it exported anything, and so wants an acknowledgement. */
+    public boolean notice(long sequence, Reader in) {
+        long resolved = in.i64();
+        boolean exportAll = in.bool();
+        long[] stillHeld = in.longs();
+        long[] sent = in.longs();
+        if (stillHeld.length > Message.MAX_REFS) throw new MalformedException("a notice holds too much");
+        // Exports first. Once the loan ends, nothing else here knows that another shard points to the object.
+        if (exportAll) exportAll();
+        for (long ref : sent) if (heap.contains(ref)) exported.set(Refs.slot(ref));
+        if (sequence > latestNotice) {
+            latestNotice = sequence;
+            held = stillHeld;
+            // A later reply may have lent the object again, after the program wrote this notice.
+            int kept = 0;
+            for (int i = 0; i < count; i++) if (lent[i] >>> SLOT_BITS > resolved) lent[kept++] = lent[i];
+            count = kept;
+        }
+        return exportAll || sent.length > 0;
+    }
+
+    void exportAll() {
+        addTo(exported);
+        count = 0;
+        held = new long[0];
+    }
+
+    void addTo(Bitmap roots) {
+        for (int i = 0; i < count; i++) roots.set((int) lent[i] & Refs.MAX_SLOTS - 1);
+        for (long ref : held) if (heap.contains(ref)) roots.set(Refs.slot(ref));
+    }
+}

@@ -1,0 +1,162 @@
+package io.driftwood.collector;
+
+import io.driftwood.heap.Heap;
+import io.driftwood.platform.Alarm;
+import io.driftwood.platform.Loop;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's part in the global mark (G3 to G5).
+ *
+ * <p>G8. Whatever is marked here can be reached from the committed {@code seeds}, or from seeds that have been
+ * proposed, along local edges that still exist: the barrier seeds the target of every edge that goes. So a new leader
+ * finds it all again, and a mark for an object that is marked already needs no place in the log.
+ */
+final class Marker {
+    private final Heap heap;
+    private final CycleState state;
+    private final Proposer log;
+    private final Surroundings around;
+    private final Counters counters;
+    private final Tracer tracer;
+    private final MarkFilter filter;
+
+    /** Null unless this leader has marks for the current cycle. */
+    private @Nullable Outbox outbox;
+
+    private long work;
+
+    /** How much of {@code owed} has gone into the outbox, and how much of it dates from before the latest work. */
+    private int owedQueued;
+
+    private int owedDue;
+
+    Marker(Heap heap, CycleState state, Proposer log, Surroundings around, Counters counters) {
+        this.heap = heap;
+        this.state = state;
+        this.log = log;
+        this.around = around;
+        this.counters = counters;
+        this.tracer = new Tracer(heap, this::queue);
+        this.filter = new MarkFilter(around.settings().filterSize());
+    }
+
+    /** At TRACE, or when a new leader finds a mark under way. */
+    void begin() {
+        Loop loop = around.loop();
+        outbox = new Outbox(
+                heap.shard(),
+                state.cycle,
+                loop.random().nextLong(),
+                around.routes(),
+                around.settings().resendNs(),
+                counters,
+                loop.nanoTime());
+        filter.clear();
+        // Q1: a cycle that opens a horizon frees nothing, so it has nothing to trace.
+        tracer.begin(word -> state.opening ? 0 : state.seeds.word(word), state.bornSinceTrace::word);
+        owedQueued = 0;
+        // G5. The last leader may have done work whose marks it never sent, so all of owed is due again.
+        countWork();
+    }
+
+    void end() {
+        outbox = null;
+    }
+
+    private boolean isTracing() {
+        return outbox != null && state.phase == Phase.TRACING;
+    }
+
+    void born(int slot) {
+        if (outbox != null) tracer.marked.set(slot);
+    }
+
+    void seeded(int slot) {
+        if (isTracing()) tracer.shadeSlot(slot);
+    }
+
+    long markedWord(int word) {
+        return tracer.marked.word(word);
+    }
+
+    /**
+     * G5. An edge that is cut before its holder is scanned is owed before this work, and must be acknowledged. One
+     * that is cut later was seen by the scan. So marks owed after the latest work are not even sent, which is why
+     * traffic cannot keep a mark from ending.
+     */
+    private void countWork() {
+        work++;
+        owedDue = state.owed.size();
+    }
+
+    long work() {
+        return work;
+    }
+
+    boolean isQuiet() {
+        return outbox != null && isTracing() && !tracer.hasGrey() && owedQueued == owedDue && outbox.isEmpty();
+    }
+
+    /** The filter and the outbox are this leader's alone, so a repeat that is dropped still waits for the first (G4). */
+    private void queue(long ref) {
+        if (outbox != null && state.present.get(Refs.shard(ref)) && !filter.isRepeat(ref)) outbox.add(ref);
+    }
+
+    /** Does a slice of marking if there is any to do, and sends what is ready. Returns whether it did a slice. */
+    boolean slice(int budget, long nowNs, Alarm alarm) {
+        Outbox marks = outbox;
+        if (marks == null || !isTracing()) return false;
+        boolean scans = canScan(marks);
+        if (scans && tracer.hasGrey()) {
+            tracer.scan(budget);
+            countWork();
+        }
+        for (int stop = Math.min(owedDue, owedQueued + budget); scans && owedQueued < stop; owedQueued++) {
+            queue(state.owed.getLong(owedQueued));
+        }
+        if (!marks.isEmpty()) alarm.ringWithin(marks.send(!canScan(marks), nowNs), nowNs);
+        return scans;
+    }
+
+    private boolean canScan(Outbox marks) {
+        return !marks.isFull() && (tracer.hasGrey() || owedQueued < owedDue);
+    }
+
+    /**
+     * G4. Tracing starts at once, so a chain across shards advances at the speed of the network. Only the
+     * acknowledgement waits for the log: until then the sender is not quiet, and will tell the next leader.
+     */
+    void receive(long cycle, Reader refs, Runnable acknowledge) {
+        int count = refs.count(8);
+        if (count > Message.MAX_REFS) throw new MalformedException("too many marks in one frame");
+        if (cycle != state.cycle || !state.phase.isMarking()) return;
+        Writer record = Step.SEED.begin(log, 8 + 4 * count);
+        if (record == null) return;
+        record.i64(cycle);
+        boolean tracing = isTracing();
+        for (int left = count; left > 0; left--) {
+            long ref = refs.i64();
+            boolean isNew = tracing ? tracer.shade(ref) : heap.contains(ref) && !state.seeds.get(Refs.slot(ref));
+            if (isNew) record.i32(Refs.slot(ref));
+        }
+        log.endRecord();
+        counters.marksReceived += count;
+        log.afterApply(acknowledge);
+    }
+
+    void acknowledged(int destination, long cycle, long token) {
+        // G7: a mark of another cycle went into seeds that have been cleared since.
+        if (outbox != null && cycle == state.cycle)
+            outbox.acknowledge(destination, token, around.loop().nanoTime());
+    }
+
+    long residentBytes() {
+        return tracer.residentBytes();
+    }
+}

@@ -1,0 +1,199 @@
+package io.driftwood.collector;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** G4: one leader's marks for other shards in one cycle, batched by destination and resent until acknowledged. */
+final class Outbox {
+    private static final int BATCH_REFS = 2048;
+    private static final int BATCHES_IN_FLIGHT = 8;
+
+    /** Scanning pauses while so many marks are unacknowledged. Receiving never does, so there is no deadlock. */
+    private static final int MAX_REFS = 1 << 20;
+
+    /**
+     * A batch that is not full costs a packet and a commit all the same. In a large cluster the tail of a mark could
+     * send one to every shard in every turn, so they are rationed.
+     */
+    private static final long SHORT_BATCH_GAP_NS = 500_000;
+
+    private static final int SHORT_BATCH_BURST = 16;
+
+    private final int source;
+    private final long cycle;
+    private final Routes routes;
+    private final long resendNs;
+    private final Counters counters;
+    private @Nullable Destination[] byShard = {};
+    private final List<Destination> destinations = new ArrayList<>();
+
+    /** Those with marks to send, oldest first. */
+    private final ArrayDeque<Destination> waiting = new ArrayDeque<>();
+
+    private boolean hasFullBatch;
+    private int unacknowledged;
+    private long nextToken;
+    private long shortBatchesPaidToNs;
+    private long nextResendCheckNs;
+
+    private static final class Batch {
+        final long token;
+        final Writer frame;
+        final int countAt;
+        int refs;
+
+        Batch(long token, Writer frame) {
+            this.token = token;
+            this.frame = frame;
+            this.countAt = frame.reserve(4);
+        }
+    }
+
+    private static final class Destination {
+        final int shard;
+        final ArrayDeque<Batch> unsent = new ArrayDeque<>();
+        final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
+        boolean isWaiting;
+        long lastProgressNs;
+
+        Destination(int shard) {
+            this.shard = shard;
+        }
+    }
+
+    /** @param firstToken random, so that an acknowledgement meant for an earlier leader matches nothing */
+    Outbox(int source, long cycle, long firstToken, Routes routes, long resendNs, Counters counters, long nowNs) {
+        this.source = source;
+        this.cycle = cycle;
+        this.nextToken = firstToken;
+        this.routes = routes;
+        this.resendNs = resendNs;
+        this.counters = counters;
+        this.shortBatchesPaidToNs = nowNs - SHORT_BATCH_BURST * SHORT_BATCH_GAP_NS;
+        this.nextResendCheckNs = nowNs;
+    }
+
+    boolean isEmpty() {
+        return unacknowledged == 0;
+    }
+
+    boolean isFull() {
+        return unacknowledged >= MAX_REFS;
+    }
+
+    void add(long ref) {
+        int shard = Refs.shard(ref);
+        Destination to = shard < byShard.length ? byShard[shard] : null;
+        if (to == null) to = addDestination(shard);
+        Batch batch = to.unsent.peekLast();
+        if (batch == null || batch.refs == BATCH_REFS) batch = addBatch(to, batch == null ? 256 : 8 * BATCH_REFS + 32);
+        batch.frame.i64(ref);
+        hasFullBatch |= ++batch.refs == BATCH_REFS;
+        unacknowledged++;
+    }
+
+    private Destination addDestination(int shard) {
+        if (shard >= byShard.length) byShard = Arrays.copyOf(byShard, 2 * shard);
+        Destination to = new Destination(shard);
+        byShard[shard] = to;
+        destinations.add(to);
+        return to;
+    }
+
+    private Batch addBatch(Destination to, int capacity) {
+        long token = nextToken++;
+        Batch batch = new Batch(
+                token,
+                new Writer(capacity)
+                        .begin(Message.SHARD_MARK, to.shard)
+                        .u16(source)
+                        .i64(cycle)
+                        .i64(token));
+        to.unsent.add(batch);
+        enqueue(to);
+        return batch;
+    }
+
+    private void enqueue(Destination to) {
+        if (to.isWaiting) return;
+        to.isWaiting = true;
+        waiting.add(to);
+    }
+
+    void acknowledge(int shard, long token, long nowNs) {
+        Destination to = shard < byShard.length ? byShard[shard] : null;
+        if (to == null) return;
+        for (Iterator<Batch> batches = to.inFlight.iterator(); batches.hasNext(); ) {
+            Batch batch = batches.next();
+            if (batch.token != token) continue;
+            batches.remove();
+            unacknowledged -= batch.refs;
+            to.lastProgressNs = nowNs;
+            sendFullBatches(to, nowNs);
+            if (!to.unsent.isEmpty()) enqueue(to);
+            return;
+        }
+    }
+
+    /**
+     * @param drained whether no more marks are coming for now, so that short batches should go
+     * @return how soon to be called again even if nothing happens
+     */
+    long send(boolean drained, long nowNs) {
+        if (hasFullBatch) for (Destination to : destinations) sendFullBatches(to, nowNs);
+        hasFullBatch = false;
+        if (nowNs - nextResendCheckNs >= 0) resendOverdue(nowNs);
+        shortBatchesPaidToNs = Math.max(shortBatchesPaidToNs - nowNs, -SHORT_BATCH_BURST * SHORT_BATCH_GAP_NS) + nowNs;
+        while (drained && !waiting.isEmpty()) {
+            if (shortBatchesPaidToNs - nowNs > 0) return shortBatchesPaidToNs - nowNs;
+            Destination to = waiting.remove();
+            to.isWaiting = false;
+            // It is queued again when an acknowledgement comes, and its batch grows meanwhile.
+            if (to.unsent.isEmpty() || to.inFlight.size() > 1) continue;
+            sendFirst(to, nowNs);
+            shortBatchesPaidToNs += SHORT_BATCH_GAP_NS;
+        }
+        return resendNs / 2;
+    }
+
+    private void sendFullBatches(Destination to, long nowNs) {
+        while (!to.unsent.isEmpty()
+                && to.unsent.getFirst().refs == BATCH_REFS
+                && to.inFlight.size() < BATCHES_IN_FLIGHT) sendFirst(to, nowNs);
+    }
+
+    private void sendFirst(Destination to, long nowNs) {
+        Batch batch = to.unsent.remove();
+        Bytes.putI32(batch.frame.array(), batch.countAt, batch.refs);
+        if (to.inFlight.isEmpty()) to.lastProgressNs = nowNs;
+        to.inFlight.add(batch);
+        counters.marksSent += batch.refs;
+        transmit(to, batch);
+    }
+
+    private void resendOverdue(long nowNs) {
+        nextResendCheckNs = nowNs + resendNs / 4;
+        for (Destination to : destinations) {
+            if (to.inFlight.isEmpty() || nowNs - to.lastProgressNs < resendNs) continue;
+            to.lastProgressNs = nowNs;
+            for (Batch batch : to.inFlight) transmit(to, batch);
+            // In case the guess is dead: any other member will answer with a redirect, or as the new leader.
+            routes.toOthers(to.shard, link -> link.send(to.inFlight.getFirst().frame));
+        }
+    }
+
+    private void transmit(Destination to, Batch batch) {
+        Link link = routes.toLeader(to.shard);
+        if (link != null) link.send(batch.frame);
+    }
+}

@@ -1,0 +1,76 @@
+package io.driftwood.collector;
+
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Writer;
+
+/** G6: a leader puts what it left unmarked into the log, a stretch at a time, and every member frees the same. */
+final class Sweeper {
+    private static final int MAX_WORDS = 1024;
+    private static final int STRETCHES_IN_FLIGHT = 2;
+
+    private final Heap heap;
+    private final CycleState state;
+    private final Marker marker;
+    private final Proposer log;
+
+    /** The cycle that this leader has been told to sweep. */
+    private long cycle;
+
+    private int nextWord = -1;
+    private int inFlight;
+
+    Sweeper(Heap heap, CycleState state, Marker marker, Proposer log) {
+        this.heap = heap;
+        this.state = state;
+        this.marker = marker;
+        this.log = log;
+    }
+
+    void begin() {
+        if (cycle == state.cycle) return;
+        cycle = state.cycle;
+        nextWord = state.opening ? heap.words() : 0;
+    }
+
+    /** Proposes the next stretch, of about so many objects. Returns whether it did. */
+    boolean slice(int budget) {
+        if (nextWord < 0 || inFlight == STRETCHES_IN_FLIGHT) return false;
+        // A new ARM cancels an unfinished sweep: the mark bits are about to mean something else.
+        if (cycle != state.cycle || state.phase.isOver()) {
+            nextWord = -1;
+            return false;
+        }
+        int end = state.opening ? 0 : heap.words();
+        int scanLimit = Math.min(end, nextWord + 16 * MAX_WORDS);
+        while (nextWord < scanLimit && garbage(nextWord) == 0) nextWord++;
+        if (nextWord >= end) {
+            if (!proposeEnd(Phase.SWEPT)) return false;
+            nextWord = -1;
+            return true;
+        }
+        Writer record = Step.SWEEP.begin(log, 12 + 8 * MAX_WORDS);
+        if (record == null) return false;
+        record.i64(cycle).i32(nextWord);
+        for (int stop = Math.min(end, nextWord + MAX_WORDS); nextWord < stop && budget > 0; nextWord++) {
+            long word = garbage(nextWord);
+            record.i64(word);
+            budget -= Long.bitCount(word);
+        }
+        log.endRecord();
+        inFlight++;
+        log.afterApply(() -> inFlight--);
+        return true;
+    }
+
+    private long garbage(int word) {
+        return heap.live().word(word) & ~marker.markedWord(word) & ~state.bornSinceArm.word(word);
+    }
+
+    boolean proposeEnd(Phase outcome) {
+        Writer record = Step.END.begin(log, 9);
+        if (record == null) return false;
+        record.i64(state.cycle).code(outcome);
+        log.endRecord();
+        return true;
+    }
+}

@@ -1,0 +1,6 @@
+/**
+ * One shard's part in collection. {@link io.driftwood.collector.CycleState} is what every member keeps, through the
+ * log. Everything else belongs to a leader, and a new leader builds it afresh. The rules (G, L and Q) and the argument
+ * for them are in docs/collector.md.
+ */
+package io.driftwood.collector;

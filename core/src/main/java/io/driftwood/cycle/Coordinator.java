@@ -1,0 +1,222 @@
+package io.driftwood.cycle;
+
+import io.driftwood.collector.Answer;
+import io.driftwood.collector.CollectorSettings;
+import io.driftwood.collector.Command;
+import io.driftwood.collector.Fence;
+import io.driftwood.platform.Loop;
+import io.driftwood.wire.CycleStatus;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Reader;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one cycle after another, and decides who is absent from them. It lasts for one term of the directory. */
+public final class Coordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+    private final Registry registry;
+    private final Loop loop;
+    private final CollectorSettings settings;
+    private final Census census;
+    private final Pacer pacer;
+
+    private Horizon horizon = Horizon.NONE;
+    private @Nullable Cycle cycle;
+    private long latestCycle;
+    private long idleSinceNs;
+    private long begunAtNs;
+
+    /** Not before this: after a failure, so that a lasting cause does not make cycles spin. */
+    private long nextCycleNs;
+
+    private long nextOpeningNs;
+
+    /** Shards are being opened, or a cycle's number committed. */
+    private boolean isPreparing;
+
+    private boolean isStopped;
+
+    public Coordinator(Registry registry, Relay relay, Loop loop, CollectorSettings settings) {
+        this.registry = registry;
+        this.loop = loop;
+        this.settings = settings;
+        this.census = new Census(registry, relay, loop, settings);
+        this.pacer = new Pacer(settings, relay.routes());
+        this.idleSinceNs = loop.nanoTime();
+        this.nextCycleNs = idleSinceNs;
+        this.nextOpeningNs = idleSinceNs;
+        loop.schedule(0, this::tick);
+    }
+
+    private void tick() {
+        if (isStopped) return;
+        int[] open = registry.openShards();
+        long periodNs = pacer.censusPeriodNs(census.latest(open));
+        loop.schedule(Math.min(periodNs, settings.resendNs() / 4), this::tick);
+        if (cycle == null) {
+            census.tick(open, periodNs);
+            rest();
+            return;
+        }
+        // A program may be stuck on a shard that the cycle itself has nothing to ask just now.
+        boolean awaitsPrograms = cycle.stage == Cycle.Stage.ROOTS;
+        census.tick(awaitsPrograms ? open : new int[0], Math.max(periodNs, settings.absentNs() / 4));
+        if (IntStream.of(cycle.shards).anyMatch(census::isShardAbsent)
+                || IntStream.of(cycle.waitingForPrograms()).anyMatch(census::isProgramAbsent)) {
+            cycle.abandon();
+            failed("it is stuck on a party that is silent");
+        } else {
+            cycle.tick();
+        }
+    }
+
+    private void rest() {
+        if (isPreparing) return;
+        long nowNs = loop.nanoTime();
+        int[] present = IntStream.of(registry.openShards())
+                .filter(shard -> !census.isShardAbsent(shard))
+                .toArray();
+        if (registry.openingShards().length > 0 && nowNs - nextOpeningNs >= 0) openShards();
+        else if (present.length > 0 && nowNs - nextCycleNs >= 0 && pacer.isDue(census.latest(present), nowNs)) begin();
+    }
+
+    /** G7: new shards open between cycles, and learn the fence first, or an expired program could use them. */
+    private void openShards() {
+        isPreparing = true;
+        registry.confirm(() -> {
+            int[] opening = registry.openingShards();
+            Round round = census.ask(new Command.Open(registry.programs()), opening, _ -> 0, _ -> {});
+            round.repeatIfOlder(0, loop.nanoTime());
+            loop.schedule(settings.resendNs() / 2, () -> commitOpening(opening, round));
+        });
+    }
+
+    private void commitOpening(int[] opening, Round round) {
+        if (isStopped) return;
+        int[] silent = round.waitingFor();
+        int[] ready = IntStream.of(opening)
+                .filter(shard -> Arrays.binarySearch(silent, shard) < 0)
+                .toArray();
+        Runnable resume = () -> {
+            isPreparing = false;
+            nextOpeningNs = loop.nanoTime() + settings.resendNs() / 2;
+        };
+        if (ready.length == 0) resume.run();
+        else registry.open(ready, resume);
+    }
+
+    private void begin() {
+        Fence programs = registry.programs();
+        int[] absentShards = IntStream.of(registry.openShards())
+                .filter(census::isShardAbsent)
+                .toArray();
+        int[] absentPrograms =
+                IntStream.of(programs.live()).filter(census::isProgramAbsent).toArray();
+        // Q4: the horizon lasts only while the same parties are absent. One that has expired no longer counts.
+        int[] wereAbsent = IntStream.of(horizon.absentPrograms())
+                .filter(program -> !programs.excludes(program))
+                .toArray();
+        if (absentShards.length + absentPrograms.length == 0) {
+            horizon = Horizon.NONE;
+        } else if (!Arrays.equals(absentShards, horizon.absentShards()) || !Arrays.equals(absentPrograms, wereAbsent)) {
+            horizon = new Horizon(Registry.NEW_HORIZON, absentShards, absentPrograms);
+        }
+        isPreparing = true;
+        pacer.begun();
+        begunAtNs = loop.nanoTime();
+        registry.beginCycle(horizon, this::begun);
+    }
+
+    private void begun(long number) {
+        isPreparing = false;
+        latestCycle = number;
+        if (horizon.id() == Registry.NEW_HORIZON) {
+            horizon = new Horizon(number, horizon.absentShards(), horizon.absentPrograms());
+            LOG.info(
+                    "Collecting without shards {} and programs {}, which are silent",
+                    horizon.absentShards(),
+                    horizon.absentPrograms());
+        }
+        cycle = new Cycle(number, horizon, registry, census, loop, settings.resendNs(), new Cycle.Owner() {
+            @Override
+            public void armed(Map<Integer, Answer> answers) {
+                pacer.armed(answers, begunAtNs);
+            }
+
+            @Override
+            public void completed(Collection<Answer> answers) {
+                Coordinator.this.completed(answers);
+            }
+
+            @Override
+            public void failed(String why) {
+                Coordinator.this.failed(why);
+            }
+        });
+        cycle.start();
+    }
+
+    private void completed(Collection<Answer> answers) {
+        cycle = null;
+        idleSinceNs = loop.nanoTime();
+        pacer.ended(answers, idleSinceNs);
+        if (horizon.id() != latestCycle)
+            registry.completeCycle(latestCycle, horizon.isNone(), pacer.lastCycleNs() / 1_000_000);
+        rest();
+    }
+
+    private void failed(String why) {
+        LOG.debug("Cycle {} is abandoned: {}", latestCycle, why);
+        cycle = null;
+        horizon = Horizon.NONE;
+        idleSinceNs = loop.nanoTime();
+        nextCycleNs = idleSinceNs + settings.resendNs() / 4;
+        pacer.hurry();
+    }
+
+    /** Takes the body of a REPORTED frame. */
+    public void reported(int program, Reader body) {
+        long number = body.i64();
+        long keptHorizon = body.i64();
+        if (cycle != null) cycle.reported(program, number, keptHorizon);
+    }
+
+    /** Starts a cycle soon, after any that is under way. */
+    public void hurry() {
+        pacer.hurry();
+    }
+
+    public CycleStatus status() {
+        long lastCycleMs = pacer.lastCycleNs() / 1_000_000;
+        Horizon shown = horizon.id() == Registry.NEW_HORIZON ? Horizon.NONE : horizon;
+        if (cycle == null)
+            return new CycleStatus(
+                    latestCycle,
+                    "IDLE",
+                    (loop.nanoTime() - idleSinceNs) / 1_000_000,
+                    new int[0],
+                    new int[0],
+                    shown,
+                    lastCycleMs);
+        long phaseMs = (loop.nanoTime() - cycle.stageSinceNs) / 1_000_000;
+        return new CycleStatus(
+                latestCycle,
+                cycle.stage.name(),
+                phaseMs,
+                cycle.waitingForShards(),
+                cycle.waitingForPrograms(),
+                shown,
+                lastCycleMs);
+    }
+
+    public void stop() {
+        isStopped = true;
+        if (cycle != null) cycle.abandon();
+    }
+}

@@ -1,0 +1,110 @@
+package io.driftwood.cycle;
+
+import io.driftwood.collector.Answer;
+import io.driftwood.collector.CollectorSettings;
+import io.driftwood.wire.Routes;
+import java.util.Collection;
+import java.util.Map;
+
+/**
+ * Decides when the next cycle starts. A cycle costs the same however much it frees, so it starts as late as still keeps
+ * garbage within its bound and every shard clear of its limit.
+ */
+final class Pacer {
+    private static final long LONGEST_REST_NS = 60_000_000_000L;
+
+    /** Nothing shows that a program has let go of a reference, so cycles never stop. They only grow this much rarer. */
+    private static final int MOST_IDLE_BACKOFF = 4;
+
+    private final CollectorSettings settings;
+    private final Routes routes;
+
+    /** Each shard as it was at the last ARM. */
+    private Map<Integer, Answer> atArm = Map.of();
+
+    /** What the last cycle kept of the objects that there were at its ARM. */
+    private long liveObjects;
+
+    private long armedAtNs;
+    private long endedAtNs;
+    private long cycleNs;
+    private int idleBackoff = 1;
+    private boolean hurried = true;
+    private boolean lastCycleWasBusy;
+
+    Pacer(CollectorSettings settings, Routes routes) {
+        this.settings = settings;
+        this.routes = routes;
+    }
+
+    void hurry() {
+        hurried = true;
+    }
+
+    void begun() {
+        hurried = false;
+    }
+
+    void armed(Map<Integer, Answer> answers, long begunAtNs) {
+        lastCycleWasBusy = allocatedSinceArm(answers.values()) > 0;
+        atArm = answers;
+        armedAtNs = begunAtNs;
+    }
+
+    void ended(Collection<Answer> shards, long nowNs) {
+        endedAtNs = nowNs;
+        cycleNs = nowNs - armedAtNs;
+        liveObjects = objects(shards) - allocatedSinceArm(shards);
+        lastCycleWasBusy |= liveObjects != objects(atArm.values());
+        idleBackoff = lastCycleWasBusy ? 1 : Math.min(2 * idleBackoff, MOST_IDLE_BACKOFF);
+    }
+
+    long lastCycleNs() {
+        return cycleNs;
+    }
+
+    /** How often to look at the shards between cycles. It grows with the cluster, so that no node's share does. */
+    long censusPeriodNs(Collection<Answer> shards) {
+        boolean isBusy = lastCycleWasBusy || allocatedSinceArm(shards) > 0;
+        return Math.max(settings.idleCycleNs() / (isBusy ? 40 : 2), 2_000_000L * shards.size());
+    }
+
+    boolean isDue(Collection<Answer> shards, long nowNs) {
+        if (hurried) return true;
+        long allocated = allocatedSinceArm(shards);
+        long restNs =
+                Math.clamp(5 * cycleNs, settings.idleCycleNs(), Math.max(settings.idleCycleNs(), LONGEST_REST_NS));
+        if (nowNs - endedAtNs >= restNs * (allocated > 0 ? 1 : idleBackoff)) return true;
+        // Allocation goes on until the next sweep is over, at about the rate seen since the last ARM.
+        double growth = 1 + (1.25 * cycleNs + censusPeriodNs(shards)) / Math.max(1, nowNs - armedAtNs);
+        double garbage = objects(shards) - liveObjects + allocated * (growth - 1);
+        if (allocated >= settings.leastGarbage() && garbage >= liveObjects * settings.garbagePercent() / 100.0)
+            return true;
+        return shards.stream().anyMatch(shard -> isPressed(shard, growth, nowNs));
+    }
+
+    private boolean isPressed(Answer shard, double growth, long nowNs) {
+        long limitBytes = routes.limitBytes(shard.shard());
+        // A full shard refuses allocations, so it shows no rate. References may have been dropped all the same.
+        if (shard.bytes() > 0.9 * limitBytes && nowNs - endedAtNs >= Math.max(cycleNs, settings.idleCycleNs() / 10))
+            return true;
+        Answer before = atArm.get(shard.shard());
+        if (before == null || shard.allocated() == before.allocated() || shard.objects() == 0) return false;
+        double allocatedBytes = (double) (shard.allocated() - before.allocated()) * shard.bytes() / shard.objects();
+        // Start while there is room for all that was allocated since the last ARM to be allocated again, and more.
+        return shard.bytes() + allocatedBytes * growth >= 0.9 * limitBytes;
+    }
+
+    private long allocatedSinceArm(Collection<Answer> shards) {
+        long sum = 0;
+        for (Answer shard : shards) {
+            Answer before = atArm.get(shard.shard());
+            sum += shard.allocated() - (before == null ? 0 : before.allocated());
+        }
+        return sum;
+    }
+
+    private static long objects(Collection<Answer> shards) {
+        return shards.stream().mapToLong(Answer::objects).sum();
+    }
+}

@@ -1,0 +1,197 @@
+package io.driftwood.cycle;
+
+import io.driftwood.collector.Answer;
+import io.driftwood.collector.CollectorSettings;
+import io.driftwood.collector.Command;
+import io.driftwood.collector.Participant;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * G5: carries a command down to shards and their answers back, through a tree of two levels, so that the coordinator
+ * exchanges packets with only the square root of the nodes. Every node has one.
+ *
+ * <pre>
+ * ask:      0:u8 id:i64 command count:i32 (shard:u16 node:i32 verdictTerm:i64)...
+ * answers:  1:u8 id:i64 count:i32 (node:i32 answer)...
+ * </pre>
+ */
+public final class Relay {
+    /** A branch passes on what it has by then, so that one slow shard does not hide the others. */
+    private static final long GATHER_NS = 20_000_000;
+
+    private static final int MAX_QUESTIONS = 1024;
+
+    private final int node;
+    private final Loop loop;
+    private final Routes routes;
+    private final int directShards;
+    private final IntFunction<@Nullable Participant> ledShards;
+    private final Writer out = new Writer();
+
+    /** Who wants the answers to each question that has left this node, oldest first. */
+    private final LinkedHashMap<Long, Consumer<Reply>> questions = new LinkedHashMap<>();
+
+    /** From a random start, so that an answer to an earlier process's question is not taken for a fresh one. */
+    private long nextId;
+
+    /** @param node the one thought to lead the shard */
+    record Target(int shard, int node, long verdictTerm) {
+        void write(Writer out) {
+            out.u16(shard).i32(node).i64(verdictTerm);
+        }
+
+        static Target read(Reader in) {
+            return new Target(in.u16(), in.i32(), in.i64());
+        }
+    }
+
+    private record Reply(int node, Answer answer) {
+        void write(Writer out) {
+            answer.write(out.i32(node));
+        }
+
+        static Reply read(Reader in) {
+            return new Reply(in.i32(), Answer.read(in));
+        }
+    }
+
+    public Relay(
+            int node,
+            Loop loop,
+            Routes routes,
+            CollectorSettings settings,
+            IntFunction<@Nullable Participant> ledShards) {
+        this.node = node;
+        this.loop = loop;
+        this.routes = routes;
+        this.directShards = settings.directShards();
+        this.ledShards = ledShards;
+        this.nextId = loop.random().nextLong();
+    }
+
+    Routes routes() {
+        return routes;
+    }
+
+    /** Asks each shard's presumed leader, through the tree. Any answer was made after this call. */
+    void ask(Command command, List<Target> targets, Consumer<Answer> answers) {
+        if (targets.size() <= directShards) {
+            askEach(command, targets, reply -> answers.accept(reply.answer()));
+            return;
+        }
+        long id = register(reply -> answers.accept(reply.answer()));
+        List<Target> byNode =
+                targets.stream().sorted(Comparator.comparingInt(Target::node)).toList();
+        int width = (int) Math.ceil(Math.sqrt(targets.size()));
+        for (int from = 0; from < byNode.size(); from += width) {
+            List<Target> branch = byNode.subList(from, Math.min(from + width, byNode.size()));
+            // A different node each time, so that the work is shared and a dead one delays only some rounds.
+            int relay = branch.get(Math.floorMod(id, branch.size())).node();
+            if (relay == node) askEach(command, branch, reply -> answers.accept(reply.answer()));
+            else send(relay, id, command, branch);
+        }
+    }
+
+    /** Asks every member of each shard, with no relay between. For those that did not answer the first time. */
+    void askAgain(Command command, List<Target> targets, Consumer<Answer> answers) {
+        List<Target> members = new ArrayList<>();
+        for (Target target : targets) {
+            IntStream.concat(IntStream.of(target.node()), IntStream.of(routes.members(target.shard())))
+                    .distinct()
+                    .forEach(member -> members.add(new Target(target.shard(), member, target.verdictTerm())));
+        }
+        askEach(command, members, reply -> answers.accept(reply.answer()));
+    }
+
+    private void askEach(Command command, List<Target> targets, Consumer<Reply> replies) {
+        Map<Integer, List<Target>> remote = new TreeMap<>();
+        for (Target target : targets) {
+            if (target.node() != node) {
+                remote.computeIfAbsent(target.node(), _ -> new ArrayList<>()).add(target);
+                continue;
+            }
+            Participant shard = ledShards.apply(target.shard());
+            if (shard != null)
+                shard.command(command, target.verdictTerm(), answer -> deliver(new Reply(node, answer), replies));
+        }
+        if (remote.isEmpty()) return;
+        long id = register(replies);
+        remote.forEach((to, theirs) -> send(to, id, command, theirs));
+    }
+
+    private long register(Consumer<Reply> replies) {
+        if (questions.size() == MAX_QUESTIONS) questions.pollFirstEntry();
+        questions.put(nextId, replies);
+        return nextId++;
+    }
+
+    private void send(int to, long id, Command command, List<Target> targets) {
+        Link link = routes.toNode(to);
+        if (link == null) return;
+        command.write(out.begin(Message.CYCLE, Refs.DIRECTORY).bool(false).i64(id));
+        link.send(out.list(targets, Target::write));
+    }
+
+    private void deliver(Reply reply, Consumer<Reply> to) {
+        routes.redirect(reply.answer().shard(), reply.answer().term(), reply.node());
+        to.accept(reply);
+    }
+
+    /** Takes the body of a CYCLE frame. */
+    public void receive(Link from, Reader body) {
+        boolean isAnswer = body.bool();
+        long id = body.i64();
+        if (isAnswer) {
+            Consumer<Reply> asker = questions.get(id);
+            if (asker != null) for (Reply reply : body.list(Reply::read)) deliver(reply, asker);
+            return;
+        }
+        Command command = Command.read(body);
+        List<Target> targets = body.list(Target::read);
+        askEach(command, targets, new Gathering(from, id, targets.size()));
+    }
+
+    /** A branch's answers, on their way up in as few frames as may be. */
+    private final class Gathering implements Consumer<Reply> {
+        private final Link parent;
+        private final long id;
+        private final List<Reply> replies = new ArrayList<>();
+        private int awaited;
+
+        Gathering(Link parent, long id, int awaited) {
+            this.parent = parent;
+            this.id = id;
+            this.awaited = awaited;
+        }
+
+        @Override
+        public void accept(Reply reply) {
+            replies.add(reply);
+            if (--awaited <= 0) passOn();
+            else if (replies.size() == 1) loop.schedule(GATHER_NS, this::passOn);
+        }
+
+        private void passOn() {
+            if (replies.isEmpty()) return;
+            parent.send(
+                    out.begin(Message.CYCLE, Refs.DIRECTORY).bool(true).i64(id).list(replies, Reply::write));
+            replies.clear();
+        }
+    }
+}

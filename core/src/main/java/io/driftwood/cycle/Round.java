@@ -1,0 +1,63 @@
+package io.driftwood.cycle;
+
+import io.driftwood.collector.Answer;
+import io.driftwood.collector.Command;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+
+/** One command to a set of shards, repeated to the silent ones until each has answered once. */
+final class Round {
+    private final Relay relay;
+    private final Command command;
+    private final Map<Integer, Relay.Target> waiting = new TreeMap<>();
+    private final Consumer<Answer> heard;
+    private final Consumer<Map<Integer, Answer>> done;
+    private final Map<Integer, Answer> answers = new TreeMap<>();
+    private long askedAtNs;
+    private boolean isCancelled;
+
+    /**
+     * @param heard gets every answer as it comes
+     * @param done gets the first answer of each shard, once all have come
+     */
+    Round(Relay relay, Command command, Consumer<Answer> heard, Consumer<Map<Integer, Answer>> done) {
+        this.relay = relay;
+        this.command = command;
+        this.heard = heard;
+        this.done = done;
+    }
+
+    void start(int[] shards, IntToLongFunction verdictTerms, long nowNs) {
+        for (int shard : shards)
+            waiting.put(shard, new Relay.Target(shard, relay.routes().leader(shard), verdictTerms.applyAsLong(shard)));
+        askedAtNs = nowNs;
+        relay.ask(command, List.copyOf(waiting.values()), this::accept);
+    }
+
+    void repeatIfOlder(long ageNs, long nowNs) {
+        if (waiting.isEmpty() || isCancelled || nowNs - askedAtNs < ageNs) return;
+        askedAtNs = nowNs;
+        relay.askAgain(command, List.copyOf(waiting.values()), this::accept);
+    }
+
+    private void accept(Answer answer) {
+        heard.accept(answer);
+        // G5: an answer counts only for the round that asked for it, so all of one round come before all of the next.
+        if (isCancelled || waiting.remove(answer.shard()) == null) return;
+        answers.put(answer.shard(), answer);
+        if (waiting.isEmpty()) done.accept(answers);
+    }
+
+    int[] waitingFor() {
+        return isCancelled
+                ? new int[0]
+                : waiting.keySet().stream().mapToInt(Integer::intValue).toArray();
+    }
+
+    void cancel() {
+        isCancelled = true;
+    }
+}

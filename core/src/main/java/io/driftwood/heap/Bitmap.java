@@ -1,0 +1,76 @@
+package io.driftwood.heap;
+
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
+
+/** One bit for each slot. Unlike {@link java.util.BitSet} it gives out whole words, which is how sweeps work. */
+public final class Bitmap {
+    private long[] words = {};
+
+    public boolean get(int bit) {
+        int index = bit >>> 6;
+        return index < words.length && (words[index] & 1L << bit) != 0;
+    }
+
+    public void set(int bit) {
+        int index = bit >>> 6;
+        if (index >= words.length) grow(index);
+        words[index] |= 1L << bit;
+    }
+
+    public void clear(int bit) {
+        int index = bit >>> 6;
+        if (index < words.length) words[index] &= ~(1L << bit);
+    }
+
+    public long word(int index) {
+        return index < words.length ? words[index] : 0;
+    }
+
+    public void setWord(int index, long word) {
+        if (index >= words.length) grow(index);
+        words[index] = word;
+    }
+
+    private void grow(int index) {
+        words = Arrays.copyOf(words, index + index / 4 + 1);
+    }
+
+    public void clearAll() {
+        Arrays.fill(words, 0);
+    }
+
+    public void copyFrom(Bitmap other) {
+        if (words.length < other.words.length) words = new long[other.words.length];
+        System.arraycopy(other.words, 0, words, 0, other.words.length);
+        Arrays.fill(words, other.words.length, words.length, 0);
+    }
+
+    /** The first set bit at or after this one, or -1. */
+    public int next(int from) {
+        long mask = -1L << from;
+        for (int index = from >>> 6; index < words.length; index++, mask = -1) {
+            long word = words[index] & mask;
+            if (word != 0) return index * 64 + Long.numberOfTrailingZeros(word);
+        }
+        return -1;
+    }
+
+    public long sizeBytes() {
+        return 8L * words.length;
+    }
+
+    /** Equal sets give equal bytes, however they grew. */
+    public void write(Writer out) {
+        int used = words.length;
+        while (used > 0 && words[used - 1] == 0) used--;
+        int at = out.i32(used).reserve(8 * used);
+        for (int i = 0; i < used; i++) Bytes.putI64(out.array(), at + 8 * i, words[i]);
+    }
+
+    public void read(Reader in) {
+        words = in.longs();
+    }
+}

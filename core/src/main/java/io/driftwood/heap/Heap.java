@@ -1,0 +1,255 @@
+package io.driftwood.heap;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's objects. Callers turn a reference into a slot once, with {@link #contains}, and then work by slot. */
+public final class Heap {
+    private static final int COMPACTION_SLICE_BYTES = 256 << 10;
+
+    private final int shard;
+    private final Slots slots = new Slots();
+    private final Pages pages = new Pages();
+    private int epoch;
+    private long allocated;
+    private @Nullable Snapshot snapshot;
+
+    /** The next slot that compaction will look at, or -1 when there is none under way. */
+    private int compactionCursor = -1;
+
+    public Heap(int shard) {
+        this.shard = shard;
+    }
+
+    public int shard() {
+        return shard;
+    }
+
+    public boolean isLocal(long ref) {
+        return Refs.shard(ref) == shard;
+    }
+
+    public boolean contains(long ref) {
+        int slot = Refs.slot(ref);
+        return isLocal(ref)
+                && slot < slots.end()
+                && (slots.get(slot) & (Slots.LIVE | Slots.GENERATION)) == (Slots.LIVE | Refs.generation(ref));
+    }
+
+    public long refAt(int slot) {
+        return Refs.of(shard, slot, (int) (slots.get(slot) & Slots.GENERATION));
+    }
+
+    /** The slots that hold objects. Do not change it. */
+    public Bitmap live() {
+        return slots.live;
+    }
+
+    /** How many words of a {@link Bitmap} cover every slot. */
+    public int words() {
+        return (slots.end() + 63) / 64;
+    }
+
+    /** Where the object's image is until the heap next changes. A free slot looks like a blank object. */
+    public long address(int slot) {
+        return pages.address(place(slot));
+    }
+
+    private long place(int slot) {
+        return slots.get(slot) >>> Slots.PLACE_SHIFT;
+    }
+
+    public long header(int slot) {
+        return Memory.getLong(address(slot));
+    }
+
+    public long get(int slot, int offset) {
+        return Memory.getLong(address(slot) + offset);
+    }
+
+    /** As {@link Image#blobOffset}. */
+    public int blobOffset(int slot, int blob) {
+        long address = address(slot);
+        return blobOffset(address, Memory.getLong(address), blob);
+    }
+
+    private static int blobOffset(long address, long header, int blob) {
+        return Image.dataOffset(header) + (blob == 0 ? 0 : Memory.getInt(address + Image.endOffset(header, blob - 1)));
+    }
+
+    public void copyImage(int slot, Writer out) {
+        long address = address(slot);
+        long header = Memory.getLong(address);
+        int size = blobOffset(address, header, Image.blobs(header));
+        int at = out.reserve(size);
+        Memory.copyOut(address, out.array(), at, size);
+    }
+
+    public void copy(int slot, int offset, int bytes, Writer out) {
+        int at = out.reserve(bytes);
+        Memory.copyOut(address(slot) + offset, out.array(), at, bytes);
+    }
+
+    public boolean isFrozen(int slot) {
+        return (slots.get(slot) & Slots.FROZEN) != 0;
+    }
+
+    /** Makes a blank object. */
+    public long create() {
+        int slot = slots.nextFree();
+        beforeChange(slot);
+        allocated++;
+        return Refs.of(shard, slot, slots.occupy(slot, epoch));
+    }
+
+    public void put(int slot, int offset, long value) {
+        beforeChange(slot);
+        Memory.putLong(address(slot) + offset, value);
+    }
+
+    /** Gives the object a new image, which must be valid. */
+    public void replace(int slot, byte[] image, int at, int size) {
+        beforeChange(slot);
+        long entry = slots.get(slot);
+        long place = entry >>> Slots.PLACE_SHIFT;
+        int cellBytes = Image.type(Bytes.i64(image, at)) == Image.BLANK ? 0 : Pages.cellBytes(size);
+        if (cellBytes != pages.cellBytesAt(place)) {
+            pages.free(place);
+            place = cellBytes == 0 ? Pages.BLANK : pages.allocate(cellBytes);
+            slots.put(slot, entry & Slots.REPLICATED | place << Slots.PLACE_SHIFT);
+        }
+        if (cellBytes != 0) Memory.copyIn(image, at, pages.address(place), size);
+    }
+
+    public void setFrozen(int slot, boolean frozen) {
+        beforeChange(slot);
+        slots.put(slot, slots.get(slot) & ~Slots.FROZEN | (frozen ? Slots.FROZEN : 0));
+    }
+
+    public void free(int slot) {
+        long entry = slots.get(slot);
+        check((entry & (Slots.LIVE | Slots.FROZEN)) == Slots.LIVE, "T4: what is freed is live and not moving");
+        beforeChange(slot);
+        pages.free(entry >>> Slots.PLACE_SHIFT);
+        slots.vacate(slot);
+    }
+
+    private void beforeChange(int slot) {
+        if (snapshot != null) snapshot.save(slot);
+    }
+
+    public int epoch() {
+        return epoch;
+    }
+
+    public void raiseEpoch(int newEpoch) {
+        epoch = newEpoch;
+    }
+
+    public int objects() {
+        return slots.liveCount();
+    }
+
+    public long allocated() {
+        return allocated;
+    }
+
+    /** What the objects take. It is the same on every member, so a limit on it refuses the same requests on each. */
+    public long bytes() {
+        return pages.usedBytes() + (long) Slots.BYTES * slots.liveCount();
+    }
+
+    public boolean hasRoomToCreate(long limitBytes) {
+        return bytes() + Slots.BYTES <= limitBytes && !slots.isExhausted();
+    }
+
+    /** An object that does not grow always has room. */
+    public boolean hasRoomToReplace(int slot, int size, long limitBytes) {
+        int growth = Pages.cellBytes(size) - pages.cellBytesAt(place(slot));
+        return growth <= 0 || bytes() + growth <= limitBytes;
+    }
+
+    public long residentBytes() {
+        return pages.residentBytes() + slots.residentBytes();
+    }
+
+    public boolean wantsCompaction() {
+        return compactionCursor >= 0 || pages.wantsCompaction();
+    }
+
+    /** Moves a slice of objects out of sparse pages. */
+    public void compact() {
+        if (compactionCursor < 0) {
+            pages.beginCompaction();
+            compactionCursor = 0;
+        }
+        for (int cost = 0; cost < COMPACTION_SLICE_BYTES && compactionCursor < slots.end(); compactionCursor++) {
+            long from = place(compactionCursor);
+            cost += 32;
+            if (!pages.isEvacuating(from)) continue;
+            int cellBytes = pages.cellBytesAt(from);
+            long to = pages.allocate(cellBytes);
+            Memory.copy(pages.address(from), pages.address(to), cellBytes);
+            slots.put(compactionCursor, slots.get(compactionCursor) & Slots.REPLICATED | to << Slots.PLACE_SHIFT);
+            pages.free(from);
+            cost += cellBytes;
+        }
+        if (compactionCursor == slots.end()) {
+            compactionCursor = -1;
+            pages.endCompaction();
+        }
+    }
+
+    /** What a checkpoint needs before any slot. */
+    public void writeHead(Writer out) {
+        slots.writeHead(out.u8(epoch).i64(allocated));
+    }
+
+    public void readHead(Reader in) {
+        epoch = in.u8();
+        allocated = in.i64();
+        slots.readHead(in);
+    }
+
+    /** {@code slot:i32 entry:i32 [image]}. Free slots are written too, for their generations. */
+    public void writeSlot(int slot, Writer out) {
+        long entry = slots.get(slot);
+        out.i32(slot).i32((int) (entry & Slots.REPLICATED));
+        if ((entry & Slots.LIVE) != 0) copyImage(slot, out);
+    }
+
+    public void readSlot(Reader in) {
+        int slot = in.i32();
+        long entry = in.i32() & Slots.REPLICATED;
+        if (slot < 0 || slot >= slots.end() || slots.live.get(slot)) throw new MalformedException("bad slot " + slot);
+        slots.restore(slot, entry);
+        if ((entry & Slots.LIVE) != 0) replace(slot, in.array(), in.position(), Image.skip(in));
+    }
+
+    /** One past the highest slot ever used. */
+    public int slotCount() {
+        return slots.end();
+    }
+
+    /** Starts a snapshot of every slot as it is now, in place of any other. */
+    public Snapshot beginSnapshot() {
+        snapshot = new Snapshot(this);
+        return snapshot;
+    }
+
+    void end(Snapshot ended) {
+        if (snapshot == ended) snapshot = null;
+    }
+
+    public void close() {
+        pages.close();
+        slots.close();
+    }
+}

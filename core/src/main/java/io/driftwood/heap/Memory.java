@@ -1,0 +1,72 @@
+package io.driftwood.heap;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Raw memory from the C allocator. Nothing here checks bounds: every image is validated before it enters the heap, and
+ * every field number before it is used.
+ */
+public final class Memory {
+    private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final MethodHandle MALLOC =
+            link("malloc", FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
+    private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG));
+
+    private Memory() {}
+
+    // Not an Arena: a confined one cannot be closed by another thread, and closing a shared one stops every thread.
+    private static MethodHandle link(String name, FunctionDescriptor signature) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+    }
+
+    static long allocate(long bytes) {
+        long address;
+        try {
+            address = (long) MALLOC.invokeExact(bytes);
+        } catch (Throwable e) {
+            throw new IllegalStateException("malloc failed", e);
+        }
+        if (address == 0) throw new OutOfMemoryError("the machine has less memory than this node's limit");
+        return address;
+    }
+
+    static void free(long address) {
+        try {
+            FREE.invokeExact(address);
+        } catch (Throwable e) {
+            throw new IllegalStateException("free failed", e);
+        }
+    }
+
+    public static long getLong(long address) {
+        return ALL.get(LONG, address);
+    }
+
+    static int getInt(long address) {
+        return ALL.get(INT, address);
+    }
+
+    static void putLong(long address, long value) {
+        ALL.set(LONG, address, value);
+    }
+
+    static void copyIn(byte[] from, int at, long address, int bytes) {
+        MemorySegment.copy(from, at, ALL, ValueLayout.JAVA_BYTE, address, bytes);
+    }
+
+    static void copyOut(long address, byte[] to, int at, int bytes) {
+        MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, to, at, bytes);
+    }
+
+    static void copy(long from, long to, int bytes) {
+        MemorySegment.copy(ALL, from, ALL, to, bytes);
+    }
+}

@@ -1,0 +1,141 @@
+package io.driftwood.heap;
+
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
+
+/**
+ * The table that a reference indexes. Because of it an object can move or change size while its reference stays.
+ *
+ * <pre>
+ * | place: 36 | frozen: 1 | live: 1 | generation: 24 |       generation = | epoch: 4 | count: 20 |
+ * </pre>
+ *
+ * Which slot is given out next depends only on replicated state, so every member makes the same references.
+ */
+final class Slots {
+    static final int BYTES = 8;
+    static final long GENERATION = (1L << Refs.GENERATION_BITS) - 1;
+    static final long LIVE = 1L << Refs.GENERATION_BITS;
+    static final long FROZEN = LIVE << 1;
+    static final int PLACE_SHIFT = Refs.GENERATION_BITS + 2;
+
+    /** The part of an entry that is the same on every member. */
+    static final long REPLICATED = (1L << PLACE_SHIFT) - 1;
+
+    private static final int COUNT_BITS = 20;
+    private static final long LAST_COUNT = (1 << COUNT_BITS) - 1;
+    private static final int CHUNK_BITS = 13;
+
+    final Bitmap live = new Bitmap();
+
+    /** H1. A slot whose count has run out is never used again, so a stale reference cannot come to match. */
+    private final Bitmap retired = new Bitmap();
+
+    private long[] chunks = {};
+    private int end;
+    private int cursor;
+    private int liveCount;
+    private int retiredCount;
+
+    /** One past the highest slot ever used. */
+    int end() {
+        return end;
+    }
+
+    int liveCount() {
+        return liveCount;
+    }
+
+    boolean isExhausted() {
+        return liveCount + retiredCount == Refs.MAX_SLOTS;
+    }
+
+    long get(int slot) {
+        return Memory.getLong(address(slot));
+    }
+
+    void put(int slot, long entry) {
+        Memory.putLong(address(slot), entry);
+    }
+
+    private long address(int slot) {
+        return chunks[slot >>> CHUNK_BITS] + (long) BYTES * (slot & (1 << CHUNK_BITS) - 1);
+    }
+
+    /** Next fit. It goes round again only when an eighth of the table is free, which keeps searches short. */
+    int nextFree() {
+        while (true) {
+            long mask = -1L << cursor;
+            for (int index = cursor >>> 6; index << 6 < end; index++, mask = -1) {
+                long free = ~(live.word(index) | retired.word(index)) & mask;
+                if (free == 0) continue;
+                cursor = index * 64 + Long.numberOfTrailingZeros(free);
+                if (cursor < end) return cursor;
+                break;
+            }
+            if (end - liveCount - retiredCount <= end / 8 && end < Refs.MAX_SLOTS) break;
+            cursor = 0;
+        }
+        cursor = end;
+        extendTo(end + 1);
+        put(cursor, 0);
+        return cursor;
+    }
+
+    private void extendTo(int newEnd) {
+        end = newEnd;
+        while ((long) chunks.length << CHUNK_BITS < end) {
+            chunks = Arrays.copyOf(chunks, chunks.length + 1);
+            chunks[chunks.length - 1] = Memory.allocate(BYTES << CHUNK_BITS);
+        }
+    }
+
+    /**
+     * H2. A forced recovery may have lost allocations whose references are still held elsewhere. It raises the epoch,
+     * so that no generation given out afterwards can be one of theirs.
+     */
+    int occupy(int slot, int epoch) {
+        long generation = Math.max(get(slot) & GENERATION, (long) epoch << COUNT_BITS) + 1;
+        restore(slot, generation | LIVE);
+        return (int) generation;
+    }
+
+    void vacate(int slot) {
+        live.clear(slot);
+        liveCount--;
+        restore(slot, get(slot) & GENERATION);
+    }
+
+    /** Sets the entry of a slot that is not counted as live or retired yet. */
+    void restore(int slot, long entry) {
+        put(slot, entry);
+        if ((entry & LIVE) != 0) {
+            live.set(slot);
+            liveCount++;
+        } else if ((entry & LAST_COUNT) == LAST_COUNT) {
+            retired.set(slot);
+            retiredCount++;
+        }
+    }
+
+    void writeHead(Writer out) {
+        out.i32(end).i32(cursor);
+    }
+
+    void readHead(Reader in) {
+        extendTo(in.i32());
+        cursor = in.i32();
+    }
+
+    long residentBytes() {
+        return (long) BYTES * end + live.sizeBytes();
+    }
+
+    void close() {
+        for (long chunk : chunks) Memory.free(chunk);
+        chunks = new long[0];
+        end = 0;
+    }
+}

@@ -1,0 +1,144 @@
+package io.driftwood.shard;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.collector.Proposer;
+import io.driftwood.replication.Group;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's next log entry. Whatever arrives while the log is busy goes into it together. */
+final class Batch implements Proposer {
+    private static final int HEADER_BYTES = 17;
+    private static final int RECORD_HEADER_BYTES = 5;
+
+    /** A member applies an entry in one turn, so one is closed early rather than left to grow past this. */
+    private static final int TARGET_BYTES = 64 << 10;
+
+    /** Room that programs' writes leave for the collector, so that a flood of them cannot starve it. */
+    private static final int RESERVE_BYTES = 512 << 10;
+
+    private static final int MAX_WAITING_BYTES = 8 << 20;
+
+    private final Group group;
+    private final Routes routes;
+    private final LongSupplier clockMs;
+
+    /** Entries that are closed and wait for the log to take them. */
+    private final ArrayDeque<Writer> closed = new ArrayDeque<>();
+
+    private int closedBytes;
+    private Writer entry = newEntry();
+    private int recordAt;
+    private long proposed;
+    private long applied;
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+    private record Waiter(long entry, Runnable task) {}
+
+    Batch(Group group, Routes routes, LongSupplier clockMs) {
+        this.group = group;
+        this.routes = routes;
+        this.clockMs = clockMs;
+    }
+
+    private static Writer newEntry() {
+        Writer entry = new Writer(1024);
+        entry.reserve(HEADER_BYTES);
+        return entry;
+    }
+
+    @Override
+    public long term() {
+        return group.term();
+    }
+
+    @Override
+    public @Nullable Writer beginRecord(int bytes) {
+        return beginRecord(RecordKind.COLLECTOR, bytes);
+    }
+
+    @Nullable
+    Writer beginRecord(RecordKind kind, int bytes) {
+        int room = MAX_WAITING_BYTES - (kind == RecordKind.COLLECTOR ? 0 : RESERVE_BYTES);
+        if (closedBytes + entry.length() + bytes > room) return null;
+        if (!isEmpty() && entry.length() + bytes > TARGET_BYTES && !flush()) {
+            closed.add(entry);
+            closedBytes += entry.length();
+            entry = newEntry();
+        }
+        check(entry.length() + RECORD_HEADER_BYTES + bytes <= Group.MAX_ENTRY_BYTES, "a record fits in an entry");
+        recordAt = entry.code(kind).beginLength();
+        return entry;
+    }
+
+    @Override
+    public void endRecord() {
+        entry.endLength(recordAt);
+    }
+
+    /** Copies the rest of a frame into a record. Returns false if there is no room just now. */
+    boolean add(RecordKind kind, Reader body) {
+        Writer record = beginRecord(kind, body.remaining());
+        if (record == null) return false;
+        record.raw(body.array(), body.position(), body.remaining());
+        endRecord();
+        return true;
+    }
+
+    private boolean isEmpty() {
+        return entry.length() == HEADER_BYTES;
+    }
+
+    /** Proposes as much as the log will take. Returns whether nothing is left. */
+    boolean flush() {
+        while (!closed.isEmpty() && group.canPropose()) {
+            closedBytes -= closed.getFirst().length();
+            propose(closed.remove());
+        }
+        if (closed.isEmpty() && !isEmpty() && group.canPropose()) {
+            propose(entry);
+            entry = entry.array().length > 4 * TARGET_BYTES ? newEntry() : entry.truncate(HEADER_BYTES);
+        }
+        return closed.isEmpty() && isEmpty();
+    }
+
+    /** Proposes an entry for the sake of its header, unless one is on its way already. */
+    void proposeClock() {
+        if (flush() && applied == proposed && group.canPropose()) propose(entry);
+    }
+
+    private void propose(Writer next) {
+        byte[] bytes = next.array();
+        bytes[0] = (byte) group.epoch();
+        Bytes.putI64(bytes, 1, clockMs.getAsLong());
+        Bytes.putI64(bytes, 9, routes.limitBytes(group.id()));
+        group.propose(bytes, next.length());
+        proposed++;
+    }
+
+    @Override
+    public void afterApply(Runnable task) {
+        long last = proposed + closed.size() + (isEmpty() ? 0 : 1);
+        if (last == applied) task.run();
+        else waiters.add(new Waiter(last, task));
+    }
+
+    /** The next of this leader's entries has been applied. */
+    void applied() {
+        applied++;
+        check(applied <= proposed, "a leader applies only its own entries");
+        while (!waiters.isEmpty() && waiters.getFirst().entry() <= applied)
+            waiters.remove().task().run();
+    }
+
+    @Override
+    public void confirm(Runnable task) {
+        group.confirm(task);
+    }
+}

@@ -1,0 +1,141 @@
+package io.driftwood.shard;
+
+import io.driftwood.collector.Collector;
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.Collection;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+
+/**
+ * T4: the migrations that this shard is the source of. It drives them through its log, so a new leader carries on.
+ *
+ * <pre>
+ * MOVE      source:u16 id:i64 stage:u8 oldest:i64, then  SAVE: image   SHORTEN: home:i64 from:i64 to:i64   UNPIN: nothing
+ * MOVE_ACK  sender:u16 id:i64 stage:u8 copy:i64          (a null copy: the destination is full)
+ * </pre>
+ */
+final class Departures {
+    private static final int MAX_MOVES = 1024;
+
+    /** So that one unreachable destination cannot take every place. */
+    private static final int MAX_MOVES_TO_ONE_SHARD = 128;
+
+    private final Heap heap;
+    private final Collector collector;
+    private final TreeMap<Long, Move> moves = new TreeMap<>();
+    private long started;
+
+    /** Whether some move has reached a stage that the leader has not asked for yet. */
+    boolean hasNews;
+
+    Departures(Heap heap, Collector collector) {
+        this.heap = heap;
+        this.collector = collector;
+    }
+
+    /** Step 1. Returns false if too many are under way. */
+    boolean start(int slot, long home, int destination) {
+        long sameWay = moves.values().stream()
+                .filter(move -> move.destination == destination)
+                .count();
+        if (moves.size() == MAX_MOVES || sameWay == MAX_MOVES_TO_ONE_SHARD) return false;
+        // With the epoch, so that a forced recovery does not reuse the number of a move that it lost.
+        long id = (long) heap.epoch() << 48 | ++started;
+        moves.put(id, new Move(id, heap.refAt(slot), home, destination));
+        heap.setFrozen(slot, true);
+        // The copy will point to these from another shard, and no program will send a notice of that.
+        for (int field = Image.refs(heap.header(slot)) - 1; field >= 0; field--)
+            collector.export(heap.get(slot, Image.refOffset(field)));
+        hasNews = true;
+        return true;
+    }
+
+    Collection<Move> all() {
+        return moves.values();
+    }
+
+    void writeQuestion(Move move, Writer out) {
+        out.begin(Message.MOVE, move.peer())
+                .u16(heap.shard())
+                .i64(move.id)
+                .code(move.stage)
+                .i64(oldestTo(move.peer()));
+        switch (move.stage) {
+            case SAVE -> heap.copyImage(Refs.slot(move.object), out);
+            case SHORTEN -> out.i64(move.home).i64(move.object).i64(move.copy);
+            case UNPIN -> {}
+        }
+    }
+
+    /** The destination may forget moves below this (R5). Zero says nothing. */
+    private long oldestTo(int destination) {
+        for (Move move : moves.values()) if (move.destination == destination) return move.id;
+        return 0;
+    }
+
+    boolean awaits(long id, Move.Stage stage) {
+        Move move = moves.get(id);
+        return move != null && move.stage == stage;
+    }
+
+    void applyAnswer(Reader in) {
+        int sender = in.u16();
+        Move move = moves.get(in.i64());
+        if (move == null || move.stage != Move.Stage.read(in)) return;
+        // Q3: until now the frozen body held what the absent shard was told of.
+        if (collector.horizon().lacksShard(sender)) collector.forgetHorizon();
+        move.asked = false;
+        hasNews = true;
+        switch (move.stage) {
+            case SAVE -> saved(move, in.i64());
+            case SHORTEN -> move.stage = Move.Stage.UNPIN;
+            case UNPIN -> finish(move);
+        }
+    }
+
+    /** Step 3. */
+    private void saved(Move move, long copy) {
+        int slot = Refs.slot(move.object);
+        heap.setFrozen(slot, false);
+        if (copy == Refs.NULL) {
+            finish(move);
+            return;
+        }
+        // G1. The copy may have been born since TRACE, and then nothing else would lead the mark to these.
+        collector.removedAll(slot);
+        Writer forwarder =
+                new Writer().i64(Image.header(Image.FORWARDER, 1, 0, 0)).i64(copy);
+        heap.replace(slot, forwarder.array(), 0, forwarder.length());
+        move.copy = copy;
+        if (heap.isLocal(move.home)) Arrivals.shorten(heap, collector, move.home, move.object, copy);
+        move.stage = heap.isLocal(move.home) ? Move.Stage.UNPIN : Move.Stage.SHORTEN;
+    }
+
+    /** The end of step 4. */
+    private void finish(Move move) {
+        moves.remove(move.id);
+        collector.unpinned(move.object);
+    }
+
+    /**
+     * The destination may be saving the body at any time until the move ends. Were the object swept meanwhile, that
+     * would bring references to freed objects back to life.
+     */
+    void forEachPin(LongConsumer pin) {
+        for (Move move : moves.values()) pin.accept(move.object);
+    }
+
+    void write(Writer out) {
+        out.i64(started).list(moves.values(), Move::write);
+    }
+
+    void read(Reader in) {
+        started = in.i64();
+        for (Move move : in.list(Move::read)) moves.put(move.id, move);
+    }
+}

@@ -1,0 +1,339 @@
+package io.driftwood.shard;
+
+import io.driftwood.collector.Loans;
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Presence;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the requests of a frame, each wholly or not at all. {@link Op} gives the layout of each operation. */
+final class Interpreter {
+    /** Once a frame has read or rewritten this much, its remaining requests get BUSY, and other programs get a turn. */
+    private static final int FRAME_BUDGET_BYTES = 1 << 20;
+
+    private static final int MAX_RESERVE = 4096;
+    private static final int MAX_LISTED_ROOTS = 1024;
+    private static final int ABSENT = -1;
+    private static final Failure BUSY = new Failure(Outcome.BUSY);
+    private static final Failure CONFLICT = new Failure(Outcome.CONFLICT);
+
+    private final ShardState state;
+    private final Heap heap;
+    private final Mutator mutator;
+    private final Operands operands;
+    private final Results results;
+    private final Reader in = new Reader();
+
+    /** The slot of each object that this request has visited, or ABSENT. */
+    private int[] visits = new int[16];
+
+    private int visitCount;
+
+    /** The channels that have been sent to since the owner last cleared this. */
+    final LongArrayList sentTo = new LongArrayList();
+
+    Interpreter(ShardState state) {
+        this.state = state;
+        this.heap = state.heap;
+        this.mutator = state.mutator;
+        this.operands = new Operands(heap, mutator);
+        this.results = new Results(heap);
+    }
+
+    /** Checks that a frame divides into requests. What is wrong inside one fails only that request. */
+    static void checkFraming(Reader frame) {
+        if (frame.remaining() > Message.MAX_REQUEST_BYTES)
+            throw new MalformedException("a frame of requests is too long");
+        for (int count = 0; frame.hasMore(); count++) {
+            if (count == Message.MAX_REQUESTS) throw new MalformedException("a frame has too many requests");
+            frame.skip(frame.i32());
+        }
+    }
+
+    /** Appends an outcome for each request to the reply, and returns how many there were. */
+    int run(Reader frame, boolean mayWrite, Writer reply, long number, @Nullable Loans loans) {
+        results.beginFrame(reply, number, loans);
+        int budgetEnd = reply.length() + FRAME_BUDGET_BYTES;
+        int count = 0;
+        for (; frame.hasMore(); count++) {
+            in.slice(frame, frame.i32());
+            results.beginRequest();
+            try {
+                if (reply.length() > budgetEnd) throw BUSY;
+                runRequest(mayWrite);
+                results.endRequest();
+            } catch (Failure failure) {
+                fail(failure);
+            } catch (MalformedException e) {
+                fail(new Failure("malformed request: " + e.getMessage()));
+            }
+            budgetEnd -= mutator.finish();
+        }
+        return count;
+    }
+
+    private void fail(Failure failure) {
+        mutator.rollBack();
+        results.fail(failure);
+    }
+
+    private void runRequest(boolean mayWrite) {
+        operands.begin();
+        visitCount = 0;
+        for (boolean first = true; in.hasMore(); first = false) {
+            Op op = Op.read(in);
+            if (!op.writes()) read(op);
+            else if (mayWrite) write(op, first);
+            else throw new Failure(op + " was sent as a read");
+            results.checkSize();
+        }
+        operands.end();
+    }
+
+    private void read(Op op) {
+        switch (op) {
+            case READ -> results.image(visit(readable()));
+            case VISIT -> visit(readable());
+            case FOLLOW -> follow(in.u16(), in.i32());
+            case GET_REF -> results.ref(nextRef(readable()));
+            case GET_LONG -> results.plain().i64(nextLong(readable()));
+            case GET_BYTES -> {
+                int slot = readable();
+                results.blob(slot, blobField(slot));
+            }
+            case PROBE -> probe(in.i64());
+            case EXPECT_REF -> expect(nextRef(readable()) == operands.target(in));
+            case EXPECT_LONG -> expect(nextLong(readable()) == in.i64());
+            case GET_ROOT -> results.ref(state.pins.root(rootName()));
+            case LIST_ROOTS -> {
+                List<String> names = state.pins.namesAfter(in.string(), Math.clamp(in.i32(), 0, MAX_LISTED_ROOTS));
+                results.plain().list(names, (name, out) -> out.string(name));
+            }
+            default -> throw new AssertionError(op);
+        }
+    }
+
+    private void write(Op op, boolean first) {
+        switch (op) {
+            case ALLOCATE -> {
+                long ref = operands.nextNew();
+                operands.fill(Refs.slot(ref), in);
+                results.ref(ref);
+            }
+            case RESERVE -> reserve(in.u16());
+            case FILL -> fill(operands.target(in));
+            case GROW -> grow(writable(), in.i32(), in.i32(), in.i32());
+            case SET_REF, SWAP_REF, CAS_REF -> writeRef(op, writable());
+            case SET_LONG, SWAP_LONG, CAS_LONG, ADD -> writeLong(op, writable());
+            case SET_BYTES, SWAP_BYTES, CAS_BYTES -> writeBytes(op, writable());
+            case SWAP_ROOT, CAS_ROOT -> writeRoot(op, rootName());
+            case OPEN_CHANNEL -> {
+                long ref = operands.nextNew();
+                state.channels.open(ref, in.i32());
+                results.ref(ref);
+            }
+            case SEND -> {
+                long channel = operands.target(in);
+                state.channels.send(channel, operands.value(in));
+                sentTo.addLong(channel);
+            }
+            case TAKE -> readIfHere(state.channels.take(operands.target(in)));
+            case ISSUE_TICKET -> issueTicket(operands.target(in), in.i64(), in.i64());
+            case REDEEM_TICKET -> redeemTicket(in.i64());
+            case MIGRATE -> migrate(first, writable(), in.i64(), in.u16());
+            default -> throw new AssertionError(op);
+        }
+    }
+
+    private int readable() {
+        return mutator.readable(operands.target(in));
+    }
+
+    private int writable() {
+        long ref = operands.target(in);
+        int slot = mutator.writable(ref);
+        int type = Image.type(heap.header(slot));
+        if (type == Image.BLANK) throw new Failure(Refs.format(ref) + " is reserved, and has not been filled");
+        if (type > Image.MAX_USER_TYPE) throw new Failure(Refs.format(ref) + " is part of a channel");
+        return slot;
+    }
+
+    private int field(int slot, int count, String kind) {
+        int field = in.i32();
+        if (field >= 0 && field < count) return field;
+        throw new Failure(Refs.format(heap.refAt(slot)) + " has no " + kind + " field " + field + ": it has " + count);
+    }
+
+    private int refField(int slot) {
+        return field(slot, Image.refs(heap.header(slot)), "reference");
+    }
+
+    private int longOffset(int slot) {
+        long header = heap.header(slot);
+        return Image.longOffset(header, field(slot, Image.longs(header), "long"));
+    }
+
+    private int blobField(int slot) {
+        return field(slot, Image.blobs(heap.header(slot)), "byte");
+    }
+
+    private long nextRef(int slot) {
+        return mutator.getRef(slot, refField(slot));
+    }
+
+    private long nextLong(int slot) {
+        return heap.get(slot, longOffset(slot));
+    }
+
+    private static void expect(boolean holds) {
+        if (!holds) throw CONFLICT;
+    }
+
+    private int visit(int slot) {
+        if (visitCount == visits.length) visits = Arrays.copyOf(visits, 2 * visitCount);
+        visits[visitCount++] = slot;
+        return slot;
+    }
+
+    private void follow(int visit, int field) {
+        if (visit >= visitCount)
+            throw new Failure("the request follows an edge from visit " + visit + ", which it has not made");
+        int from = visits[visit];
+        boolean hasField = from != ABSENT && field >= 0 && field < Image.refs(heap.header(from));
+        readIfHere(hasField ? mutator.getRef(from, field) : Refs.NULL);
+    }
+
+    private void readIfHere(long ref) {
+        boolean isHere = heap.contains(ref) && Image.type(heap.header(Refs.slot(ref))) != Image.FORWARDER;
+        results.ref(ref);
+        results.plain().bool(isHere);
+        if (isHere) results.image(Refs.slot(ref));
+        visit(isHere ? Refs.slot(ref) : ABSENT);
+    }
+
+    private void probe(long ref) {
+        int slot = Refs.slot(ref);
+        Writer out = results.plain();
+        if (!heap.contains(ref)) out.code(Presence.GONE).i64(Refs.NULL);
+        else if (Image.type(heap.header(slot)) == Image.FORWARDER)
+            out.code(Presence.FORWARDED).i64(mutator.getRef(slot, 0));
+        else out.code(heap.isFrozen(slot) ? Presence.MOVING : Presence.HERE).i64(ref);
+    }
+
+    private void reserve(int count) {
+        if (count > MAX_RESERVE) throw new Failure("at most " + MAX_RESERVE + " objects can be reserved at once");
+        for (int i = 0; i < count; i++) results.ref(mutator.create());
+    }
+
+    private void fill(long ref) {
+        int slot = mutator.writable(ref);
+        if (Image.type(heap.header(slot)) != Image.BLANK)
+            throw new Failure(Refs.format(ref) + " has been filled already");
+        operands.fill(slot, in);
+    }
+
+    private void grow(int slot, int refs, int longs, int blobs) {
+        if (refs > Image.MAX_REFS || longs > Image.MAX_LONGS || blobs > Image.MAX_BLOBS)
+            throw new Failure("too many fields");
+        long old = heap.header(slot);
+        long header = Image.header(
+                Image.type(old),
+                Math.max(refs, Image.refs(old)),
+                Math.max(longs, Image.longs(old)),
+                Math.max(blobs, Image.blobs(old)));
+        if (header != old) mutator.grow(slot, header);
+    }
+
+    private void writeRef(Op op, int slot) {
+        int field = refField(slot);
+        long old = mutator.getRef(slot, field);
+        boolean matches = op != Op.CAS_REF || operands.target(in) == old;
+        long ref = operands.value(in);
+        if (matches) mutator.setRef(slot, field, ref);
+        if (op != Op.SET_REF) results.ref(old);
+    }
+
+    private void writeLong(Op op, int slot) {
+        int offset = longOffset(slot);
+        long old = heap.get(slot, offset);
+        boolean matches = op != Op.CAS_LONG || in.i64() == old;
+        long value = in.i64();
+        if (matches) mutator.setLong(slot, offset, op == Op.ADD ? old + value : value);
+        if (op != Op.SET_LONG) results.plain().i64(old);
+    }
+
+    private void writeBytes(Op op, int slot) {
+        int blob = blobField(slot);
+        Writer out = results.plain();
+        int oldAt = out.length() + 4;
+        if (op != Op.SET_BYTES) results.blob(slot, blob);
+        boolean matches = true;
+        if (op == Op.CAS_BYTES) {
+            int length = in.i32();
+            int at = in.skip(length);
+            matches = Arrays.equals(in.array(), at, at + length, out.array(), oldAt, out.length());
+        }
+        int length = in.i32();
+        int at = in.skip(length);
+        if (matches) mutator.setBlob(slot, blob, in.array(), at, length);
+    }
+
+    private String rootName() {
+        byte[] name = in.bytes();
+        if (name.length == 0 || name.length > Pins.MAX_NAME_BYTES)
+            throw new Failure("a root's name is 1 to " + Pins.MAX_NAME_BYTES + " bytes");
+        return new String(name, StandardCharsets.UTF_8);
+    }
+
+    private void writeRoot(Op op, String name) {
+        Pins pins = state.pins;
+        long old = pins.root(name);
+        boolean matches = op != Op.CAS_ROOT || operands.target(in) == old;
+        long ref = operands.value(in);
+        results.ref(old);
+        if (!matches || ref == old) return;
+        if (old == Refs.NULL && pins.rootCount() == Pins.MAX_ROOTS)
+            throw new Failure("there are " + Pins.MAX_ROOTS + " named roots already; keep more in a map");
+        state.collector.unpinned(old);
+        pins.setRoot(name, ref);
+        mutator.onRollback(() -> pins.setRoot(name, old));
+    }
+
+    private void issueTicket(long ref, long number, long lifeMs) {
+        if (!heap.contains(ref)) throw mutator.missing(ref);
+        if (lifeMs <= 0) throw new Failure("a ticket's life must be positive");
+        if (state.pins.ticket(number) != null) throw new Failure("that ticket exists already");
+        if (state.pins.ticketCount() == Pins.MAX_TICKETS) throw BUSY;
+        var ticket = new Pins.Ticket(number, ref, state.clockMs + Math.min(lifeMs, Long.MAX_VALUE / 2));
+        state.pins.add(ticket);
+        mutator.onRollback(() -> state.pins.remove(ticket));
+    }
+
+    private void redeemTicket(long number) {
+        Pins.Ticket ticket = state.pins.ticket(number);
+        if (ticket == null) throw new Failure(Outcome.NO_TICKET);
+        state.unpin(ticket);
+        mutator.onRollback(() -> state.pins.add(ticket));
+        results.ref(ticket.ref());
+    }
+
+    private void migrate(boolean first, int slot, long home, int destination) {
+        // Being alone, it cannot be followed by a failure, and so needs no undoing.
+        if (!first || in.hasMore()) throw new Failure("a migration must be alone in its request");
+        if (destination == heap.shard()) return;
+        if (destination == Refs.DIRECTORY || destination > Refs.MAX_SHARD)
+            throw new Failure("there is no shard " + destination);
+        if (!state.departures.start(slot, home, destination)) throw BUSY;
+    }
+}

@@ -1,0 +1,124 @@
+package io.driftwood.shard;
+
+import io.driftwood.collector.Leader;
+import io.driftwood.platform.Alarm;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.replication.Group;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+
+/** What a member does only while it leads. A new term starts with a new one, so nothing stale can linger. */
+final class Leadership {
+    /** While there are tickets the clock goes into the log this often, so that a failover loses little of it. */
+    private static final long CLOCK_PERIOD_MS = 5_000;
+
+    private final ShardState state;
+    private final Loop loop;
+    private final Routes routes;
+    private final long resendNs;
+    private final Alarm alarm;
+    private final long startNs;
+    private final long startClockMs;
+    private final Reader peek = new Reader();
+    private final Writer out = new Writer();
+    private long nextMoveCheckNs;
+
+    final Batch log;
+    final Leader collector;
+    final Service service;
+
+    Leadership(Group group, ShardState state, Interpreter interpreter, ShardContext context) {
+        this.state = state;
+        this.loop = context.loop();
+        this.routes = context.routes();
+        this.resendNs = context.settings().resendNs();
+        this.alarm = new Alarm(loop);
+        this.startNs = loop.nanoTime();
+        this.startClockMs = state.clockMs;
+        this.nextMoveCheckNs = startNs;
+        this.log = new Batch(group, routes, this::clockMs);
+        this.collector = state.collector.startLeading(log);
+        this.service = new Service(state, interpreter, log, collector);
+        for (Move move : state.departures.all()) move.asked = false;
+    }
+
+    private long clockMs() {
+        return startClockMs + (loop.nanoTime() - startNs) / 1_000_000;
+    }
+
+    void receive(Message type, Link from, Reader body) {
+        int shard = state.heap.shard();
+        peek.wrap(body.array(), body.position(), body.remaining());
+        int sender = peek.u16();
+        switch (type) {
+            case SHARD_MARK -> {
+                long cycle = peek.i64();
+                long token = peek.i64();
+                collector.receiveMarks(
+                        cycle,
+                        peek,
+                        () -> from.send(out.begin(Message.SHARD_MARK_ACK, sender)
+                                .u16(shard)
+                                .i64(cycle)
+                                .i64(token)));
+            }
+            case SHARD_MARK_ACK -> collector.marksAcknowledged(sender, peek.i64(), peek.i64());
+            case MOVE -> {
+                long id = peek.i64();
+                Move.Stage stage = Move.Stage.read(peek);
+                Arrivals.checkQuestion(peek.wrap(body.array(), body.position(), body.remaining()));
+                if (!log.add(RecordKind.MOVE, body)) return;
+                log.afterApply(() -> from.send(out.begin(Message.MOVE_ACK, sender)
+                        .u16(shard)
+                        .i64(id)
+                        .code(stage)
+                        .i64(state.arrivals.copy(sender, id))));
+            }
+            case MOVE_ACK -> {
+                boolean isAwaited = state.departures.awaits(peek.i64(), Move.Stage.read(peek));
+                peek.skip(8);
+                if (isAwaited) log.add(RecordKind.MOVE_ACK, body);
+            }
+            default -> throw new MalformedException(type + " is not for a shard");
+        }
+    }
+
+    boolean endTurn() {
+        service.endTurn();
+        // Before the slice, so that the requests of this turn do not wait for it.
+        log.flush();
+        boolean worked = collector.slice();
+        if (worked) log.flush();
+        if (!state.departures.all().isEmpty()) driveMoves(loop.nanoTime());
+        keepTime();
+        return worked;
+    }
+
+    private void driveMoves(long nowNs) {
+        if (!state.departures.hasNews && nowNs - nextMoveCheckNs < 0) return;
+        state.departures.hasNews = false;
+        nextMoveCheckNs = nowNs + resendNs / 2;
+        alarm.ringWithin(resendNs / 2, nowNs);
+        for (Move move : state.departures.all()) {
+            if (move.asked && nowNs - move.askedAtNs < resendNs) continue;
+            state.departures.writeQuestion(move, out);
+            Link link = routes.toLeader(move.peer());
+            if (link != null) link.send(out);
+            if (move.asked) routes.toOthers(move.peer(), other -> other.send(out));
+            move.asked = true;
+            move.askedAtNs = nowNs;
+        }
+    }
+
+    private void keepTime() {
+        Pins.Ticket next = state.pins.nextToEnd();
+        if (next == null) return;
+        long leftMs = Math.min(next.endMs() + 1, state.clockMs + CLOCK_PERIOD_MS) - clockMs();
+        if (leftMs <= 0) log.proposeClock();
+        else alarm.ringWithin(leftMs * 1_000_000, loop.nanoTime());
+    }
+}

@@ -1,0 +1,59 @@
+package io.driftwood.shard;
+
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+
+/** T4: one migration, as its source keeps it. */
+final class Move {
+    /** What the source is asking for, and asks again until its log has the answer. */
+    enum Stage {
+        /** The destination is to save a copy, pinned and exported. */
+        SAVE,
+        /** The object's home is to point straight at the copy. Only after a second move. */
+        SHORTEN,
+        /** The destination is to unpin the copy. */
+        UNPIN;
+
+        private static final Stage[] ALL = values();
+
+        static Stage read(Reader in) {
+            return in.oneOf(ALL);
+        }
+    }
+
+    final long id;
+    final long object;
+    final long home;
+    final int destination;
+    Stage stage = Stage.SAVE;
+    long copy;
+
+    /** Not replicated: whether and when this leader last asked. */
+    boolean asked;
+
+    long askedAtNs;
+
+    Move(long id, long object, long home, int destination) {
+        this.id = id;
+        this.object = object;
+        this.home = home;
+        this.destination = destination;
+    }
+
+    /** The shard that the current stage is addressed to. */
+    int peer() {
+        return stage == Stage.SHORTEN ? Refs.shard(home) : destination;
+    }
+
+    void write(Writer out) {
+        out.i64(id).i64(object).i64(home).u16(destination).code(stage).i64(copy);
+    }
+
+    static Move read(Reader in) {
+        Move move = new Move(in.i64(), in.i64(), in.i64(), in.u16());
+        move.stage = Stage.read(in);
+        move.copy = in.i64();
+        return move;
+    }
+}

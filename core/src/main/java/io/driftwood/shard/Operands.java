@@ -1,0 +1,90 @@
+package io.driftwood.shard;
+
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import java.util.Arrays;
+
+/** Reads the references in one request, turning names into the objects that it creates. */
+final class Operands {
+    private static final int MAX_NAMES = 1 << 16;
+
+    private final Heap heap;
+    private final Mutator mutator;
+
+    /** The object for each name. One that is used before its ALLOCATE is made then, blank. */
+    private long[] named = new long[16];
+
+    private int made;
+    private int allocated;
+
+    Operands(Heap heap, Mutator mutator) {
+        this.heap = heap;
+        this.mutator = mutator;
+    }
+
+    void begin() {
+        made = 0;
+        allocated = 0;
+    }
+
+    void end() {
+        if (made > allocated) throw new Failure("the request names an object that it does not create");
+    }
+
+    /** The blank object for the next ALLOCATE or OPEN_CHANNEL to fill. */
+    long nextNew() {
+        return make(allocated++);
+    }
+
+    private long make(int index) {
+        if (index >= MAX_NAMES) throw new Failure("a request creates at most " + MAX_NAMES + " objects");
+        if (index >= named.length) named = Arrays.copyOf(named, 2 * index);
+        while (made <= index) {
+            named[made] = mutator.create();
+            made++;
+        }
+        return named[index];
+    }
+
+    /** An object to operate on. */
+    long target(Reader in) {
+        long ref = in.i64();
+        if (!Refs.isName(ref)) return ref;
+        if (Refs.slot(ref) >= allocated) throw new Failure("the request uses an object before creating it");
+        return named[Refs.slot(ref)];
+    }
+
+    /** A reference to store. */
+    long value(Reader in) {
+        return resolve(in.i64());
+    }
+
+    /** Only this shard's references can be checked. A forged one to another shard fails when it is followed. */
+    private long resolve(long ref) {
+        if (Refs.isName(ref)) return make(Refs.slot(ref));
+        boolean isValid =
+                heap.isLocal(ref) ? heap.contains(ref) : ref == Refs.NULL || Refs.shard(ref) != Refs.DIRECTORY;
+        if (!isValid) throw mutator.missing(ref);
+        return ref;
+    }
+
+    /** Gives a blank object the image that comes next in the request. */
+    void fill(int slot, Reader in) {
+        int at = in.position();
+        int size = Image.skip(in);
+        byte[] image = in.array();
+        long header = Bytes.i64(image, at);
+        if (Image.type(header) > Image.MAX_USER_TYPE)
+            throw new Failure("type " + Image.type(header) + " is the runtime's");
+        mutator.fill(slot, image, at, size);
+        for (int field = 0; field < Image.refs(header); field++) {
+            long given = Bytes.i64(image, at + Image.refOffset(field));
+            long ref = resolve(given);
+            // Past the barrier and the undo log: what it replaces is a name, and undoing the fill undoes this.
+            if (ref != given) heap.put(slot, Image.refOffset(field), ref);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.driftwood.shard;
+
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Named roots and tickets: the roots that programs keep in a shard. */
+final class Pins {
+    static final int MAX_NAME_BYTES = 256;
+    static final int MAX_ROOTS = 1 << 14;
+    static final int MAX_TICKETS = 1 << 14;
+
+    private final TreeMap<String, Long> roots = new TreeMap<>();
+    private final Map<Long, Ticket> tickets = new HashMap<>();
+    private final TreeSet<Ticket> byEnd =
+            new TreeSet<>(Comparator.comparingLong(Ticket::endMs).thenComparingLong(Ticket::number));
+
+    /** @param endMs by the shard's clock */
+    record Ticket(long number, long ref, long endMs) {}
+
+    long root(String name) {
+        return roots.getOrDefault(name, Refs.NULL);
+    }
+
+    void setRoot(String name, long ref) {
+        if (ref == Refs.NULL) roots.remove(name);
+        else roots.put(name, ref);
+    }
+
+    int rootCount() {
+        return roots.size();
+    }
+
+    List<String> namesAfter(String name, int limit) {
+        return roots.tailMap(name, false).keySet().stream().limit(limit).toList();
+    }
+
+    @Nullable
+    Ticket ticket(long number) {
+        return tickets.get(number);
+    }
+
+    int ticketCount() {
+        return tickets.size();
+    }
+
+    void add(Ticket ticket) {
+        tickets.put(ticket.number(), ticket);
+        byEnd.add(ticket);
+    }
+
+    void remove(Ticket ticket) {
+        tickets.remove(ticket.number());
+        byEnd.remove(ticket);
+    }
+
+    @Nullable
+    Ticket nextToEnd() {
+        return byEnd.isEmpty() ? null : byEnd.first();
+    }
+
+    void forEach(LongConsumer pin) {
+        for (long ref : roots.values()) pin.accept(ref);
+        for (Ticket ticket : byEnd) pin.accept(ticket.ref());
+    }
+
+    void write(Writer out) {
+        out.list(roots.entrySet(), (root, to) -> to.string(root.getKey()).i64(root.getValue()));
+        out.list(
+                byEnd, (ticket, to) -> to.i64(ticket.number()).i64(ticket.ref()).i64(ticket.endMs()));
+    }
+
+    void read(Reader in) {
+        for (int left = in.count(12); left > 0; left--) roots.put(in.string(), in.i64());
+        for (int left = in.count(24); left > 0; left--) add(new Ticket(in.i64(), in.i64(), in.i64()));
+    }
+}

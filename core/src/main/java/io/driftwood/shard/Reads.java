@@ -1,0 +1,60 @@
+package io.driftwood.shard;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** R2: READ frames wait here until a majority has confirmed the leader, once for all that came in a turn. */
+final class Reads {
+    private static final int MAX_WAITING_BYTES = 8 << 20;
+
+    private final Batch log;
+    private final Server server;
+    private final ArrayDeque<Round> spare = new ArrayDeque<>();
+    private final Reader frame = new Reader();
+    private Round next = new Round();
+    private int waitingBytes;
+
+    interface Server {
+        void read(int program, Link from, Reader body);
+    }
+
+    private final class Round implements Runnable {
+        /** {@code program:i32 length:i32 body}, for each link. */
+        final Writer frames = new Writer();
+
+        final List<Link> links = new ArrayList<>();
+        final Reader in = new Reader();
+
+        @Override
+        public void run() {
+            waitingBytes -= frames.length();
+            in.wrap(frames.array(), 0, frames.length());
+            for (int i = 0; i < links.size(); i++) server.read(in.i32(), links.get(i), frame.slice(in, in.i32()));
+            links.clear();
+            if (frames.truncate(0).array().length <= 256 << 10 && spare.size() < 8) spare.add(this);
+        }
+    }
+
+    Reads(Batch log, Server server) {
+        this.log = log;
+        this.server = server;
+    }
+
+    /** Drops the frame if too many are waiting. The program will send it again. */
+    void add(int program, Link from, Reader body) {
+        if (waitingBytes + body.remaining() > MAX_WAITING_BYTES) return;
+        waitingBytes += 8 + body.remaining();
+        next.frames.i32(program).i32(body.remaining()).raw(body.array(), body.position(), body.remaining());
+        next.links.add(from);
+    }
+
+    void flush() {
+        if (next.links.isEmpty()) return;
+        log.confirm(next);
+        next = spare.isEmpty() ? new Round() : spare.remove();
+    }
+}

@@ -1,0 +1,75 @@
+package io.driftwood.shard;
+
+import io.driftwood.collector.Loans;
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a request's results. Every reference goes out through here, so that none leaves without a loan (L2). */
+final class Results {
+    private static final int MAX_BYTES = 5 << 19;
+
+    private final Heap heap;
+    private Writer out = new Writer(0);
+    private @Nullable Loans loans;
+    private long number;
+    private int requestAt;
+
+    Results(Heap heap) {
+        this.heap = heap;
+    }
+
+    /** @param lent null on a follower, which lends nothing */
+    void beginFrame(Writer reply, long frameNumber, @Nullable Loans lent) {
+        out = reply;
+        number = frameNumber;
+        loans = lent;
+    }
+
+    void beginRequest() {
+        requestAt = out.code(Outcome.OK).beginLength();
+    }
+
+    void endRequest() {
+        out.endLength(requestAt);
+    }
+
+    /** Replaces what the request has written so far. */
+    void fail(Failure failure) {
+        out.truncate(requestAt - 1).code(failure.outcome).bytes(failure.detail);
+    }
+
+    void checkSize() {
+        if (out.length() - requestAt > MAX_BYTES)
+            throw new Failure("the request's results are over " + MAX_BYTES + " bytes");
+    }
+
+    /** For what is not a reference that the program will hold. */
+    Writer plain() {
+        return out;
+    }
+
+    void ref(long ref) {
+        out.i64(ref);
+        if (loans != null) loans.lend(ref, number);
+    }
+
+    void image(int slot) {
+        int at = out.length();
+        heap.copyImage(slot, out);
+        if (loans == null) return;
+        byte[] image = out.array();
+        for (int field = Image.refs(Bytes.i64(image, at)) - 1; field >= 0; field--) {
+            loans.lend(Bytes.i64(image, at + Image.refOffset(field)), number);
+        }
+    }
+
+    void blob(int slot, int blob) {
+        int from = heap.blobOffset(slot, blob);
+        int length = heap.blobOffset(slot, blob + 1) - from;
+        heap.copy(slot, from, length, out.i32(length));
+    }
+}

@@ -1,0 +1,178 @@
+package io.driftwood.shard;
+
+import io.driftwood.collector.Leader;
+import io.driftwood.collector.Loans;
+import io.driftwood.platform.Link;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's dealings with programs during one term: what it lets into the log, and what it answers. */
+final class Service {
+    /** A program that leaves this much in replies unclaimed has its writes dropped until it claims some. */
+    private static final int MAX_UNCLAIMED_BYTES = 16 << 20;
+
+    private final int shard;
+    private final ShardState state;
+    private final Interpreter interpreter;
+    private final Batch log;
+    private final Leader collector;
+    private final Reads reads;
+    private final Watches watches;
+    private final Int2ObjectHashMap<Guest> guests = new Int2ObjectHashMap<>();
+    private final Reader peek = new Reader();
+    private Writer out = new Writer();
+    private int guestsAfterTidying;
+    long requests;
+
+    /** What this leader knows of a program beyond its {@link Session}. */
+    static final class Guest {
+        Link link;
+        long lastProposed;
+
+        Guest(Link link) {
+            this.link = link;
+        }
+    }
+
+    Service(ShardState state, Interpreter interpreter, Batch log, Leader collector) {
+        this.shard = state.heap.shard();
+        this.state = state;
+        this.interpreter = interpreter;
+        this.log = log;
+        this.collector = collector;
+        this.reads = new Reads(log, this::read);
+        this.watches = new Watches(shard, state.channels);
+    }
+
+    void receive(Message type, int program, Link from, Reader body) {
+        if (refuseIfFenced(program, from)) return;
+        switch (type) {
+            case READ -> {
+                Interpreter.checkFraming(peekPast(body, 16));
+                reads.add(program, from, body);
+            }
+            case WRITE -> write(program, from, body);
+            case NOTICE -> notice(program, from, body);
+            case MARK -> {
+                long cycle = body.i64();
+                long token = body.i64();
+                collector.receiveMarks(
+                        cycle,
+                        body,
+                        () -> from.send(
+                                out.begin(Message.MARK_ACK, shard).i64(cycle).i64(token)));
+            }
+            case WATCH -> watches.watch(body.i64(), from);
+            default -> throw new MalformedException(type + " is not for a shard");
+        }
+    }
+
+    private Reader peekPast(Reader body, int bytes) {
+        peek.wrap(body.array(), body.position(), body.remaining()).skip(bytes);
+        return peek;
+    }
+
+    /** T3: an expired program is told so, and never learns what has become of its objects. */
+    private boolean refuseIfFenced(int program, Link from) {
+        if (!state.collector.isFenced(program)) return false;
+        from.send(out.begin(Message.EXPIRED, shard).i32(program));
+        return true;
+    }
+
+    /** The leader has been confirmed since the frame came. */
+    private void read(int program, Link from, Reader body) {
+        if (refuseIfFenced(program, from)) return;
+        if (state.collector.horizon().lacksProgram(program)) {
+            // Q3: the reply may show a new object to an absent program, so the log must forget the horizon first.
+            byte[] frame = Arrays.copyOfRange(body.array(), body.position(), body.position() + body.remaining());
+            if (collector.proposeToForgetHorizon()) log.afterApply(() -> read(program, from, Reader.of(frame)));
+            return;
+        }
+        long number = body.i64();
+        body.skip(8);
+        requests += interpreter.run(
+                body, false, out.begin(Message.REPLY, shard).i64(number), number, collector.loansTo(program));
+        from.send(out);
+        if (out.length() > 1 << 20) out = new Writer();
+    }
+
+    private void write(int program, Link from, Reader body) {
+        long number = peekPast(body, 0).i64();
+        long resolved = peek.i64();
+        long previous = peek.i64();
+        Interpreter.checkFraming(peek);
+        Guest guest = guest(program, from);
+        Session session = state.sessions.get(program);
+        if (session != null && number <= session.lastWrite) {
+            // Q3 again. Applying a repeat forgets the horizon, and then answers it.
+            if (state.collector.horizon().lacksProgram(program)) propose(program, body);
+            else session.resend(number, from);
+            return;
+        }
+        // Keep repeats, and frames that have overtaken another, out of the log. The program sends them again.
+        long last = Math.max(guest.lastProposed, session == null ? 0 : session.lastWrite);
+        if (!Shard.isNext(number, previous, last, resolved)) return;
+        if (session != null && session.bytesAfter(resolved) > MAX_UNCLAIMED_BYTES) return;
+        if (propose(program, body)) guest.lastProposed = number;
+    }
+
+    private boolean propose(int program, Reader body) {
+        Writer record = log.beginRecord(RecordKind.WRITE, 4 + body.remaining());
+        if (record == null) return false;
+        record.i32(program).raw(body.array(), body.position(), body.remaining());
+        log.endRecord();
+        return true;
+    }
+
+    private Guest guest(int program, Link from) {
+        Guest guest = guests.get(program);
+        if (guest == null) {
+            if (guests.size() > 2 * guestsAfterTidying + 16) forgetFencedGuests();
+            guest = new Guest(from);
+            guests.put(program, guest);
+        }
+        guest.link = from;
+        return guest;
+    }
+
+    private void forgetFencedGuests() {
+        for (int program : List.copyOf(guests.keySet())) if (state.collector.isFenced(program)) guests.remove(program);
+        guestsAfterTidying = guests.size();
+    }
+
+    @Nullable
+    Link linkTo(int program) {
+        Guest guest = guests.get(program);
+        return guest == null ? null : guest.link;
+    }
+
+    Loans loansTo(int program) {
+        return collector.loansTo(program);
+    }
+
+    /** A frame of so many requests has been applied. */
+    void wrote(int count, LongArrayList channelsSentTo) {
+        requests += count;
+        collector.noteChange();
+        for (int i = 0; i < channelsSentTo.size(); i++) watches.wake(channelsSentTo.getLong(i));
+    }
+
+    private void notice(int program, Link from, Reader body) {
+        long sequence = body.i64();
+        collector.noteChange();
+        // L2. Were a deposed leader to acknowledge an export, the real one would never hear of it.
+        if (collector.loansTo(program).notice(sequence, body))
+            log.confirm(() -> from.send(out.begin(Message.NOTICE_ACK, shard).i64(sequence)));
+    }
+
+    void endTurn() {
+        reads.flush();
+    }
+}

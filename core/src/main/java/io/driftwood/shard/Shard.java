@@ -1,0 +1,178 @@
+package io.driftwood.shard;
+
+import io.driftwood.collector.Loans;
+import io.driftwood.collector.Participant;
+import io.driftwood.heap.Bitmap;
+import io.driftwood.platform.Link;
+import io.driftwood.replication.Group;
+import io.driftwood.replication.StateMachine;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.ShardStats;
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** One member's copy of a shard. */
+public final class Shard implements StateMachine {
+    private final Group group;
+    private final ShardContext context;
+    private final ShardState state;
+    private final Interpreter interpreter;
+    private final ShardCheckpoint.Loader loader;
+    private final Reader record = new Reader();
+    private @Nullable Leadership leadership;
+    private long requestsOfEarlierTerms;
+
+    public Shard(Group group, ShardContext context) {
+        this.group = group;
+        this.context = context;
+        this.state = new ShardState(group.id(), context);
+        this.interpreter = new Interpreter(state);
+        this.loader = new ShardCheckpoint.Loader(state);
+    }
+
+    /** Takes the body of a frame whose program and key have been checked. A member that does not lead ignores it. */
+    public void fromProgram(Message type, int program, Link from, Reader body) {
+        if (leadership != null) leadership.service.receive(type, program, from, body);
+    }
+
+    /** Takes the body of a frame from another shard. A member that does not lead ignores it. */
+    public void fromNode(Message type, Link from, Reader body) {
+        if (leadership != null) leadership.receive(type, from, body);
+    }
+
+    public Participant participant() {
+        return leadership == null ? (_, _, _) -> {} : leadership.collector;
+    }
+
+    /** Proposes what the turn has batched, and does a slice of collection. Returns whether there may be more to do. */
+    public boolean endTurn() {
+        return leadership != null && leadership.endTurn() || state.collector.compact();
+    }
+
+    @Override
+    public void apply(Reader entry) {
+        state.applyHeader(entry);
+        while (entry.hasMore()) {
+            RecordKind kind = RecordKind.read(entry);
+            record.slice(entry, entry.i32());
+            switch (kind) {
+                case WRITE -> applyWrite(record.i32(), record);
+                case MOVE -> state.arrivals.applyQuestion(record);
+                case MOVE_ACK -> state.departures.applyAnswer(record);
+                case COLLECTOR -> state.collector.apply(record);
+            }
+        }
+        if (leadership != null) leadership.log.applied();
+    }
+
+    private void applyWrite(int program, Reader frame) {
+        // G3: the fence may have been logged while this frame waited. The program is told when it asks again.
+        if (state.collector.isFenced(program)) return;
+        // Q3: the reply may show a new object to an absent program.
+        if (state.collector.horizon().lacksProgram(program)) state.collector.forgetHorizon();
+        Service service = leadership == null ? null : leadership.service;
+        Link link = service == null ? null : service.linkTo(program);
+        Session session = state.sessions.computeIfAbsent(program, _ -> new Session());
+        long number = frame.i64();
+        long resolved = frame.i64();
+        if (!isNext(number, frame.i64(), session.lastWrite, resolved)) {
+            if (link != null) session.resend(number, link);
+            return;
+        }
+        session.forget(resolved);
+        Loans loans = service == null ? null : service.loansTo(program);
+        int count = interpreter.run(frame, true, session.beginReply(group.id(), number), number, loans);
+        session.endReply(link);
+        if (service != null) service.wrote(count, interpreter.sentTo);
+        interpreter.sentTo.clear();
+    }
+
+    /**
+     * R5: a write runs once, and after its predecessor. A predecessor that the program has resolved has run, whatever
+     * this log says: after a forced recovery the log may have lost it.
+     */
+    static boolean isNext(long number, long previous, long last, long resolved) {
+        return number > last && previous <= Math.max(last, resolved);
+    }
+
+    @Override
+    public void startLeading() {
+        leadership = new Leadership(group, state, interpreter, context);
+    }
+
+    @Override
+    public void stopLeading() {
+        requestsOfEarlierTerms = requests();
+        leadership = null;
+        state.collector.stopLeading();
+    }
+
+    private long requests() {
+        return requestsOfEarlierTerms + (leadership == null ? 0 : leadership.service.requests);
+    }
+
+    @Override
+    public Checkpoint beginCheckpoint() {
+        return new ShardCheckpoint(state);
+    }
+
+    @Override
+    public void restore(Reader chunk) {
+        loader.load(chunk);
+    }
+
+    @Override
+    public long sizeBytes() {
+        return state.heap.bytes();
+    }
+
+    @Override
+    public void close() {
+        stopLeading();
+        state.heap.close();
+    }
+
+    public ShardStats stats() {
+        return state.collector.stats(requests());
+    }
+
+    public boolean contains(long ref) {
+        return state.heap.contains(ref);
+    }
+
+    /** Every object. This and the views that follow are for checkers, and take time in proportion to the shard. */
+    public long[] objects() {
+        Bitmap live = state.heap.live();
+        return IntStream.iterate(live.next(0), slot -> slot >= 0, slot -> live.next(slot + 1))
+                .mapToLong(state.heap::refAt)
+                .toArray();
+    }
+
+    /** The object's reference fields, nulls included. None if it is not here. */
+    public long[] edges(long ref) {
+        if (!contains(ref)) return new long[0];
+        long[] edges = new long[Image.refs(state.heap.header(Refs.slot(ref)))];
+        Arrays.setAll(edges, field -> state.mutator.getRef(Refs.slot(ref), field));
+        return edges;
+    }
+
+    public long[] pins() {
+        LongArrayList pins = new LongArrayList();
+        state.forEachPin(pins::addLong);
+        return pins.toLongArray();
+    }
+
+    /** The same on members that have applied the same entries. */
+    public long digest() {
+        Writer all = new Writer();
+        state.writeHead(all);
+        for (int slot = 0; slot < state.heap.slotCount(); slot++) state.heap.writeSlot(slot, all);
+        return state.entries << 32 | Arrays.hashCode(all.toArray()) & 0xFFFFFFFFL;
+    }
+}

@@ -1,0 +1,71 @@
+package io.driftwood.shard;
+
+import io.driftwood.heap.Snapshot;
+import io.driftwood.replication.StateMachine;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/**
+ * A shard at one instant. The head (sessions, pins, the cycle's state) is small and is copied at once. The objects are
+ * copied as the checkpoint is written, or just before they change.
+ */
+final class ShardCheckpoint implements StateMachine.Checkpoint {
+    private enum Chunk {
+        PART_OF_HEAD,
+        END_OF_HEAD,
+        SLOTS
+    }
+
+    private final Reader head;
+    private final Snapshot slots;
+
+    ShardCheckpoint(ShardState state) {
+        Writer bytes = new Writer(1024 + 32 * state.heap.words());
+        state.writeHead(bytes);
+        head = new Reader().wrap(bytes.array(), 0, bytes.length());
+        slots = state.heap.beginSnapshot();
+    }
+
+    @Override
+    public boolean writeChunk(Writer out, int targetBytes) {
+        // The last slot may be as large as an object can be, and the chunk must still fit.
+        int target = Math.clamp(targetBytes, 1, 1 << 20);
+        if (!head.hasMore()) return slots.write(out.code(Chunk.SLOTS), target);
+        int length = Math.min(target, head.remaining());
+        int at = head.skip(length);
+        out.code(head.hasMore() ? Chunk.PART_OF_HEAD : Chunk.END_OF_HEAD).raw(head.array(), at, length);
+        return true;
+    }
+
+    @Override
+    public int backlogBytes() {
+        return slots.backlogBytes();
+    }
+
+    @Override
+    public void abandon() {
+        slots.abandon();
+    }
+
+    /** Loads the chunks of a checkpoint into an empty shard. */
+    static final class Loader {
+        private final ShardState state;
+        private Writer head = new Writer();
+
+        Loader(ShardState state) {
+            this.state = state;
+        }
+
+        void load(Reader chunk) {
+            Chunk kind = chunk.oneOf(Chunk.values());
+            if (kind == Chunk.SLOTS) {
+                while (chunk.hasMore()) state.heap.readSlot(chunk);
+                return;
+            }
+            head.raw(chunk.array(), chunk.position(), chunk.remaining());
+            if (kind == Chunk.PART_OF_HEAD) return;
+            state.readHead(new Reader().wrap(head.array(), 0, head.length()));
+            head = new Writer();
+        }
+    }
+}

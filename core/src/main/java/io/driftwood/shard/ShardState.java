@@ -1,0 +1,106 @@
+package io.driftwood.shard;
+
+import io.driftwood.collector.Collector;
+import io.driftwood.collector.Fence;
+import io.driftwood.collector.Owner;
+import io.driftwood.collector.Surroundings;
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+
+/** All that a shard replicates. Only applying an entry changes it. */
+final class ShardState implements Owner {
+    private static final int TICKETS_ENDED_PER_ENTRY = 256;
+
+    final Heap heap;
+    final Collector collector;
+    final Mutator mutator;
+    final Channels channels;
+    final Pins pins = new Pins();
+    final Departures departures;
+    final Arrivals arrivals;
+    final Map<Integer, Session> sessions = new TreeMap<>();
+    private final Witness witness;
+
+    /**
+     * Each leader carries this on from the last entry by its own monotonic clock. So it may lose time but never gains
+     * any, and no step of a wall clock can end a ticket early.
+     */
+    long clockMs;
+
+    long entries;
+
+    ShardState(int id, ShardContext context) {
+        witness = context.witness();
+        heap = new Heap(id);
+        collector = new Collector(heap, this, new Surroundings(context.loop(), context.routes(), context.settings()));
+        mutator = new Mutator(heap, collector);
+        channels = new Channels(heap, mutator);
+        departures = new Departures(heap, collector);
+        arrivals = new Arrivals(heap, collector, mutator);
+    }
+
+    void applyHeader(Reader entry) {
+        entries++;
+        witness.applying(heap.shard(), entries, entry.array(), entry.position(), entry.remaining());
+        int epoch = entry.u8();
+        if (epoch > heap.epoch()) {
+            heap.raiseEpoch(epoch);
+            collector.giveUpCycle();
+        }
+        clockMs = Math.max(clockMs, entry.i64());
+        mutator.setLimit(entry.i64());
+        for (int i = 0; i < TICKETS_ENDED_PER_ENTRY; i++) {
+            Pins.Ticket ticket = pins.nextToEnd();
+            if (ticket == null || ticket.endMs() >= clockMs) break;
+            unpin(ticket);
+        }
+    }
+
+    void unpin(Pins.Ticket ticket) {
+        pins.remove(ticket);
+        collector.unpinned(ticket.ref());
+    }
+
+    @Override
+    public void forEachPin(LongConsumer pin) {
+        pins.forEach(pin);
+        departures.forEachPin(pin);
+        arrivals.forEachPin(pin);
+    }
+
+    @Override
+    public void fenced(Fence fence) {
+        sessions.keySet().removeIf(fence::excludes);
+    }
+
+    @Override
+    public void freeing(long ref, boolean locally) {
+        witness.freeing(ref, locally);
+    }
+
+    /** Everything but the heap's slots. */
+    void writeHead(Writer out) {
+        heap.writeHead(out.i64(entries).i64(clockMs));
+        collector.write(out);
+        pins.write(out);
+        departures.write(out);
+        arrivals.write(out);
+        out.i32(sessions.size());
+        sessions.forEach((program, session) -> session.write(out.i32(program)));
+    }
+
+    void readHead(Reader in) {
+        entries = in.i64();
+        clockMs = in.i64();
+        heap.readHead(in);
+        collector.read(in);
+        pins.read(in);
+        departures.read(in);
+        arrivals.read(in);
+        for (int left = in.count(16); left > 0; left--) sessions.put(in.i32(), Session.read(in));
+    }
+}
