@@ -25,8 +25,6 @@ final class Interpreter {
     private static final int MAX_RESERVE = 4096;
     private static final int MAX_LISTED_ROOTS = 1024;
     private static final int ABSENT = -1;
-    private static final Failure BUSY = new Failure(Outcome.BUSY);
-    private static final Failure CONFLICT = new Failure(Outcome.CONFLICT);
 
     private final ShardState state;
     private final Heap heap;
@@ -70,7 +68,7 @@ final class Interpreter {
             in.slice(frame, frame.i32());
             results.beginRequest();
             try {
-                if (reply.length() > budgetEnd) throw BUSY;
+                if (reply.length() > budgetEnd) throw new Failure(Outcome.BUSY);
                 runRequest(mayWrite);
                 results.endRequest();
             } catch (Failure failure) {
@@ -197,7 +195,7 @@ final class Interpreter {
     }
 
     private static void expect(boolean holds) {
-        if (!holds) throw CONFLICT;
+        if (!holds) throw new Failure(Outcome.CONFLICT);
     }
 
     private int visit(int slot) {
@@ -314,7 +312,7 @@ final class Interpreter {
         if (!heap.contains(ref)) throw mutator.missing(ref);
         if (lifeMs <= 0) throw new Failure("a ticket's life must be positive");
         if (state.pins.ticket(number) != null) throw new Failure("that ticket exists already");
-        if (state.pins.ticketCount() == Pins.MAX_TICKETS) throw BUSY;
+        if (state.pins.ticketCount() == Pins.MAX_TICKETS) throw new Failure(Outcome.BUSY);
         var ticket = new Pins.Ticket(number, ref, state.clockMs + Math.min(lifeMs, Long.MAX_VALUE / 2));
         state.pins.add(ticket);
         mutator.onRollback(() -> state.pins.remove(ticket));
@@ -334,6 +332,6 @@ final class Interpreter {
         if (destination == heap.shard()) return;
         if (destination == Refs.DIRECTORY || destination > Refs.MAX_SHARD)
             throw new Failure("there is no shard " + destination);
-        if (!state.departures.start(slot, home, destination)) throw BUSY;
+        if (!state.departures.start(slot, home, destination)) throw new Failure(Outcome.BUSY);
     }
 }
