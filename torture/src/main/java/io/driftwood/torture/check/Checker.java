@@ -1,0 +1,42 @@
+package io.driftwood.torture.check;
+
+import io.driftwood.torture.record.Call;
+import io.driftwood.torture.record.History;
+import io.driftwood.torture.record.Loads;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs every check on one round's record after another, and keeps only totals between them. */
+public final class Checker {
+    private final Timing timing = new Timing();
+    private final long clockErrorUs;
+
+    /** @param clockErrorUs how far apart the clocks of the registers' callers may be; 0 on one machine */
+    public Checker(long clockErrorUs) {
+        this.clockErrorUs = clockErrorUs;
+    }
+
+    public List<Violation> check(History history) {
+        List<Violation> violations = new ArrayList<>();
+        for (String load : List.of(Loads.REGISTER, Loads.REPLAN)) {
+            for (List<Call> calls : history.byKey(load))
+                RegisterCheck.check(calls, clockErrorUs).ifPresent(violations::add);
+        }
+        for (List<Call> calls : history.byKey(Loads.COUNTER))
+            CounterCheck.check(calls).ifPresent(violations::add);
+        for (List<Call> calls : history.byKey(Loads.MAIL))
+            ChannelCheck.check(calls).ifPresent(violations::add);
+        violations.addAll(ShellCheck.check(history));
+        violations.addAll(OutcomeCheck.check(history));
+        violations.addAll(GarbageCheck.check(history));
+        violations.addAll(timing.check(history));
+        // Torture itself notices a node that died, or a cluster that never recovered, and writes it down.
+        for (Call seen : history.of(Loads.WATCH, "broken"))
+            violations.add(new Violation(Promise.valueOf(seen.key()), seen.note()));
+        return violations;
+    }
+
+    public Timing timing() {
+        return timing;
+    }
+}

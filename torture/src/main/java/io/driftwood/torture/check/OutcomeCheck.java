@@ -1,0 +1,92 @@
+package io.driftwood.torture.check;
+
+import io.driftwood.torture.record.Call;
+import io.driftwood.torture.record.Clock;
+import io.driftwood.torture.record.History;
+import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Checks each call by itself: that it ended in a way that is allowed, and in time. */
+public final class OutcomeCheck {
+    /** The deadline that torture's programs ask of the client. */
+    public static final long DEADLINE_MS = 2_000;
+
+    /** Their lease: longer than a 10 s pause, and short enough for some of them to expire. */
+    public static final long LEASE_MS = 14_000;
+
+    /** For the program's own threads to be scheduled. */
+    private static final long SLACK_US = 500_000;
+
+    private final List<Call> faults;
+    private final Hiccups hiccups;
+    private final List<Violation> violations = new ArrayList<>();
+
+    private OutcomeCheck(History history) {
+        faults = history.of(Loads.FAULT);
+        hiccups = new Hiccups(history);
+    }
+
+    public static List<Violation> check(History history) {
+        OutcomeCheck check = new OutcomeCheck(history);
+        List<Call> blackouts = history.of(Loads.WATCH, "unreachable");
+        for (Call call : history.calls()) {
+            if (!Loads.callsCluster(call.load())) continue;
+            check.outcome(call);
+            check.deadline(call);
+            for (Call blackout : blackouts) check.unreachable(call, blackout);
+        }
+        return check.violations;
+    }
+
+    private void outcome(Call call) {
+        switch (call.outcome()) {
+            case FREED -> add(Promise.NEVER_FREED, "a held reference was reported freed", call);
+            case WRONG -> add(Promise.NEVER_FREED, "an object did not hold what was put in it", call);
+            case ERROR -> add(Promise.OUTCOMES, "a call ended in an error that no promise allows", call);
+            case UNKNOWN -> {
+                if (call.op().equals("read")) add(Promise.REFUSAL, "a read ended in \"unknown\"", call);
+            }
+            case EXPIRED -> {
+                if (disturbedUs(call.end()) < LEASE_MS * 1000 - 3 * Clock.SECOND_US)
+                    add(Promise.LEASES, "a program expired though nothing had kept it silent for its lease", call);
+            }
+            case PENDING, DONE, REFUSED -> {}
+        }
+    }
+
+    /** For how long some fault was in force, in the two leases before an instant. */
+    private long disturbedUs(long instant) {
+        long covered = instant - 2 * LEASE_MS * 1000;
+        long total = hiccups.cpuUs(covered, instant);
+        for (Call fault : faults) {
+            long end = Math.min(fault.latest(), instant);
+            total += Math.max(0, end - Math.max(covered, fault.start()));
+            covered = Math.max(covered, end);
+        }
+        return total;
+    }
+
+    private void deadline(Call call) {
+        long overUs = call.waited() - DEADLINE_MS * 1000 - SLACK_US;
+        // A replan is several calls, each with its own deadline.
+        if (overUs <= 0 || call.load().equals(Loads.REPLAN)) return;
+        for (Call fault : faults) {
+            boolean stopped = fault.op().contains("pause") && fault.key().equals(call.who());
+            if (stopped && call.waitedDuring(fault.start(), fault.latest())) return;
+        }
+        if (overUs > hiccups.cpuUs(call.start(), call.start() + call.waited()))
+            add(Promise.REFUSAL, "a call waited " + call.waited() / 1000 + " ms, past its deadline", call);
+    }
+
+    private void unreachable(Call call, Call blackout) {
+        boolean inside = call.start() > blackout.start() && call.end() < blackout.end();
+        if (inside && call.shard() == blackout.shard() && call.outcome() == Outcome.DONE)
+            add(Promise.REFUSAL, "a shard with no majority running answered", blackout, call);
+    }
+
+    private void add(Promise promise, String what, Call... witnesses) {
+        violations.add(new Violation(promise, what, witnesses));
+    }
+}

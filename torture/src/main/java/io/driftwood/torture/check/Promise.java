@@ -1,0 +1,27 @@
+package io.driftwood.torture.check;
+
+/** The promises, in the order in which docs/guarantees.md numbers them. */
+public enum Promise {
+    DURABLE("a confirmed write survives"),
+    LINEARIZABLE("each object is linearizable"),
+    NEVER_FREED("nothing reachable is reclaimed"),
+    PROMPT("garbage goes within three complete cycles"),
+    PAUSELESS("collection pauses no program over 5 ms"),
+    REFUSAL("an unreachable object gives a refusal in time"),
+    NO_FREEZE("a paused node freezes nobody else"),
+    RECOVERY("nodes come back and catch up"),
+    OUTCOMES("a refused call never happens, and no call happens twice"),
+    CHANNELS("messages arrive once and in order"),
+    OUTAGE("collection goes on through an outage"),
+    LEASES("only a silent program expires");
+
+    private final String words;
+
+    Promise(String words) {
+        this.words = words;
+    }
+
+    public String title() {
+        return "promise " + (ordinal() + 1) + " (" + words + ")";
+    }
+}

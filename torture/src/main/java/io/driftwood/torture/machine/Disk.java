@@ -1,0 +1,91 @@
+package io.driftwood.torture.machine;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * One node's disk. With the right to mount, it is a file system of its own on a loop device, which can be stalled,
+ * filled, and made to lose its unsynced writes. Otherwise it is a plain directory.
+ */
+public final class Disk implements AutoCloseable {
+    private static final String SIZE = "3G";
+
+    private final Path home;
+    private final Path image;
+    private final Path mountPoint;
+    private final Path oldCopy;
+    private final boolean mounted;
+
+    Disk(Path home, boolean tryToMount) {
+        this.home = home;
+        image = home.resolve("disk.img");
+        mountPoint = Os.makeDirectory(home.resolve("disk"));
+        oldCopy = home.resolve("old-data");
+        mounted = tryToMount
+                && Os.succeeds("truncate", "-s", SIZE, image)
+                && Os.succeeds("mkfs.ext4", "-q", "-m0", "-N", "20000", "-J", "size=16", image)
+                && Os.succeeds("mount", "-o", "loop,noinit_itable", image, mountPoint);
+    }
+
+    public boolean isMounted() {
+        return mounted;
+    }
+
+    Path data() {
+        return mountPoint.resolve("data");
+    }
+
+    /** This and the next three are for a node that is not running. */
+    public void erase() {
+        Os.delete(data());
+    }
+
+    public void keepCopy() {
+        Os.delete(oldCopy);
+        Os.run("cp", "-a", Os.makeDirectory(data()), oldCopy);
+    }
+
+    public void restoreCopy() {
+        erase();
+        Os.run("cp", "-a", oldCopy, data());
+        Os.run("sync", "-f", data());
+        Os.delete(oldCopy);
+    }
+
+    public void losePower() {
+        Os.dropUnsyncedWrites(mountPoint);
+        Os.run("umount", mountPoint);
+        Os.run("mount", "-o", "loop,noinit_itable", image, mountPoint);
+    }
+
+    /** Every write waits until {@link #thaw}. */
+    public void freeze() {
+        Os.run("fsfreeze", "--freeze", mountPoint);
+    }
+
+    /** Does nothing unless it is frozen. */
+    public void thaw() {
+        if (mounted) Os.succeeds("fsfreeze", "--unfreeze", mountPoint);
+    }
+
+    /** Takes whatever space is free. The command fails when that runs out, and keeps what it took. */
+    void fill() {
+        Os.succeeds("fallocate", "-l", SIZE, mountPoint.resolve("filler"));
+    }
+
+    void makeRoom() {
+        Os.delete(mountPoint.resolve("filler"));
+    }
+
+    /** Leaves the node's data in a plain directory, for a post-mortem. */
+    void salvage(Path to) {
+        if (Files.exists(data())) Os.succeeds("cp", "-a", data(), to);
+    }
+
+    @Override
+    public void close() {
+        thaw();
+        if (mounted) Os.succeeds("umount", "--lazy", mountPoint);
+        Os.delete(home);
+    }
+}

@@ -1,0 +1,152 @@
+package io.driftwood.torture.machine;
+
+import io.driftwood.torture.record.Clock;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The network. Each node advertises an address that the switchboard answers, and the switchboard copies bytes to and
+ * from the node's real one, under whatever rules are in force. It needs no privileges.
+ */
+public final class Switchboard {
+    private static final int RETRANSMIT_MS = 200;
+
+    private final Callers callers = new Callers();
+    private final List<Rule> rules = new CopyOnWriteArrayList<>();
+
+    /** What happens to bytes on their way. */
+    public sealed interface Trouble {
+        /** They wait, and arrive late when the cut heals, as with TCP; or then the connection is reset. */
+        record Cut(boolean resetAfter) implements Trouble {}
+
+        record Delay(int maxMs) implements Trouble {}
+
+        /** Loss, as it looks from above TCP: stalls for retransmission, and now and then a broken connection. */
+        record Loss(double chance) implements Trouble {}
+    }
+
+    /** It applies to bytes from any process in one set to any in the other, whichever opened the connection. */
+    public record Rule(Set<String> from, Set<String> to, Trouble trouble) {}
+
+    public void impose(List<Rule> more) {
+        rules.addAll(more);
+    }
+
+    public void lift(List<Rule> imposed) {
+        imposed.forEach(rules::remove);
+    }
+
+    void introduce(String name, Process process) {
+        callers.add(name, process);
+    }
+
+    /** Answers for a node until the result is closed. After that, callers are refused, as by a dead process. */
+    Closeable answer(String node, InetSocketAddress advertised, InetSocketAddress real) {
+        try {
+            ServerSocket listener = new ServerSocket();
+            listener.setReuseAddress(true);
+            listener.bind(advertised, 256);
+            Thread.ofPlatform().daemon().name("answer-" + node).start(() -> accept(listener, node, real));
+            return listener;
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't listen on " + advertised, e);
+        }
+    }
+
+    private void accept(ServerSocket listener, String node, InetSocketAddress real) {
+        while (!listener.isClosed()) {
+            try {
+                Connection connection = new Connection(listener.accept(), node);
+                Thread.ofPlatform().daemon().start(() -> connection.run(real));
+            } catch (IOException e) {
+                Clock.sleepMs(1); // closed, or out of descriptors for the moment
+            }
+        }
+    }
+
+    private final class Connection {
+        private final long acceptedAtNs = System.nanoTime();
+        private final Socket near;
+        private final Socket far = new Socket();
+        private final String node;
+        private volatile @Nullable String caller;
+
+        Connection(Socket near, String node) {
+            this.near = near;
+            this.node = node;
+        }
+
+        void run(InetSocketAddress real) {
+            try {
+                far.connect(real, 30_000);
+                near.setTcpNoDelay(true);
+                far.setTcpNoDelay(true);
+            } catch (IOException e) {
+                hangUp();
+                return;
+            }
+            Thread.ofPlatform().daemon().start(() -> copy(far, near));
+            copy(near, far);
+        }
+
+        private void copy(Socket source, Socket sink) {
+            byte[] buffer = new byte[128 << 10];
+            try {
+                InputStream in = source.getInputStream();
+                OutputStream out = sink.getOutputStream();
+                for (int length = in.read(buffer); ; length = in.read(buffer)) {
+                    // The end of the stream is held up like any byte: across a cut, nobody hears of a crash.
+                    if (!rules.isEmpty() && !suffer(source == near) || length < 0) break;
+                    out.write(buffer, 0, length);
+                }
+                hangUp();
+            } catch (IOException e) {
+                hangUp();
+            }
+        }
+
+        /** Holds the bytes up as the rules say. False if the connection is to break instead. */
+        private boolean suffer(boolean towardsNode) {
+            String other = caller;
+            if (other == null) caller = other = callers.of(near, acceptedAtNs);
+            if (other.equals(Callers.NOBODY)) return false;
+            ThreadLocalRandom random = ThreadLocalRandom.current();
+            for (Rule rule : rules) {
+                if (!rule.from().contains(towardsNode ? other : node)) continue;
+                if (!rule.to().contains(towardsNode ? node : other)) continue;
+                switch (rule.trouble()) {
+                    case Trouble.Cut(boolean resetAfter) -> {
+                        while (rules.contains(rule)) Clock.sleepMs(5);
+                        return !resetAfter && suffer(towardsNode);
+                    }
+                    case Trouble.Delay(int maxMs) -> Clock.sleepMs(random.nextInt(maxMs + 1));
+                    case Trouble.Loss(double chance) -> {
+                        if (random.nextDouble() < chance / 5) return false;
+                        if (random.nextDouble() < chance) Clock.sleepMs(RETRANSMIT_MS);
+                    }
+                }
+            }
+            return true;
+        }
+
+        private void hangUp() {
+            try (near;
+                    far) {
+                caller = Callers.NOBODY;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.driftwood.torture.record;
+
+import java.util.Set;
+
+/** The values of {@link Call#load}. */
+public final class Loads {
+    /** {@code read}, {@code write}, {@code swap} and {@code cas} of values that are never repeated. */
+    public static final String REGISTER = "register";
+
+    /** {@code add} of one, and {@code read}. */
+    public static final String COUNTER = "counter";
+
+    /** A register for each order, whose value is its plan: {@code read} and {@code cas}. */
+    public static final String REPLAN = "replan";
+
+    /** {@code send} and {@code take} on channels. */
+    public static final String MAIL = "mail";
+
+    /** The shell game: {@code put}, {@code pick} and {@code swap} of peas. */
+    public static final String SHELL = "shell";
+
+    /** {@code probe} of an object, some complete cycles after it was dropped. */
+    public static final String LITTER = "litter";
+
+    /** Steps whose only checks are their outcome and their deadline, such as allocating and migrating. */
+    public static final String STEP = "step";
+
+    /** The read that is sent every millisecond. */
+    public static final String PROBE = "probe";
+
+    /** The machine's worst hiccup in each tenth of a second. */
+    public static final String CONTROL = "control";
+
+    /** Something that was done to a node, a program or the network. The key names the victims. */
+    public static final String FAULT = "fault";
+
+    /** What torture saw or did between faults, such as {@code calm}, {@code count} and {@code outage}. */
+    public static final String WATCH = "watch";
+
+    private static final Set<String> NOT_CALLS = Set.of(CONTROL, FAULT, WATCH);
+
+    private Loads() {}
+
+    /** Whether lines of this load are calls to the cluster. */
+    public static boolean callsCluster(String load) {
+        return !NOT_CALLS.contains(load);
+    }
+}

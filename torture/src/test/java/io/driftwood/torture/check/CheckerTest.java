@@ -1,0 +1,155 @@
+package io.driftwood.torture.check;
+
+import static io.driftwood.torture.check.Promise.CHANNELS;
+import static io.driftwood.torture.check.Promise.DURABLE;
+import static io.driftwood.torture.check.Promise.LEASES;
+import static io.driftwood.torture.check.Promise.LINEARIZABLE;
+import static io.driftwood.torture.check.Promise.NEVER_FREED;
+import static io.driftwood.torture.check.Promise.NO_FREEZE;
+import static io.driftwood.torture.check.Promise.OUTAGE;
+import static io.driftwood.torture.check.Promise.OUTCOMES;
+import static io.driftwood.torture.check.Promise.PAUSELESS;
+import static io.driftwood.torture.check.Promise.PROMPT;
+import static io.driftwood.torture.check.Promise.REFUSAL;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each check must catch a hand-made bad record, and pass the nearest good one. */
+class CheckerTest {
+    private static void breaks(Promise promise, String... lines) {
+        assertEquals(List.of(promise), Script.broken(String.join("\n", lines)));
+    }
+
+    private static void passes(String... lines) {
+        assertEquals(List.of(), Script.broken(String.join("\n", lines)));
+    }
+
+    @Test
+    void aStaleRead() {
+        String first = "0-1 register write done value=1";
+        breaks(LINEARIZABLE, first, "2-3 register write done value=2", "4-5 register read done result=1");
+        passes(first, "2-6 register write done value=2", "4-5 register read done result=1");
+        breaks(LINEARIZABLE, first, "2-3 register read done result=0");
+    }
+
+    @Test
+    void anUnknownWriteMayHappenLateButOnlyOnce() {
+        String unknown = "0-1 register write unknown value=1";
+        String other = "2-3 register write done value=2";
+        passes(unknown, other, "8-9 register read done result=1");
+        passes(unknown, other, "8-9 register read done result=2");
+        breaks(
+                LINEARIZABLE,
+                unknown,
+                "1-1 register read done result=1",
+                other,
+                "4-5 register read done result=2",
+                "8-9 register read done result=1");
+    }
+
+    @Test
+    void aRefusedCallThatHappened() {
+        breaks(OUTCOMES, "0-1 register write refused value=1", "2-3 register read done result=1");
+        breaks(OUTCOMES, "0-1 counter add refused", "2-3 counter read done result=1");
+        breaks(OUTCOMES, "0-1 mail send refused value=1", "2-3 mail take done result=1");
+    }
+
+    @Test
+    void twoPlannersThatBothWon() {
+        breaks(DURABLE, "0-5 replan cas done value=1", "0-5 replan cas done value=2");
+        passes("0-5 replan cas done value=1", "0-5 replan cas done value=2 result=1");
+    }
+
+    @Test
+    void aLostAddAndOneThatRanTwice() {
+        breaks(DURABLE, "0-1 counter add done result=0", "2-3 counter add done result=0");
+        breaks(LINEARIZABLE, "0-1 counter add done result=0", "2-3 counter read done result=0");
+        breaks(OUTCOMES, "0-1 counter add unknown", "2-3 counter read done result=2");
+        passes("0-1 counter add unknown", "2-3 counter read done result=0", "4-5 counter read done result=1");
+        breaks(OUTCOMES, "0-1 counter read done result=1", "2-3 counter add unknown");
+    }
+
+    @Test
+    void messagesRepeatedLostOrOvertaken() {
+        String one = "0-1 mail send done value=1";
+        String two = "2-3 mail send done value=2";
+        passes(one, two, "4-5 mail take done result=1", "6-7 mail take done result=2", "8-9 mail take done");
+        breaks(CHANNELS, one, "4-5 mail take done result=1", "6-7 mail take done result=1");
+        breaks(CHANNELS, one, two, "4-5 mail take done result=2", "6-7 mail take done result=1");
+        passes(one, two, "4-7 mail take done result=2", "6-7 mail take done result=1");
+        breaks(CHANNELS, one, "4-5 mail take done", "6-7 mail take done result=1");
+        breaks(CHANNELS, "4-5 mail take done result=9");
+        breaks(DURABLE, one, "8-9 mail take done");
+        passes(one, "4-5 mail take pending", "8-9 mail take done");
+        breaks(DURABLE, one, two, "4-5 mail take pending", "8-9 mail take done");
+    }
+
+    @Test
+    void peasCopiedOrLost() {
+        String put = "0-1 shell put done value=7";
+        String audit = "8-9 watch audit done";
+        passes(put, "2-3 shell pick done result=7", audit);
+        breaks(OUTCOMES, put, "2-3 shell pick done result=7", "4-5 shell swap done result=7", audit);
+        breaks(DURABLE, put, audit);
+        passes(put, "2-3 shell pick pending", audit);
+    }
+
+    @Test
+    void outcomesThatAreNeverAllowed() {
+        breaks(NEVER_FREED, "0-1 step walk freed");
+        breaks(NEVER_FREED, "0-1 step walk wrong");
+        breaks(OUTCOMES, "0-1 step migrate error");
+        breaks(REFUSAL, "0-1 register read unknown");
+    }
+
+    @Test
+    void anExpiryNeedsASilence() {
+        breaks(LEASES, "0-3000 fault pause_program done", "3000-3001 step walk expired");
+        passes("0-16000 fault pause_program done", "16000-16001 step walk expired");
+    }
+
+    @Test
+    void aCallPastItsDeadline() {
+        String slow = "0-4000 register read refused";
+        breaks(REFUSAL, slow);
+        breaks(REFUSAL, slow, "0-4000 fault pause done key=node1");
+        passes(slow, "0-4000 fault pause_program done key=p");
+    }
+
+    @Test
+    void anAnswerFromAShardThatIsDown() {
+        String down = "0-9000 watch unreachable done shard=3";
+        breaks(REFUSAL, down, "5-6 register read done shard=3");
+        passes(down, "5-6 register read refused shard=3", "5-6 register read done shard=2");
+    }
+
+    @Test
+    void garbageThatStays() {
+        breaks(PROMPT, "0-1 litter probe done value=3 result=1");
+        passes("0-1 litter probe done value=2 result=1", "2-3 litter probe done value=3");
+        breaks(PROMPT, "0-1 watch count done expect=10 result=11");
+        breaks(DURABLE, "0-1 watch count done expect=10 result=9");
+        breaks(OUTAGE, "0-1 watch outage done expect=100 result=250");
+        passes("0-1 watch outage done expect=100 result=249");
+    }
+
+    @Test
+    void aPauseCountsOnlyOnASteadyMachine() {
+        String calm = "0-100 watch calm done\n1-2 probe read done\n2-3 probe read done\n10-20 probe read done";
+        breaks(PAUSELESS, calm, "0-100 control sleep done result=200");
+        passes(calm, "0-100 control sleep done result=8000");
+    }
+
+    @Test
+    void aPausedNodeThatHoldsUpOthers() {
+        String scene = """
+                0-100 watch calm done
+                1-3 register read done shard=1
+                100-10100 watch one_node_paused done note=2""";
+        passes(scene, "200-203 register read done shard=1", "200-900 register read done shard=2");
+        breaks(NO_FREEZE, scene, "200-205 register read done shard=1");
+        breaks(NO_FREEZE, scene, "200-1300 register read done shard=2");
+    }
+}
