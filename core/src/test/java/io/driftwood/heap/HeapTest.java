@@ -1,0 +1,112 @@
+package io.driftwood.heap;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class HeapTest {
+    private final Heap heap = new Heap(1);
+
+    @AfterEach
+    void close() {
+        heap.close();
+    }
+
+    private long add(int longs, long value) {
+        Writer image = new Writer().i64(Image.header(0, 0, longs, 0));
+        for (int i = 0; i < longs; i++) image.i64(value);
+        long ref = heap.create();
+        heap.replace(Refs.slot(ref), image.array(), 0, image.length());
+        return ref;
+    }
+
+    private static byte[] contents(Heap of) {
+        Writer all = new Writer();
+        of.writeHead(all);
+        for (int slot = 0; slot < of.slotCount(); slot++) of.writeSlot(slot, all);
+        return all.toArray();
+    }
+
+    @Test
+    void aSmallObjectCostsUnderTwentyBytesMoreThanItsFields() {
+        for (int i = 0; i < 200_000; i++) add(8, i);
+        assertTrue(heap.residentBytes() / 200_000.0 < 64 + 17);
+    }
+
+    @Test
+    void aSlotIsRetiredRatherThanRepeatAGeneration() {
+        long first = heap.create();
+        long ref = first;
+        for (int i = 0; i < (1 << 20) + 10; i++) {
+            heap.free(Refs.slot(ref));
+            ref = heap.create();
+            assertFalse(heap.contains(first));
+        }
+        assertEquals(2, heap.slotCount());
+    }
+
+    @Test
+    void aNewEpochNeverRepeatsAReferenceThatWasLost() {
+        Heap ahead = new Heap(1);
+        long lost = ahead.create();
+        ahead.close();
+        heap.raiseEpoch(1);
+        assertEquals(Refs.slot(lost), Refs.slot(heap.create()));
+        assertFalse(heap.contains(lost));
+    }
+
+    @Test
+    void spaceIsReusedWhenTheMixOfSizesChanges() {
+        List<Long> survivors = new ArrayList<>();
+        for (int longs : new int[] {3, 20, 100, 7, 2000}) {
+            List<Long> batch = new ArrayList<>();
+            while (heap.bytes() < 32 << 20) {
+                batch.add(add(longs, survivors.size() + batch.size() / 20));
+                if (heap.wantsCompaction()) heap.compact();
+            }
+            assertTrue(heap.residentBytes() < 1.45 * heap.bytes(), "with " + longs + " longs: " + heap.residentBytes());
+            for (int i = 0; i < batch.size(); i++) {
+                if (i % 20 == 0) survivors.add(batch.get(i));
+                else heap.free(Refs.slot(batch.get(i)));
+            }
+        }
+        for (int i = 0; i < survivors.size(); i++)
+            assertEquals(i, heap.get(Refs.slot(survivors.get(i)), Image.HEADER_BYTES));
+    }
+
+    @Test
+    void aSnapshotShowsTheHeapAsItWasWhateverChangesMeanwhile() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Long> refs = new ArrayList<>();
+        Runnable change = () -> {
+            int choice = refs.isEmpty() ? 0 : random.nextInt(4);
+            if (choice < 2) refs.add(add(1 + random.nextInt(40), random.nextLong()));
+            else if (choice == 2) heap.free(Refs.slot(refs.remove(random.nextInt(refs.size()))));
+            else heap.put(Refs.slot(refs.get(random.nextInt(refs.size()))), Image.HEADER_BYTES, random.nextLong());
+        };
+        for (int i = 0; i < 20_000; i++) change.run();
+        byte[] before = contents(heap);
+        Writer out = new Writer();
+        heap.writeHead(out);
+        Snapshot snapshot = heap.beginSnapshot();
+        while (snapshot.write(out, 2000)) for (int i = 0; i < 10; i++) change.run();
+
+        Heap copy = new Heap(1);
+        Reader in = Reader.of(out.toArray());
+        copy.readHead(in);
+        while (in.hasMore()) copy.readSlot(in);
+        assertArrayEquals(before, contents(copy));
+        copy.close();
+    }
+}

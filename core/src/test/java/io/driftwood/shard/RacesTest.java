@@ -1,0 +1,151 @@
+package io.driftwood.shard;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.collector.Command;
+import io.driftwood.collector.Phase;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Each of the collector's races on one shard, as a short script. The simulator looks for them across many. */
+class RacesTest {
+    private static final long[] NOTHING = {};
+    private final Rig rig = new Rig(1 << 30);
+
+    @AfterEach
+    void close() {
+        rig.close();
+    }
+
+    private void sweep(long cycle) {
+        assertTrue(rig.poll().quiet());
+        rig.command(new Command.Sweep(cycle), rig.term);
+    }
+
+    @Test
+    void g1AnObjectUnlinkedAfterArmSurvivesOneCycleOnly() {
+        long child = rig.allocate();
+        long parent = rig.allocate(child);
+        rig.setRoot(parent);
+        rig.arm(1);
+        rig.setRef(parent, 0, Refs.NULL);
+        rig.trace(1);
+        sweep(1);
+        assertTrue(rig.follower.contains(child));
+        rig.arm(2);
+        rig.trace(2);
+        sweep(2);
+        assertArrayEquals(new long[] {parent}, rig.follower.objects());
+    }
+
+    @Test
+    void g5ANewLeaderSendsWhatTheLastOneOwed() {
+        long holder = rig.allocate(Rig.REMOTE);
+        rig.arm(1);
+        rig.setRef(holder, 0, Refs.NULL);
+        rig.trace(1);
+        rig.otherShard.frames.clear();
+        rig.failOver();
+        rig.settle();
+        assertFalse(rig.poll().quiet());
+        assertEquals(List.of(Rig.REMOTE), rig.acknowledgeMarks());
+        assertTrue(rig.poll().quiet());
+    }
+
+    @Test
+    void g5WritesAfterTheLatestWorkLeaveAShardQuiet() {
+        long holder = rig.allocate(Rig.REMOTE);
+        rig.setRoot(holder);
+        rig.arm(1);
+        rig.trace(1);
+        rig.acknowledgeMarks();
+        long work = rig.poll().work();
+        for (int slot = 8; slot < 100; slot++) rig.setRef(holder, 0, Refs.of(Rig.OTHER_SHARD, slot, 1));
+        assertTrue(rig.poll().quiet());
+        assertEquals(work, rig.poll().work());
+    }
+
+    @Test
+    void g6AVerdictForAnEarlierLeaderFreesNothing() {
+        long garbage = rig.allocate();
+        rig.arm(1);
+        rig.trace(1);
+        rig.failOver();
+        rig.command(new Command.Sweep(1), rig.term - 1);
+        assertEquals(Phase.GAVE_UP, rig.poll().phase());
+        assertTrue(rig.leader.contains(garbage));
+    }
+
+    @Test
+    void g4AHubHearsOnceAndALongChainNeedsNoRecursion() {
+        long head = Refs.NULL;
+        for (int i = 0; i < 200; i++) {
+            Writer request = Rig.allocation(new Writer(), head, Rig.REMOTE);
+            for (int link = 0; link < 999; link++) Rig.allocation(request, Refs.name(link), Rig.REMOTE);
+            Reader refs = rig.results(request);
+            while (refs.hasMore()) head = refs.i64();
+        }
+        rig.setRoot(head);
+        rig.arm(1);
+        rig.trace(1);
+        assertEquals(List.of(Rig.REMOTE), rig.acknowledgeMarks());
+        sweep(1);
+        assertEquals(200_000, rig.leader.stats().objects());
+    }
+
+    @Test
+    void l2ALoanLastsUntilItsRequestIsResolvedAndTheObjectDropped() {
+        long held = rig.allocate();
+        long sent = rig.allocate();
+        long dropped = rig.allocate();
+        long unresolved = rig.allocate();
+        rig.notice(1, new long[] {held}, sent);
+        assertArrayEquals(new long[] {held, sent, unresolved}, rig.follower.objects());
+        assertFalse(rig.leader.contains(dropped));
+        rig.notice(0, NOTHING);
+        assertArrayEquals(new long[] {sent}, rig.follower.objects());
+    }
+
+    @Test
+    void l4ANewLeaderFreesLocallyOnlyWhatItHasSeenBorn() {
+        long old = rig.allocate();
+        rig.failOver();
+        rig.allocate();
+        rig.notice(0, NOTHING);
+        assertArrayEquals(new long[] {old}, rig.leader.objects());
+    }
+
+    @Test
+    void l5LocalCollectionGoesOnWhileTheMarkIsStuck() {
+        long old = rig.allocate();
+        rig.arm(1);
+        rig.allocate(Rig.REMOTE);
+        rig.notice(0, NOTHING);
+        assertArrayEquals(new long[] {old}, rig.leader.objects());
+        rig.trace(1);
+        assertEquals(List.of(Rig.REMOTE), rig.acknowledgeMarks());
+    }
+
+    @Test
+    void t2ATicketPinsItsObjectForItsLifeAcrossAFailover() {
+        long object = rig.allocate();
+        rig.results(new Writer().code(Op.ISSUE_TICKET).i64(object).i64(5).i64(10_000));
+        rig.nowNs += 6_000_000_000L;
+        rig.settle();
+        rig.failOver();
+        rig.nowNs += 3_000_000_000L;
+        rig.settle();
+        assertArrayEquals(new long[] {object}, rig.leader.pins());
+        rig.nowNs += 2_000_000_000L;
+        rig.settle();
+        assertArrayEquals(NOTHING, rig.follower.pins());
+    }
+}

@@ -1,0 +1,134 @@
+package io.driftwood.shard;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.driftwood.replication.StateMachine;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class RequestsTest {
+    private final Rig rig = new Rig(4 << 20);
+
+    @AfterEach
+    void close() {
+        rig.close();
+    }
+
+    @Test
+    void aRequestCanMakeACycleByName() {
+        Reader refs = rig.results(Rig.allocation(Rig.allocation(new Writer(), Refs.name(1)), Refs.name(0)));
+        long first = refs.i64();
+        long second = refs.i64();
+        assertArrayEquals(new long[] {second}, rig.leader.edges(first));
+        assertArrayEquals(new long[] {first}, rig.leader.edges(second));
+    }
+
+    @Test
+    void aRequestThatFailsLateLeavesNoTrace() {
+        long object = rig.allocate(Rig.REMOTE);
+        Writer request = Rig.allocation(new Writer(), object);
+        request.code(Op.SET_REF).i64(object).i32(0).i64(Refs.name(0));
+        request.code(Op.GROW).i64(object).i32(5).i32(5).i32(1);
+        request.code(Op.SET_BYTES).i64(object).i32(0).string("hello");
+        request.code(Op.SWAP_ROOT).string("root").i64(object);
+        request.code(Op.EXPECT_LONG).i64(object).i32(0).i64(99);
+        assertEquals(Outcome.CONFLICT, Outcome.read(rig.write(request)));
+        assertArrayEquals(new long[] {object}, rig.leader.objects());
+        assertArrayEquals(new long[] {Rig.REMOTE}, rig.leader.edges(object));
+        assertEquals(0, rig.leader.pins().length);
+    }
+
+    @Test
+    void byteFieldsChangeSizeWithoutDisturbingTheirNeighbours() {
+        long object = rig.allocate();
+        Writer request = new Writer().code(Op.GROW).i64(object).i32(0).i32(0).i32(3);
+        for (String text : List.of("0:long enough to move it", "2:last", "1:middle", "0:short")) {
+            request.code(Op.SET_BYTES).i64(object).i32(text.charAt(0) - '0').string(text);
+        }
+        for (int field = 0; field < 3; field++)
+            request.code(Op.GET_BYTES).i64(object).i32(field);
+        Reader results = rig.results(request);
+        assertEquals(
+                List.of("0:short", "1:middle", "2:last"),
+                List.of(results.string(), results.string(), results.string()));
+    }
+
+    @Test
+    void aRepeatedWriteGetsItsFirstAnswerFromANewLeader() {
+        long counter = rig.allocate();
+        Writer add = new Writer().code(Op.ADD).i64(counter).i32(0).i64(1);
+        assertEquals(0, rig.results(add).i64());
+        rig.failOver();
+        Reader again = rig.send(Message.WRITE, new Writer().i64(2).i64(1).i64(1).bytes(add.toArray()));
+        again.skip(5);
+        assertEquals(0, again.i64());
+        assertEquals(1, rig.results(add).i64());
+    }
+
+    @Test
+    void aFullShardRefusesToAllocateAndStillUnlinks() {
+        long holder = rig.allocate(Rig.REMOTE);
+        Outcome outcome = Outcome.OK;
+        while (outcome == Outcome.OK) outcome = Outcome.read(rig.write(Rig.allocation(new Writer(), new long[1000])));
+        assertEquals(Outcome.HEAP_FULL, outcome);
+        rig.setRef(holder, 0, Refs.NULL);
+        rig.notice(0, new long[] {holder});
+        rig.allocate(new long[1000]);
+    }
+
+    @Test
+    void randomBytesFailOnlyTheirOwnRequest() {
+        SplittableRandom random = new SplittableRandom(7);
+        long[] known = {
+            rig.allocate(0, 0),
+            rig.allocate(Rig.REMOTE),
+            Refs.name(0),
+            Refs.name(1),
+            0,
+            Rig.REMOTE,
+            Image.header(0, 1, 0, 0),
+            Image.header(0, 0, 0, 1)
+        };
+        for (int i = 0; i < 100_000; i++) {
+            Writer request = new Writer();
+            for (int ops = 1 + random.nextInt(3); ops > 0; ops--) {
+                request.u8(random.nextInt(Op.MIGRATE.ordinal())).i64(known[random.nextInt(known.length)]);
+                for (int more = random.nextInt(4); more > 0; more--) {
+                    if (random.nextBoolean()) request.i32(random.nextInt(-1, 5));
+                    else request.i64(known[random.nextInt(known.length)]);
+                }
+            }
+            Outcome.read(rig.write(request));
+        }
+    }
+
+    @Test
+    void aCheckpointTakenMidCycleRestoresAnEqualMember() {
+        long object = rig.allocate(Rig.REMOTE, 0);
+        rig.setRoot(object);
+        rig.arm(1);
+        rig.setRef(object, 0, rig.allocate());
+        rig.results(new Writer().code(Op.ISSUE_TICKET).i64(object).i64(5).i64(1000));
+        rig.results(new Writer().code(Op.MIGRATE).i64(object).i64(object).u16(Rig.OTHER_SHARD));
+        long digest = rig.leader.digest();
+        StateMachine.Checkpoint checkpoint = rig.leader.beginCheckpoint();
+        Shard restored = rig.newMember();
+        for (boolean more = true; more; rig.allocate()) {
+            Writer chunk = new Writer();
+            more = checkpoint.writeChunk(chunk, 16);
+            restored.restore(Reader.of(chunk.toArray()));
+        }
+        assertEquals(digest, restored.digest());
+        restored.close();
+    }
+}

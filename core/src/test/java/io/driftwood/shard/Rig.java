@@ -1,0 +1,262 @@
+package io.driftwood.shard;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.driftwood.collector.Answer;
+import io.driftwood.collector.CollectorSettings;
+import io.driftwood.collector.Command;
+import io.driftwood.collector.Fence;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.replication.Group;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** One shard with two members and a perfect log, driven by hand. It plays the programs and the coordinator too. */
+final class Rig implements AutoCloseable {
+    static final int SHARD = 1;
+    static final int OTHER_SHARD = 2;
+    static final long REMOTE = Refs.of(OTHER_SHARD, 7, 1);
+
+    final Wire program = new Wire();
+    final Wire otherShard = new Wire();
+    private final Routes routes = new Routes(_ -> otherShard);
+    private final ArrayDeque<Runnable> pending = new ArrayDeque<>();
+    private final SplittableRandom random = new SplittableRandom(1);
+    long nowNs;
+    long term = 1;
+    private long number;
+    private long lastWrite;
+    private long notices;
+    private final ShardContext context = new ShardContext(new Clock(), routes, CollectorSettings.DEFAULT, Witness.NONE);
+    Shard leader = newMember();
+    Shard follower = newMember();
+
+    Rig(long limitBytes) {
+        int[] nodes = {1};
+        routes.update(new ClusterMap(
+                1,
+                1,
+                List.of(new ClusterMap.NodeEntry(1, "a:1", "a")),
+                nodes,
+                List.of(
+                        new ClusterMap.ShardEntry(SHARD, nodes, true, limitBytes),
+                        new ClusterMap.ShardEntry(OTHER_SHARD, nodes, true, limitBytes)),
+                SHARD));
+        leader.startLeading();
+    }
+
+    Shard newMember() {
+        return new Shard(new Log(), context);
+    }
+
+    void settle() {
+        for (boolean busy = true; busy; ) {
+            busy = leader.endTurn() || !pending.isEmpty();
+            while (!pending.isEmpty()) pending.remove().run();
+        }
+    }
+
+    void failOver() {
+        leader.stopLeading();
+        Shard next = follower;
+        follower = leader;
+        leader = next;
+        term++;
+        leader.startLeading();
+    }
+
+    /** Sends one request in a new WRITE frame, and returns the reply from its outcome on. */
+    Reader write(Writer request) {
+        Writer frame = new Writer().i64(++number).i64(number - 1).i64(lastWrite).bytes(request.toArray());
+        lastWrite = number;
+        return send(Message.WRITE, frame);
+    }
+
+    Reader send(Message type, Writer frame) {
+        leader.fromProgram(type, 1, program, Reader.of(frame.toArray()));
+        settle();
+        Reader reply = Reader.of(program.frames.remove());
+        assertEquals(Message.REPLY, Message.read(reply));
+        reply.skip(10);
+        return reply;
+    }
+
+    Reader results(Writer request) {
+        Reader reply = write(request);
+        assertEquals(Outcome.OK, Outcome.read(reply));
+        reply.skip(4);
+        return reply;
+    }
+
+    static Writer allocation(Writer request, long... refs) {
+        request.code(Op.ALLOCATE).i64(Image.header(0, refs.length, 1, 0));
+        for (long ref : refs) request.i64(ref);
+        return request.i64(0);
+    }
+
+    long allocate(long... refs) {
+        return results(allocation(new Writer(), refs)).i64();
+    }
+
+    void setRef(long target, int field, long ref) {
+        results(new Writer().code(Op.SET_REF).i64(target).i32(field).i64(ref));
+    }
+
+    void setRoot(long ref) {
+        results(new Writer().code(Op.SWAP_ROOT).string("root").i64(ref));
+    }
+
+    /** Sends a notice that covers requests up to this many before the latest, then lets a local collection run. */
+    void notice(int unresolved, long[] held, long... sent) {
+        Writer frame = new Writer()
+                .i64(++notices)
+                .i64(number - unresolved)
+                .bool(false)
+                .longs(held)
+                .longs(sent);
+        leader.fromProgram(Message.NOTICE, 1, program, Reader.of(frame.toArray()));
+        nowNs += 60_000_000_000L;
+        settle();
+        program.frames.clear();
+    }
+
+    Answer command(Command command, long verdictTerm) {
+        List<Answer> answers = new ArrayList<>();
+        leader.participant().command(command, verdictTerm, answers::add);
+        settle();
+        return answers.getFirst();
+    }
+
+    void arm(long cycle) {
+        command(new Command.Arm(cycle, Horizon.NONE, new int[] {SHARD, OTHER_SHARD}), 0);
+    }
+
+    void trace(long cycle) {
+        command(new Command.Trace(cycle, Fence.NONE), 0);
+    }
+
+    Answer poll() {
+        return command(new Command.Poll(), 0);
+    }
+
+    /** Acknowledges the marks sent to the other shard, and returns them. */
+    List<Long> acknowledgeMarks() {
+        List<Long> marks = new ArrayList<>();
+        while (!otherShard.frames.isEmpty()) {
+            Reader frame = Reader.of(otherShard.frames.remove());
+            frame.skip(5);
+            Writer ack = new Writer().u16(OTHER_SHARD).i64(frame.i64()).i64(frame.i64());
+            for (long ref : frame.longs()) marks.add(ref);
+            leader.fromNode(Message.SHARD_MARK_ACK, otherShard, Reader.of(ack.toArray()));
+            settle();
+        }
+        return marks;
+    }
+
+    @Override
+    public void close() {
+        assertEquals(leader.digest(), follower.digest(), "the members agree");
+        leader.close();
+        follower.close();
+    }
+
+    static final class Wire implements Link {
+        final ArrayDeque<byte[]> frames = new ArrayDeque<>();
+
+        @Override
+        public Role role() {
+            return Role.NODE;
+        }
+
+        @Override
+        public boolean send(byte[] frame, int offset, int length) {
+            return frames.add(Arrays.copyOfRange(frame, offset, offset + length));
+        }
+
+        @Override
+        public boolean isConnected() {
+            return true;
+        }
+
+        @Override
+        public int queuedBytes() {
+            return 0;
+        }
+    }
+
+    private final class Clock implements Loop {
+        @Override
+        public long nanoTime() {
+            return nowNs;
+        }
+
+        @Override
+        public void schedule(long delayNs, Runnable task) {}
+
+        @Override
+        public RandomGenerator random() {
+            return random;
+        }
+    }
+
+    private final class Log implements Group {
+        @Override
+        public int id() {
+            return SHARD;
+        }
+
+        @Override
+        public boolean isLeading() {
+            return true;
+        }
+
+        @Override
+        public long term() {
+            return term;
+        }
+
+        @Override
+        public int leaderNode() {
+            return 1;
+        }
+
+        @Override
+        public int epoch() {
+            return 0;
+        }
+
+        @Override
+        public boolean canPropose() {
+            return true;
+        }
+
+        @Override
+        public void propose(byte[] entry, int length) {
+            byte[] copy = Arrays.copyOf(entry, length);
+            pending.add(() -> {
+                follower.apply(Reader.of(copy));
+                leader.apply(Reader.of(copy));
+            });
+        }
+
+        @Override
+        public void confirm(Runnable task) {
+            pending.add(task);
+        }
+    }
+}
