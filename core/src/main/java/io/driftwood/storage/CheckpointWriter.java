@@ -14,6 +14,7 @@ public final class CheckpointWriter {
     private static final int PAGES_IN_FLIGHT = 4;
 
     private final Checkpoints store;
+    private final int group;
     private final String name;
     private final long salt;
     private final long index;
@@ -32,12 +33,13 @@ public final class CheckpointWriter {
     private @Nullable String failure;
     private Consumer<@Nullable StoredCheckpoint> whenFinished = _ -> {};
 
-    CheckpointWriter(Checkpoints store, long index, long term, byte[] metadata) {
+    CheckpointWriter(Checkpoints store, int group, long index, long term, byte[] metadata) {
         this.store = store;
+        this.group = group;
         this.index = index;
         this.term = term;
         this.metadata = metadata;
-        name = store.files.take();
+        name = store.files.take(group);
         salt = store.loop.random().nextLong();
         page = store.takePage();
         format.putStamp(page);
@@ -121,14 +123,14 @@ public final class CheckpointWriter {
             store.files.remove(name); // the log needs the space more
             if (!abandoned) whenFinished.accept(null);
         } else if (abandoned) {
-            store.files.giveBack(name);
+            store.files.giveBack(name, group);
         } else {
             long bytes = pageOffset + pageFilled;
             store.health.report(Health.Part.CHECKPOINT, null);
             // The file may have held a far larger checkpoint before.
             store.disk.shrink(name, 2 * (pageOffset + store.pageBytes), _ -> {});
             var file = new CheckpointFile(name, salt, bytes, chunks, index, term, metadata);
-            whenFinished.accept(new StoredCheckpoint(store, file));
+            whenFinished.accept(new StoredCheckpoint(store, group, file));
         }
     }
 }

@@ -3,24 +3,29 @@ package io.driftwood.storage;
 import io.driftwood.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Names the files of one kind, and keeps those that are given back. Overwriting a file's blocks syncs without a commit
- * of the file system's journal, which growing or deleting a file needs, and which every node on the disk shares.
+ * Names the files of one kind, and keeps those that are given back. Overwriting a file needs no work of the file system,
+ * while growing one slows each sync, and deleting one stalls every sync on the disk.
  */
 final class FilePool {
-    /** A pool that has gone unused for this long starts to give its space back. */
-    private static final long IDLE_NS = 30_000_000_000L;
+    /** The owner of a spare that suits anyone. */
+    static final int ANYONE = -1;
+
+    /** A spare that has gone unused for this long is removed. */
+    private static final long KEEP_NS = 120_000_000_000L;
 
     private static final long SHED_INTERVAL_NS = 500_000_000L;
+
+    private record Spare(String file, int owner, long sinceNs) {}
 
     private final Disk disk;
     private final Loop loop;
     private final String prefix;
     private final int maxSpares;
-    private final ArrayDeque<String> spares = new ArrayDeque<>();
+    private final ArrayDeque<Spare> spares = new ArrayDeque<>();
     private long nextNumber = 1;
-    private long takenAtNs;
     private boolean shedding;
 
     FilePool(Disk disk, Loop loop, String prefix, int maxSpares) {
@@ -28,7 +33,6 @@ final class FilePool {
         this.loop = loop;
         this.prefix = prefix;
         this.maxSpares = maxSpares;
-        takenAtNs = loop.nanoTime();
         for (String file : existing()) {
             nextNumber = Math.max(nextNumber, Long.parseLong(file.substring(prefix.length())) + 1);
         }
@@ -47,18 +51,27 @@ final class FilePool {
                 && file.chars().skip(prefix.length()).allMatch(c -> c >= '0' && c <= '9');
     }
 
-    String take() {
-        takenAtNs = loop.nanoTime();
-        return spares.isEmpty() ? prefix + nextNumber++ : spares.removeLast();
+    /** A file to write: best of all the owner's last, which is about the right size. */
+    String take(int owner) {
+        Spare spare = latestOf(owner);
+        if (spare == null) spare = latestOf(ANYONE);
+        if (spare == null) return prefix + nextNumber++;
+        spares.remove(spare);
+        return spare.file;
     }
 
-    void giveBack(String file) {
-        if (spares.size() >= maxSpares) {
+    private @Nullable Spare latestOf(int owner) {
+        for (Spare spare : spares.reversed()) if (spare.owner == owner) return spare;
+        return null;
+    }
+
+    void giveBack(String file, int owner) {
+        if (spares.size() >= maxSpares || owner != ANYONE && latestOf(owner) != null) {
             remove(file);
             return;
         }
-        spares.addLast(file);
-        if (!shedding) loop.schedule(IDLE_NS, this::shed);
+        spares.addLast(new Spare(file, owner, loop.nanoTime()));
+        if (!shedding) loop.schedule(KEEP_NS, this::shed);
         shedding = true;
     }
 
@@ -67,9 +80,12 @@ final class FilePool {
     }
 
     private void shed() {
-        long idleNs = loop.nanoTime() - takenAtNs;
-        if (idleNs >= IDLE_NS && !spares.isEmpty()) remove(spares.removeFirst());
+        if (!spares.isEmpty() && remainingNs(spares.getFirst()) <= 0) remove(spares.removeFirst().file);
         shedding = !spares.isEmpty();
-        if (shedding) loop.schedule(Math.max(SHED_INTERVAL_NS, IDLE_NS - idleNs), this::shed);
+        if (shedding) loop.schedule(Math.max(SHED_INTERVAL_NS, remainingNs(spares.getFirst())), this::shed);
+    }
+
+    private long remainingNs(Spare spare) {
+        return spare.sinceNs + KEEP_NS - loop.nanoTime();
     }
 }

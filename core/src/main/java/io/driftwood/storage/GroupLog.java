@@ -46,7 +46,7 @@ public final class GroupLog {
         for (LogEntry entry : recovered) note(entry.index(), entry.handle());
         CheckpointFile file = found.summary.checkpoint();
         if (file == null) return;
-        checkpoint = new StoredCheckpoint(checkpoints, file);
+        checkpoint = new StoredCheckpoint(checkpoints, id, file);
         checkpoint.claim();
     }
 
@@ -121,7 +121,7 @@ public final class GroupLog {
 
     /** Starts a file for the state as of an entry. It changes nothing until it is adopted or reset to. */
     public CheckpointWriter beginCheckpoint(long index, long term, byte[] metadata) {
-        return new CheckpointWriter(storage.checkpoints(), index, term, metadata);
+        return new CheckpointWriter(storage.checkpoints(), id, index, term, metadata);
     }
 
     /** Makes a checkpoint of this log's own entries current (S4). Those that it covers stay readable until released. */

@@ -66,7 +66,8 @@ final class SharedLog {
 
     private Segment beginSegment(long sequence, long previousEnd) {
         long oldest = segments.isEmpty() ? sequence : segments.firstKey();
-        var segment = new Segment(files.take(), sequence, loop.random().nextLong(), previousEnd, oldest);
+        var segment =
+                new Segment(files.take(FilePool.ANYONE), sequence, loop.random().nextLong(), previousEnd, oldest);
         segments.put(sequence, segment);
         nextOffset = 0;
         position = openBatch(segment).end();
@@ -156,7 +157,7 @@ final class SharedLog {
         if (segments.firstKey() >= sequence) return;
         whenDurable(position, () -> {
             var needless = segments.headMap(sequence);
-            for (Segment segment : List.copyOf(needless.values())) files.giveBack(segment.file());
+            for (Segment segment : List.copyOf(needless.values())) files.giveBack(segment.file(), FilePool.ANYONE);
             needless.clear();
         });
     }

@@ -51,7 +51,7 @@ public final class Storage {
         Recovery.Result found = Recovery.of(disk, unusedSegments, settings.pageBytes());
         lost = Collections.unmodifiableSortedMap(found.lost());
         for (Segment segment : found.segments()) unusedSegments.remove(segment.file());
-        unusedSegments.forEach(segmentFiles::giveBack);
+        unusedSegments.forEach(file -> segmentFiles.giveBack(file, FilePool.ANYONE));
         log = new SharedLog(disk, loop, settings, segmentFiles, health, found);
         reader = new LogReader(disk, loop, log, settings.pageBytes());
         found.groups().forEach((id, group) -> {
@@ -59,7 +59,7 @@ public final class Storage {
             CheckpointFile file = group.summary.checkpoint();
             if (file != null) unusedCheckpoints.remove(file.name());
         });
-        unusedCheckpoints.forEach(checkpoints.files::giveBack);
+        unusedCheckpoints.forEach(file -> checkpoints.files.giveBack(file, FilePool.ANYONE));
     }
 
     /** The groups stored here, by id. */

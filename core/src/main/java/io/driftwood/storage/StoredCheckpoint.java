@@ -5,12 +5,14 @@ import io.driftwood.wire.Invariants;
 /** A durable checkpoint. Its file is kept while its owner (its writer's caller, then its group) or a reader needs it. */
 public final class StoredCheckpoint {
     private final Checkpoints store;
+    private final int group;
     private final CheckpointFile file;
     private int users = 1;
     private boolean claimed;
 
-    StoredCheckpoint(Checkpoints store, CheckpointFile file) {
+    StoredCheckpoint(Checkpoints store, int group, CheckpointFile file) {
         this.store = store;
+        this.group = group;
         this.file = file;
     }
 
@@ -59,6 +61,6 @@ public final class StoredCheckpoint {
     }
 
     void release() {
-        if (--users == 0) store.files.giveBack(file.name());
+        if (--users == 0) store.files.giveBack(file.name(), group);
     }
 }

@@ -68,11 +68,14 @@ public final class FileDisk implements Disk, AutoCloseable {
         this.directory = directory;
         this.lock = lock;
         this.direct = direct;
-        recovering = new OpenFiles(directory, direct);
-        lanes = Arrays.stream(Lane.values())
-                .map(lane -> "disk-" + lane.name().toLowerCase(Locale.ROOT))
-                .map(name -> new LaneThread(name, new OpenFiles(directory, direct), loop))
-                .toList();
+        recovering = new OpenFiles(directory, direct, false);
+        lanes = Arrays.stream(Lane.values()).map(lane -> threadFor(lane, loop)).toList();
+    }
+
+    private LaneThread threadFor(Lane lane, Executor loop) {
+        // Without direct I/O, syncing each page of a checkpoint is what keeps dirty pages from piling up.
+        var files = new OpenFiles(directory, direct, lane == Lane.LOG || !direct);
+        return new LaneThread("disk-" + lane.name().toLowerCase(Locale.ROOT), files, loop);
     }
 
     private static void makeDurably(Path directory) throws IOException {
@@ -175,9 +178,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void write(Lane lane, String file, long offset, ByteBuffer from, boolean sync, Completion completion) {
         ByteBuffer view = from.duplicate();
-        // Without direct I/O, syncing every page is what keeps dirty pages from piling up.
-        boolean syncs = sync || !direct;
-        lanes.get(lane.ordinal()).submit(file, files -> files.write(file, offset, view, syncs), completion);
+        lanes.get(lane.ordinal()).submit(file, files -> files.write(file, offset, view, sync), completion);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.driftwood.server.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -21,13 +22,15 @@ final class OpenFiles {
 
     private final Path directory;
     private final boolean direct;
+    private final boolean syncsEveryWrite;
     private @Nullable FileChannel channel;
     private String name = "";
     private boolean writable;
     /** Files whose names this thread has made durable. */
     private final Set<String> named = new HashSet<>();
 
-    OpenFiles(Path directory, boolean direct) {
+    OpenFiles(Path directory, boolean direct, boolean syncsEveryWrite) {
+        this.syncsEveryWrite = syncsEveryWrite;
         this.directory = directory;
         this.direct = direct;
     }
@@ -45,7 +48,7 @@ final class OpenFiles {
         FileChannel to = open(file, true);
         for (from.position(0); from.hasRemaining(); ) to.write(from, offset + from.position());
         if (!sync) return;
-        to.force(false);
+        if (!syncsEveryWrite) to.force(false);
         if (named.contains(file)) return;
         syncDirectory(directory);
         if (named.size() >= 4096) named.clear();
@@ -85,6 +88,7 @@ final class OpenFiles {
         if (channel != null && name.equals(file) && writable == write) return channel;
         close();
         Set<OpenOption> options = new HashSet<>(write ? Set.of(WRITE, CREATE) : Set.of(READ));
+        if (write && syncsEveryWrite) options.add(DSYNC);
         if (direct) options.add(directOption());
         channel = FileChannel.open(directory.resolve(file), options);
         name = file;

@@ -1,0 +1,126 @@
+package io.driftwood.server.disk;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.platform.Loop;
+import io.driftwood.storage.CheckpointWriter;
+import io.driftwood.storage.Disk;
+import io.driftwood.storage.GroupLog;
+import io.driftwood.storage.Storage;
+import io.driftwood.storage.StorageException;
+import io.driftwood.storage.StorageSettings;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class FileDiskTest implements Loop {
+    private final LinkedBlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    private final RandomGenerator random = new SplittableRandom(1);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsALogThroughRecyclingAndRestarts(boolean direct, @TempDir Path directory) throws InterruptedException {
+        byte[] bytes = new byte[5000];
+        for (int life = 0; life < 3; life++) {
+            try (FileDisk disk = FileDisk.open(directory.resolve("new/data"), tasks::add, direct)) {
+                Storage storage = Storage.open(disk, this, StorageSettings.SMALL);
+                assertEquals(Map.of(), storage.lost());
+                GroupLog log = storage.group(1);
+                assertEquals(life * 60L, log.lastIndex());
+                if (life > 0) assertArrayEquals(bytes, storage.record("last"));
+                for (int i = 0; i < 60; i++) {
+                    if (i % 20 == 10) checkpoint(storage, log, bytes);
+                    random.nextBytes(bytes);
+                    log.append(log.lastIndex() + 1, 1, 0, bytes, 0, bytes.length);
+                }
+                var put = new CompletableFuture<Boolean>();
+                storage.putRecord("last", bytes.clone(), () -> put.complete(true));
+                runUntil(() -> put.isDone() && storage.durable() == storage.position(), storage::flush);
+            }
+            tasks.clear();
+        }
+    }
+
+    private void checkpoint(Storage storage, GroupLog log, byte[] chunk) throws InterruptedException {
+        CheckpointWriter writer = log.beginCheckpoint(log.lastIndex(), 1, new byte[0]);
+        var before = log.checkpoint();
+        for (int i = 0; i < 3; i++) writer.write(chunk, 0, chunk.length);
+        writer.finish(made -> log.adopt(Objects.requireNonNull(made)));
+        runUntil(() -> log.checkpoint() != before && storage.durable() == storage.position(), storage::flush);
+        log.release(log.lastIndex());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void readsZerosPastTheEndOfAFileOfAnyLength(boolean direct, @TempDir Path directory) throws IOException {
+        Files.write(directory.resolve("odd"), new byte[] {1, 2, 3});
+        try (FileDisk disk = FileDisk.open(directory, tasks::add, direct)) {
+            ByteBuffer buffer = disk.allocate(8192).put(5000, (byte) 9);
+            disk.readNow("odd", 0, buffer);
+            assertEquals(0x030201, buffer.getLong(0));
+            assertEquals(0, buffer.get(5000));
+        }
+    }
+
+    @Test
+    void saysWhyAWriteFailed(@TempDir Path directory) throws Exception {
+        Files.createDirectory(directory.resolve("taken"));
+        try (FileDisk disk = FileDisk.open(directory, tasks::add)) {
+            List<String> failures = new ArrayList<>();
+            disk.write(Disk.Lane.LOG, "taken", 0, disk.allocate(4096), true, failures::add);
+            runUntil(() -> !failures.isEmpty(), () -> {});
+            assertNotNull(failures.getFirst());
+        }
+    }
+
+    @Test
+    void aDirectoryServesOneNodeAtATime(@TempDir Path directory) {
+        try (var _ = FileDisk.open(directory, tasks::add)) {
+            var refusal = assertThrows(StorageException.class, () -> FileDisk.open(directory, tasks::add));
+            assertTrue(String.valueOf(refusal.getMessage()).contains("is in use"));
+        }
+        FileDisk.open(directory, tasks::add).close();
+    }
+
+    private void runUntil(BooleanSupplier condition, Runnable endTurn) throws InterruptedException {
+        for (endTurn.run(); !condition.getAsBoolean(); endTurn.run())
+            tasks.take().run();
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void schedule(long delayNs, Runnable task) {
+        CompletableFuture.delayedExecutor(delayNs, TimeUnit.NANOSECONDS, tasks::add)
+                .execute(task);
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+}
