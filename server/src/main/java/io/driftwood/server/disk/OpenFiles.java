@@ -6,19 +6,23 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's blocking access to the directory. It keeps open the file that it used last. */
 final class OpenFiles {
-    /** Freeing a large file at once holds up the journal, and with it every sync that needs the journal. */
-    private static final long SHRINK_STEP_BYTES = 16 << 20;
+    /** Freeing a large file at once stalls every sync on the disk for tens of milliseconds, so it goes in steps. */
+    private static final long SHRINK_STEP_BYTES = 4 << 20;
+
+    private static final long SHRINK_PAUSE_NS = 10_000_000;
 
     private final Path directory;
     private final boolean direct;
@@ -60,11 +64,20 @@ final class OpenFiles {
         for (long size = shrinking.size(); size > bytes; ) {
             size = Math.max(bytes, size - SHRINK_STEP_BYTES);
             shrinking.truncate(size);
+            if (size > bytes) pause();
         }
         if (bytes > 0) return;
         close();
         named.remove(file);
         Files.delete(directory.resolve(file));
+    }
+
+    private static void pause() throws InterruptedIOException {
+        try {
+            Thread.sleep(Duration.ofNanos(SHRINK_PAUSE_NS));
+        } catch (InterruptedException e) {
+            throw new InterruptedIOException("interrupted");
+        }
     }
 
     /** O_DIRECT. It is looked up by name because it is in {@code jdk.unsupported}, which a runtime may leave out. */
