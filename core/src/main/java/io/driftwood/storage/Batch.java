@@ -4,6 +4,9 @@ import java.nio.ByteBuffer;
 
 /** Records that go to the disk in one write. Batches are reused, and their buffers grow with the load. */
 final class Batch {
+    /** A batch ends with the record that passes this size. */
+    static final int FULL_BYTES = 1_750_000;
+
     private final Disk disk;
     ByteBuffer buffer;
     Segment segment;

@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 /** What the writers and readers of a node's checkpoints share: the disk, spare files and spare pages. */
 final class Checkpoints {
     private static final int SPARE_FILES = 64;
-    private static final int SPARE_PAGES = 32;
+    private static final int SPARE_PAGES = 128;
 
     final Disk disk;
     final Loop loop;

@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends records to segments, and commits all that gathered during one write with the next (S1). */
 final class SharedLog {
-    private static final int FULL_BATCH_BYTES = 2 << 20;
-    private static final int SPARE_BATCHES = 3;
+    private static final int SPARE_BATCHES = 12;
     private static final long RETRY_NS = 100_000_000;
 
     private record Waiter(long position, long order, Runnable task) implements Comparable<Waiter> {
@@ -76,7 +75,7 @@ final class SharedLog {
 
     /** Ends a full batch or segment. True if a segment began, which must get its summaries next (S3). */
     boolean advance() {
-        if (open != null && open.length >= FULL_BATCH_BYTES) seal(open);
+        if (open != null && open.length >= Batch.FULL_BYTES) seal(open);
         if (Segment.offsetOf(position) < settings.segmentBytes()) return false;
         if (open != null) seal(open);
         head = beginSegment(head.sequence() + 1, position);
