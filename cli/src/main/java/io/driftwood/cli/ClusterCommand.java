@@ -1,0 +1,76 @@
+package io.driftwood.cli;
+
+import io.driftwood.cli.admin.ClusterOptions;
+import io.driftwood.cli.admin.StatusText;
+import io.driftwood.cli.admin.Units;
+import io.driftwood.cli.local.ClusterPlan;
+import io.driftwood.cli.local.LocalCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "cluster",
+        description = "Starts or stops a cluster on this machine.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {ClusterCommand.Up.class, ClusterCommand.Down.class})
+final class ClusterCommand {
+    abstract static class InDirectory implements Runnable {
+        @Option(names = "--dir", paramLabel = "DIR", description = "For data and logs. Default: ${DEFAULT-VALUE}.")
+        Path directory = Path.of(ClusterOptions.DEFAULT_DIRECTORY);
+    }
+
+    @Command(name = "up", description = "Starts the nodes, on any data that they left, and waits until they serve.")
+    static final class Up extends InDirectory {
+        @Option(names = "--nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+        private int nodes = 3;
+
+        @Option(names = "--port", description = "The first port. Each node takes two. Default: ${DEFAULT-VALUE}.")
+        private int port = ClusterPlan.DEFAULT_PORT;
+
+        @Option(
+                names = "--memory",
+                paramLabel = "SIZE",
+                description = "Each node's limit. Default: a share of the machine's.")
+        private @Nullable String memory;
+
+        @Option(names = "--tls", description = "Makes credentials, and requires them from now on.")
+        private boolean tls;
+
+        @Parameters(paramLabel = "NODE_OPTION", description = "After `--`: options of `node`, for every node.")
+        private List<String> nodeOptions = new ArrayList<>();
+
+        @Override
+        public void run() {
+            long beganNs = System.nanoTime();
+            var plan = new ClusterPlan(directory, nodes).basePort(port).tls(tls).detached();
+            if (memory != null) plan.memory(Units.parseBytes(memory));
+            LocalCluster cluster = LocalCluster.start(plan.nodeOptions(nodeOptions.toArray(String[]::new)));
+            System.out.print(StatusText.summary(cluster.status()));
+            System.out.println("Started in " + Units.time((System.nanoTime() - beganNs) / 1_000_000) + ".");
+            System.out.println("Seeds:        " + String.join(",", cluster.seeds()));
+            if (cluster.programCredentials() != null)
+                System.out.println("Credentials:  " + cluster.programCredentials());
+            System.out.println("Metrics:      http://" + cluster.httpAddress(1) + "/metrics, and so on");
+            System.out.println("Data, logs:   " + directory);
+        }
+    }
+
+    @Command(name = "down", description = "Stops the nodes. Their data stays, for the next `up`.")
+    static final class Down extends InDirectory {
+        @Option(names = "--wipe", description = "Deletes their data too.")
+        private boolean wipe;
+
+        @Override
+        public void run() {
+            int stopped = LocalCluster.stopAll(directory);
+            System.out.println(
+                    stopped == 0 ? "No node was running in " + directory + "." : "Stopped " + stopped + " nodes.");
+            if (wipe) LocalCluster.wipe(directory);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.driftwood.cli;
+
+import io.driftwood.cli.admin.CommandException;
+import io.driftwood.cli.admin.Units;
+import io.driftwood.storage.StorageException;
+import io.driftwood.transport.Address;
+import java.time.Duration;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** To add a subcommand, add its class to the list. */
+@Command(
+        name = "driftwood",
+        description = "A replicated object heap that spans machines and collects its own garbage.",
+        synopsisSubcommandLabel = "COMMAND",
+        footer = {
+            "In a checkout, also:",
+            "  test      Runs every check and test. Options go to Maven.",
+            "  release   Makes the release archive and the client's jars, in dist/."
+        },
+        subcommands = {
+            ClusterCommand.class,
+            CertsCommand.class,
+            StatusCommand.class,
+            OperatorCommands.Programs.class,
+            OperatorCommands.Collect.class,
+            OperatorCommands.Drain.class,
+            OperatorCommands.Undrain.class,
+            OperatorCommands.Forget.class,
+            OperatorCommands.Evict.class,
+            OperatorCommands.Recover.class,
+        })
+public final class Main {
+    @Option(
+            names = {"-V", "--version"},
+            versionHelp = true,
+            description = "Shows the version.")
+    boolean version;
+
+    public static void main(String[] args) {
+        System.exit(commandLine(new Main()).execute(args));
+    }
+
+    static CommandLine commandLine(Object command) {
+        var line = new CommandLine(command);
+        line.getCommandSpec().version("driftwood " + Main.class.getPackage().getImplementationVersion());
+        addHelp(line);
+        return line.registerConverter(Duration.class, converter(Units::parseTime))
+                .registerConverter(Address.class, converter(Address::parse))
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setUsageHelpAutoWidth(true)
+                .setParameterExceptionHandler(Main::badUsage)
+                .setExecutionExceptionHandler((thrown, failed, _) -> failed(thrown, failed));
+    }
+
+    private static void addHelp(CommandLine line) {
+        var spec = line.getCommandSpec();
+        spec.usageMessage().sortOptions(false).abbreviateSynopsis(true);
+        if (spec.findOption("--help") == null)
+            spec.addOption(CommandLine.Model.OptionSpec.builder("-h", "--help")
+                    .usageHelp(true)
+                    .description("Shows this help.")
+                    .build());
+        line.getSubcommands().values().forEach(Main::addHelp);
+    }
+
+    private static <T> CommandLine.ITypeConverter<T> converter(Function<String, T> parse) {
+        return text -> {
+            try {
+                return parse.apply(text);
+            } catch (IllegalArgumentException e) {
+                throw new CommandLine.TypeConversionException(e.getMessage());
+            }
+        };
+    }
+
+    private static int badUsage(CommandLine.ParameterException thrown, String[] args) {
+        CommandLine line = thrown.getCommandLine();
+        line.getErr().println("driftwood: " + thrown.getMessage());
+        if (!line.getSubcommands().isEmpty()) line.usage(line.getErr());
+        else line.getErr().println("Try `" + line.getCommandSpec().qualifiedName() + " --help`.");
+        return CommandLine.ExitCode.USAGE;
+    }
+
+    private static int failed(Exception thrown, CommandLine line) {
+        boolean explained = thrown instanceof CommandException
+                || thrown instanceof IllegalArgumentException
+                || thrown instanceof StorageException;
+        if (explained) line.getErr().println("driftwood: " + thrown.getMessage());
+        else thrown.printStackTrace(line.getErr());
+        line.getErr().flush();
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+}

@@ -1,0 +1,181 @@
+package io.driftwood.cli;
+
+import io.driftwood.cli.admin.ClusterOptions;
+import io.driftwood.cli.admin.CommandException;
+import io.driftwood.cli.admin.Operator;
+import io.driftwood.cli.admin.StatusText;
+import io.driftwood.cli.admin.Units;
+import io.driftwood.platform.Link;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Verb;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that are each one {@link Verb}. */
+final class OperatorCommands {
+    private OperatorCommands() {}
+
+    abstract static class Asking implements Callable<Integer> {
+        private final Verb verb;
+
+        @Mixin
+        private ClusterOptions cluster = new ClusterOptions();
+
+        Asking(Verb verb) {
+            this.verb = verb;
+        }
+
+        abstract void ask(Operator operator) throws InterruptedException;
+
+        final void print(Operator operator, String arguments) {
+            System.out.println(operator.askText(verb, arguments));
+        }
+
+        @Override
+        public Integer call() throws InterruptedException {
+            try (Operator operator = cluster.connect(verb.isOperatorsOnly() ? Link.Role.OPERATOR : Link.Role.PROGRAM)) {
+                ask(operator);
+            }
+            return 0;
+        }
+    }
+
+    static class OfNode extends Asking {
+        @Parameters(paramLabel = "NODE", description = "Its id or its address.")
+        String node = "";
+
+        OfNode(Verb verb) {
+            super(verb);
+        }
+
+        @Override
+        void ask(Operator operator) throws InterruptedException {
+            print(operator, node);
+        }
+    }
+
+    private static ClusterStatus await(Operator operator, Duration patience, Predicate<ClusterStatus> done)
+            throws InterruptedException {
+        long deadlineNs = System.nanoTime() + patience.toNanos();
+        while (true) {
+            ClusterStatus status = operator.status();
+            if (status.coordinator() != 0 && done.test(status)) return status;
+            if (System.nanoTime() - deadlineNs > 0)
+                throw new CommandException("it has not finished after " + Units.time(patience.toMillis())
+                        + ", and goes on.\n" + StatusText.summary(status).strip());
+            Thread.sleep(250);
+        }
+    }
+
+    @Command(name = "programs", description = "Lists programs, with their leases and how many references they hold.")
+    static final class Programs extends Asking {
+        Programs() {
+            super(Verb.PROGRAMS);
+        }
+
+        @Override
+        void ask(Operator operator) {
+            System.out.print(StatusText.programs(
+                    Reader.of(operator.ask(Verb.PROGRAMS, "")).list(ClusterStatus.Program::read)));
+        }
+    }
+
+    @Command(name = "collect", description = "Starts a cycle now, and waits for it. The cluster never needs this.")
+    static final class Collect extends Asking {
+        @Option(names = "--wait", paramLabel = "TIME", description = "The longest to wait. Default: 2m.")
+        private Duration patience = Duration.ofMinutes(2);
+
+        Collect() {
+            super(Verb.COLLECT);
+        }
+
+        @Override
+        void ask(Operator operator) throws InterruptedException {
+            ClusterStatus before = await(operator, patience, _ -> true);
+            operator.ask(Verb.COLLECT, "");
+            ClusterStatus after = await(
+                    operator,
+                    patience,
+                    status -> status.lastFullCycle() > before.cycle().cycle());
+            System.out.println("Cycle " + after.lastFullCycle() + " is complete. Stored objects: "
+                    + Units.count(before.objects()) + " before, " + Units.count(after.objects()) + " now.");
+        }
+    }
+
+    @Command(name = "drain", description = "Moves everything off a node, and waits until it can be stopped.")
+    static final class Drain extends OfNode {
+        @Option(names = "--wait", paramLabel = "TIME", description = "The longest to wait, or 0s not to. Default: 1h.")
+        private Duration patience = Duration.ofHours(1);
+
+        Drain() {
+            super(Verb.DRAIN);
+        }
+
+        @Override
+        void ask(Operator operator) throws InterruptedException {
+            print(operator, node);
+            if (patience.isZero()) return;
+            await(operator, patience, status -> status.nodes().stream().anyMatch(this::isDrained));
+            System.out.println("Node " + node + " holds nothing, and can be stopped.");
+        }
+
+        private boolean isDrained(ClusterStatus.Node each) {
+            boolean named =
+                    each.address().equals(node) || String.valueOf(each.id()).equals(node);
+            return named && each.state() == ClusterStatus.NodeState.DRAINED;
+        }
+    }
+
+    @Command(name = "undrain", description = "Lets a drained node hold shards again.")
+    static final class Undrain extends OfNode {
+        Undrain() {
+            super(Verb.UNDRAIN);
+        }
+    }
+
+    @Command(name = "forget", description = "Takes a stopped node that holds nothing off the cluster's map.")
+    static final class Forget extends OfNode {
+        Forget() {
+            super(Verb.FORGET);
+        }
+    }
+
+    @Command(name = "evict", description = "Expires a program now, so that what it holds can be collected.")
+    static final class Evict extends Asking {
+        @Parameters(paramLabel = "PROGRAM", description = "Its id, from `programs`.")
+        private int program;
+
+        Evict() {
+            super(Verb.EVICT);
+        }
+
+        @Override
+        void ask(Operator operator) {
+            print(operator, String.valueOf(program));
+        }
+    }
+
+    @Command(name = "recover", description = "Takes a shard on after it has lost most of its members for good.")
+    static final class Recover extends Asking {
+        @Parameters(paramLabel = "SHARD", description = "Its id, or 0 for the directory.")
+        private int shard;
+
+        @Option(names = "--force", description = "Does it. Without this, it only says what might be lost.")
+        private boolean force;
+
+        Recover() {
+            super(Verb.RECOVER);
+        }
+
+        @Override
+        void ask(Operator operator) {
+            print(operator, shard + (force ? " force" : ""));
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.driftwood.cli.admin;
+
+import io.driftwood.platform.Link;
+import io.driftwood.server.Certificates;
+import io.driftwood.transport.Credentials;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Which cluster a command is for: the one that its seeds name, or else the one that {@code cluster up} started. */
+public final class ClusterOptions {
+    public static final String DEFAULT_DIRECTORY = ".driftwood/cluster";
+    /** In a local cluster's directory. */
+    public static final String SEEDS_FILE = "seeds";
+
+    public static final String CREDENTIALS_DIRECTORY = "credentials";
+
+    @Option(
+            names = "--seeds",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            defaultValue = "${env:DRIFTWOOD_SEEDS}",
+            description = "Any nodes of the cluster. Default: DRIFTWOOD_SEEDS, or the local cluster.")
+    private @Nullable List<String> seeds;
+
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            defaultValue = "${env:DRIFTWOOD_CREDENTIALS}",
+            description = "The operator or program directory from `certs`. Default: DRIFTWOOD_CREDENTIALS.")
+    private @Nullable Path credentials;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "A local cluster's directory. Default: ${DEFAULT-VALUE}.")
+    private Path directory = Path.of(DEFAULT_DIRECTORY);
+
+    public List<String> seeds() {
+        if (seeds != null) return seeds;
+        Path file = directory.resolve(SEEDS_FILE);
+        if (!Files.exists(file))
+            throw new CommandException(
+                    "there is no cluster in " + directory + ". Give --seeds, or start one with `driftwood cluster up`");
+        try {
+            return Files.readAllLines(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Null if the cluster is not secured. */
+    public @Nullable Path credentials() {
+        if (credentials != null || seeds != null) return credentials;
+        Path local = directory.resolve(CREDENTIALS_DIRECTORY).resolve(Certificates.OPERATOR);
+        return Files.exists(local) ? local : null;
+    }
+
+    public Operator connect(Link.Role role) {
+        Path found = credentials();
+        return new Operator(seeds(), found == null ? Credentials.NONE : Credentials.ofToken(found), role);
+    }
+}

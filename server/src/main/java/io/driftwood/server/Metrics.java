@@ -1,0 +1,120 @@
+package io.driftwood.server;
+
+import io.driftwood.node.Health;
+import io.driftwood.transport.Traffic;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.ClusterStatus.MemberState;
+import io.driftwood.wire.ProcessStats;
+import io.driftwood.wire.ShardStats;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+
+/**
+ * One observation of a node, in Prometheus's format. The registry lasts for one scrape: shards come and go, and a node
+ * that nobody scrapes never loads any of this.
+ */
+final class Metrics {
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private Tags tags = Tags.empty();
+
+    record Observation(Health health, ClusterStatus status, Traffic traffic) {}
+
+    private Metrics() {}
+
+    static String scrape(Observation seen) {
+        var metrics = new Metrics();
+        ClusterStatus status = seen.status();
+        int self = seen.health().node();
+        metrics.health(seen.health());
+        metrics.traffic(seen.traffic());
+        for (var node : status.nodes()) {
+            if (node.id() == self) metrics.process(node.process(), node.memoryLimitBytes());
+        }
+        if (self != 0 && status.coordinator() == self) metrics.cluster(status);
+        metrics.group(status.directory(), self);
+        for (var shard : status.shards()) metrics.group(shard, self);
+        String text = metrics.registry.scrape();
+        metrics.registry.close();
+        return text;
+    }
+
+    private void health(Health health) {
+        gauge("healthy", health.healthy() ? 1 : 0, "0 if this node needs an operator");
+        gauge("ready", health.ready() ? 1 : 0, "1 if it has joined and all its members have caught up");
+    }
+
+    private void traffic(Traffic traffic) {
+        counter("sent.packets", traffic.packetsSent(), "Writes to sockets");
+        counter("received.packets", traffic.packetsReceived(), "Reads from sockets");
+        counter("sent.bytes", traffic.bytesSent(), "Bytes sent, before TLS");
+        counter("received.bytes", traffic.bytesReceived(), "Bytes received, after TLS");
+        counter("dropped.frames", traffic.framesDropped(), "Frames that met a full queue or a closed link");
+        counter("refused.peers", traffic.peersRefused(), "Connections refused for their credentials or version");
+        gauge("connections", traffic.connections(), "Open connections");
+        counter("turns", traffic.turns(), "Turns of the loop");
+        counter("slow.turns", traffic.slowTurns(), "Turns that took over 5 ms");
+        gauge("longest.turn.seconds", traffic.longestTurnNs() / 1e9, "The longest turn since the node started");
+    }
+
+    private void process(ProcessStats process, long memoryLimitBytes) {
+        counter("cpu.seconds", process.cpuNs() / 1e9, "Processor time");
+        gauge("resident.bytes", process.residentBytes(), "Resident memory");
+        gauge("memory.limit.bytes", memoryLimitBytes, "The node's --memory");
+        gauge("longest.jvm.pause.seconds", process.longestJvmPauseNs() / 1e9, "The JVM's longest collection pause");
+    }
+
+    /** Only the coordinator knows these. */
+    private void cluster(ClusterStatus status) {
+        counter("cycles.full", status.fullCycles(), "Cycles that every shard has swept");
+        counter("cycles.partial", status.partialCycles(), "Cycles completed without an absent shard or program");
+        gauge("cycle.last.seconds", status.cycle().lastCycleMs() / 1e3, "How long the latest cycle took");
+        gauge("cycle.phase.seconds", status.cycle().phaseMs() / 1e3, "How long the cycle has been in its phase");
+        gauge("cluster.problems", status.problems().size(), "How many problems `driftwood status` would list");
+        gauge("programs", status.programs().size(), "Programs that have a lease");
+    }
+
+    private void group(ClusterStatus.Group group, int self) {
+        for (var member : group.members()) {
+            if (member.node() != self || member.state() == MemberState.MISSING) continue;
+            boolean leads = member.state() == MemberState.LEADER;
+            tags = Tags.of("group", String.valueOf(group.id()));
+            gauge("member.leading", leads ? 1 : 0, "1 if this node leads the group; group 0 is the directory");
+            gauge("member.voting", leads || member.state() == MemberState.FOLLOWER ? 1 : 0, "0 while it catches up");
+            gauge("member.term", member.term(), "Its Raft term");
+            gauge("member.applied", member.applied(), "The latest log entry that it has applied");
+            if (group.id() != 0) shard(member.stats(), group.limitBytes());
+        }
+    }
+
+    private void shard(ShardStats stats, long limitBytes) {
+        gauge("shard.objects", stats.objects(), "Stored objects, live or not yet freed");
+        gauge("shard.bytes", stats.bytes(), "What they take");
+        gauge("shard.limit.bytes", limitBytes, "What they may take");
+        counter("shard.allocated.objects", stats.allocated(), "Objects created");
+        counter("shard.swept.objects", stats.freedBySweeps(), "Objects freed after a global mark");
+        counter("shard.locally.freed.objects", stats.freedLocally(), "Objects freed by local collection");
+        counter("shard.requests", stats.requests(), "Requests answered as leader");
+        counter("shard.sent.marks", stats.marksSent(), "Marks sent to other shards");
+        counter("shard.received.marks", stats.marksReceived(), "Marks received");
+        counter("shard.collector.seconds", stats.collectorNs() / 1e9, "Time in slices of collection");
+        gauge("shard.longest.slice.seconds", stats.longestSliceNs() / 1e9, "The longest slice of collection");
+        counter("shard.slow.slices", stats.slowSlices(), "Slices of collection that took over 5 ms");
+    }
+
+    private void gauge(String name, Number value, String help) {
+        Gauge.builder("driftwood." + name, () -> value)
+                .description(help)
+                .tags(tags)
+                .register(registry);
+    }
+
+    private void counter(String name, Number value, String help) {
+        FunctionCounter.builder("driftwood." + name, registry, _ -> value.doubleValue())
+                .description(help)
+                .tags(tags)
+                .register(registry);
+    }
+}

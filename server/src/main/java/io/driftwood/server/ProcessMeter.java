@@ -1,0 +1,76 @@
+package io.driftwood.server;
+
+import com.sun.management.GarbageCollectionNotificationInfo;
+import com.sun.management.OperatingSystemMXBean;
+import io.driftwood.node.Host;
+import io.driftwood.transport.EventLoop;
+import io.driftwood.transport.Traffic;
+import io.driftwood.wire.ProcessStats;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.management.Notification;
+import javax.management.NotificationEmitter;
+import javax.management.openmbean.CompositeData;
+
+/** What this process has used. Figures that the system does not offer are 0. */
+final class ProcessMeter implements Host {
+    private static final Path STATUS = Path.of("/proc/self/status");
+    private static final long RESIDENT_EVERY_NS = 1_000_000_000;
+
+    private final EventLoop loop;
+    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final AtomicLong longestPauseMs = new AtomicLong();
+    private long residentBytes = readResidentBytes();
+    private long residentAtNs = System.nanoTime();
+
+    ProcessMeter(EventLoop loop) {
+        this.loop = loop;
+        for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+            // Beans named for cycles time concurrent work, which stops nobody.
+            if (!collector.getName().contains("Cycles") && collector instanceof NotificationEmitter emitter)
+                emitter.addNotificationListener((notification, _) -> paused(notification), null, null);
+        }
+    }
+
+    /** The JVM gives the start and end in whole milliseconds, so a pause of microseconds reads as 0 or 1. */
+    private void paused(Notification notification) {
+        var info = GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData());
+        longestPauseMs.accumulateAndGet(info.getGcInfo().getDuration(), Math::max);
+    }
+
+    @Override
+    public ProcessStats stats() {
+        if (System.nanoTime() - residentAtNs >= RESIDENT_EVERY_NS) {
+            residentBytes = readResidentBytes();
+            residentAtNs = System.nanoTime();
+        }
+        Traffic traffic = loop.traffic();
+        return new ProcessStats(
+                Math.max(0, system.getProcessCpuTime()),
+                residentBytes,
+                traffic.packetsSent(),
+                traffic.packetsReceived(),
+                traffic.bytesSent(),
+                traffic.bytesReceived(),
+                Duration.ofMillis(longestPauseMs.get()).toNanos(),
+                traffic.longestTurnNs());
+    }
+
+    private static long readResidentBytes() {
+        try {
+            String status = Files.readString(STATUS, StandardCharsets.ISO_8859_1);
+            int at = status.indexOf("VmRSS:");
+            if (at < 0) return 0;
+            return Long.parseLong(
+                            status.substring(at + 6, status.indexOf("kB", at)).strip())
+                    << 10;
+        } catch (IOException e) {
+            return 0;
+        }
+    }
+}
