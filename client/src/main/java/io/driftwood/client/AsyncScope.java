@@ -1,0 +1,282 @@
+package io.driftwood.client;
+
+import io.driftwood.client.program.Caller;
+import io.driftwood.client.program.Program;
+import io.driftwood.client.program.Where;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Presence;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls of a {@link Scope}, as futures. See there for what each does.
+ *
+ * <p>Futures complete on the client's one loop thread, so what is chained to them runs there: it is the fastest place
+ * to make the next call, and it must never block. A mistake that shows at once, such as a closed handle, is thrown;
+ * anything else fails the future. Calls that are in flight together may take effect in any order, except sends to one
+ * channel. A call holds its arguments, so their scopes may close as soon as it has been made.
+ */
+public final class AsyncScope {
+    private static final Result.Decoder<Void> NOTHING = (call, in) -> null;
+
+    private final Owner owner;
+    private final Engine engine;
+    private final Program program;
+    private final long timeoutNs;
+
+    AsyncScope(Owner owner, long timeoutNs) {
+        this.owner = owner;
+        this.engine = owner.engine;
+        this.program = engine.program;
+        this.timeoutNs = timeoutNs;
+    }
+
+    public CompletableFuture<Ref> allocate(Draft fields) {
+        return allocate(Place.anywhere(), fields);
+    }
+
+    public CompletableFuture<Ref> allocate(Place place, Draft fields) {
+        Batch batch = new Batch(call(), place);
+        return batch.send(batch.create(batch.declare(), fields));
+    }
+
+    public CompletableFuture<List<Ref>> reserve(Place... places) {
+        Owner to = owner.forNext();
+        Where[] wheres = new Where[places.length];
+        for (int i = 0; i < wheres.length; i++) wheres[i] = places[i].where;
+        Promise<List<Ref>> promise = new Promise<>();
+        engine.start(
+                () -> program.reserve(wheres, to.hand, deadline(), promise.after(ids -> handles(to, ids))), promise);
+        return promise;
+    }
+
+    public CompletableFuture<Void> fill(Ref blank, Draft fields) {
+        return single().fill(blank, fields).commitAsync();
+    }
+
+    public CompletableFuture<Void> grow(Ref object, int refs, int longs, int blobs) {
+        return single().grow(object, refs, longs, blobs).commitAsync();
+    }
+
+    public CompletableFuture<View> read(Ref object) {
+        return read(object, Path.NONE);
+    }
+
+    public CompletableFuture<View> read(Ref object, Path path) {
+        engine.checkOwns(object);
+        PathRead read = new PathRead(owner.forNext(), object, path, timeoutNs);
+        engine.start(read, read.promise);
+        return read.promise;
+    }
+
+    public CompletableFuture<@Nullable Ref> getRef(Ref object, int field) {
+        Batch batch = single();
+        return batch.send(batch.getRef(object, field));
+    }
+
+    public CompletableFuture<Long> getLong(Ref object, int field) {
+        Batch batch = single();
+        return batch.send(batch.getLong(object, field));
+    }
+
+    public CompletableFuture<byte[]> getBytes(Ref object, int field) {
+        Batch batch = single();
+        return batch.send(batch.getBytes(object, field));
+    }
+
+    public CompletableFuture<Void> setRef(Ref object, int field, @Nullable Ref value) {
+        return single().setRef(object, field, value).commitAsync();
+    }
+
+    public CompletableFuture<Void> setLong(Ref object, int field, long value) {
+        return single().setLong(object, field, value).commitAsync();
+    }
+
+    public CompletableFuture<Void> setBytes(Ref object, int field, byte[] value) {
+        return single().setBytes(object, field, value).commitAsync();
+    }
+
+    public CompletableFuture<@Nullable Ref> swapRef(Ref object, int field, @Nullable Ref value) {
+        Batch batch = single();
+        return batch.send(batch.swapRef(object, field, value));
+    }
+
+    public CompletableFuture<Long> swapLong(Ref object, int field, long value) {
+        Batch batch = single();
+        return batch.send(batch.swapLong(object, field, value));
+    }
+
+    public CompletableFuture<byte[]> swapBytes(Ref object, int field, byte[] value) {
+        Batch batch = single();
+        return batch.send(batch.swapBytes(object, field, value));
+    }
+
+    public CompletableFuture<Boolean> compareAndSetRef(
+            Ref object, int field, @Nullable Ref expected, @Nullable Ref value) {
+        Batch batch = single();
+        return batch.send(batch.compareAndSetRef(object, field, expected, value));
+    }
+
+    public CompletableFuture<Boolean> compareAndSetLong(Ref object, int field, long expected, long value) {
+        Batch batch = single();
+        return batch.send(batch.compareAndSetLong(object, field, expected, value));
+    }
+
+    public CompletableFuture<Boolean> compareAndSetBytes(Ref object, int field, byte[] expected, byte[] value) {
+        Batch batch = single();
+        return batch.send(batch.compareAndSetBytes(object, field, expected, value));
+    }
+
+    public CompletableFuture<@Nullable Ref> compareAndExchangeRef(
+            Ref object, int field, @Nullable Ref expected, @Nullable Ref value) {
+        Batch batch = single();
+        return batch.send(batch.compareAndExchangeRef(object, field, expected, value));
+    }
+
+    public CompletableFuture<Long> compareAndExchangeLong(Ref object, int field, long expected, long value) {
+        Batch batch = single();
+        return batch.send(batch.compareAndExchangeLong(object, field, expected, value));
+    }
+
+    public CompletableFuture<Long> getAndAdd(Ref object, int field, long delta) {
+        Batch batch = single();
+        return batch.send(batch.getAndAdd(object, field, delta));
+    }
+
+    public CompletableFuture<@Nullable Ref> getRoot(String name) {
+        Call call = onRoot(Op.GET_ROOT, name);
+        return call.send(call.expect(Call::readRef));
+    }
+
+    public CompletableFuture<Void> setRoot(String name, @Nullable Ref value) {
+        Call call = onRoot(Op.SWAP_ROOT, name).value(value);
+        return call.send(call.expect(NOTHING));
+    }
+
+    public CompletableFuture<Void> removeRoot(String name) {
+        return setRoot(name, null);
+    }
+
+    public CompletableFuture<@Nullable Ref> swapRoot(String name, @Nullable Ref value) {
+        Call call = onRoot(Op.SWAP_ROOT, name).value(value);
+        return call.send(call.expect(Call::readRef));
+    }
+
+    public CompletableFuture<Boolean> compareAndSetRoot(String name, @Nullable Ref expected, @Nullable Ref value) {
+        long wanted = expected == null ? Refs.NULL : expected.id();
+        Call call = onRoot(Op.CAS_ROOT, name).compared(expected).value(value);
+        return call.send(call.expect((self, in) -> in.i64() == wanted));
+    }
+
+    public CompletableFuture<List<String>> listRoots(String after, int limit) {
+        Call call = onRoot(Op.LIST_ROOTS, after).field(limit);
+        return call.send(call.expect((self, in) -> in.list(Reader::string)));
+    }
+
+    public CompletableFuture<Location> locate(Ref object) {
+        Promise<Location> promise = new Promise<>();
+        return start(object, promise, () -> program.locate(object.id, deadline(), promise.after(this::location)));
+    }
+
+    public CompletableFuture<Boolean> exists(long id) {
+        if (Refs.shard(id) == Refs.DIRECTORY || Refs.isName(id))
+            throw new BadArgumentException(id + " is not an object's id");
+        Call call = call().begin(Op.PROBE);
+        call.where(Where.shard(Refs.shard(id)));
+        call.ops.i64(id);
+        return call.send(call.expect((self, in) -> Presence.read(in) != Presence.GONE));
+    }
+
+    public CompletableFuture<Void> migrate(Ref object, Place destination) {
+        Promise<Void> promise = new Promise<>();
+        return start(object, promise, () -> program.migrate(object.id, destination.where, deadline(), promise));
+    }
+
+    public CompletableFuture<Ref> openChannel(Place place, int capacity) {
+        Call call = call();
+        call.where(place.where);
+        if (place.neighbour != null) call.begin(Op.VISIT).target(place.neighbour);
+        call.begin(Op.OPEN_CHANNEL).field(capacity);
+        return call.send(call.expect(Call::readRef));
+    }
+
+    public CompletableFuture<Void> send(Ref channel, byte[] bytes, @Nullable Ref... refs) {
+        Call call = call();
+        call.inOrderOn(channel.id());
+        Draft.of().refs(refs).bytes(bytes).writeTo(call.begin(Op.ALLOCATE));
+        call.begin(Op.SEND).target(channel).ops.i64(Refs.name(0));
+        return call.send(call.expect(NOTHING));
+    }
+
+    public CompletableFuture<Optional<Message>> receive(Ref channel, Duration timeout) {
+        Owner to = owner.forNext();
+        Promise<Optional<Message>> promise = new Promise<>();
+        Caller<byte[]> caller = promise.after(image -> message(to, image));
+        long waitNs = Options.nanos(timeout);
+        return start(channel, promise, () -> program.receive(channel.id, to.hand, waitNs, timeoutNs, caller));
+    }
+
+    public CompletableFuture<byte[]> issueTicket(Ref object, Duration life) {
+        return Tickets.issue(owner.forNext(), timeoutNs, object, life);
+    }
+
+    public CompletableFuture<Ref> redeem(byte[] ticket) {
+        return Tickets.redeem(call(), ticket);
+    }
+
+    Batch batch(Place place) {
+        return new Batch(new Call(owner.forNext(), timeoutNs, 320), place);
+    }
+
+    private Batch single() {
+        return new Batch(call(), Place.anywhere());
+    }
+
+    private Call call() {
+        return new Call(owner.forNext(), timeoutNs, 32);
+    }
+
+    private Call onRoot(Op op, String name) {
+        Call call = call().begin(op);
+        call.where(Where.ROOTS);
+        call.ops.string(name);
+        return call;
+    }
+
+    /** Runs work on the loop, if the object is still held when its turn comes. */
+    private <T> Promise<T> start(Ref object, Promise<T> promise, Runnable work) {
+        owner.checkOpen();
+        engine.checkOwns(object);
+        engine.start(
+                () -> {
+                    if (object.owner.hand.isReleased()) promise.failed(Owner.CLOSED);
+                    else work.run();
+                },
+                promise);
+        return promise;
+    }
+
+    private long deadline() {
+        return program.now() + timeoutNs;
+    }
+
+    private Location location(long ref) {
+        return new Location(Refs.shard(ref), engine.nodeOf(Refs.shard(ref)));
+    }
+
+    private static List<Ref> handles(Owner owner, long[] ids) {
+        Ref[] refs = new Ref[ids.length];
+        for (int i = 0; i < ids.length; i++) refs[i] = owner.handle(ids[i]);
+        return List.of(refs);
+    }
+
+    private static Optional<Message> message(Owner owner, byte[] image) {
+        if (image.length == 0) return Optional.empty();
+        return Optional.of(new Message(new View(owner, Refs.NULL, image, 0, Path.NONE)));
+    }
+}

@@ -1,0 +1,223 @@
+package io.driftwood.client;
+
+import io.driftwood.client.program.Program;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Operations that happen in order, in one request, wholly or not at all. The objects that they work on must be on one
+ * shard, where any new objects go too; the references that they store may point anywhere.
+ *
+ * <pre>{@code
+ * Batch batch = scope.batch();
+ * Ref route = batch.declare();
+ * Ref leg = batch.allocate(Draft.of(LEG).refs(route));
+ * batch.allocate(route, Draft.of(ROUTE).refs(leg));
+ * batch.expectLong(shipment, VERSION, 7).setRef(shipment, PLAN, route);
+ * batch.commit();      // route and leg are now ordinary handles
+ * }</pre>
+ *
+ * A batch is built by one thread and sent once. The operations are those of {@link Scope}.
+ */
+public final class Batch {
+    private static final Result.Decoder<Long> LONG = (call, in) -> in.i64();
+    private static final Result.Decoder<byte[]> BYTES = (call, in) -> in.bytes();
+
+    private final Call call;
+    private List<Ref> created = List.of();
+
+    /** How many bytes of the request belong to operations that were accepted whole. */
+    private int soundBytes;
+
+    Batch(Call call, Place place) {
+        this.call = call;
+        call.where(place.where);
+        // Visiting the neighbour makes the request follow it, if it has migrated.
+        if (place.neighbour != null) call.begin(Op.VISIT).target(place.neighbour);
+        end();
+    }
+
+    /** A handle on an object that this batch will allocate later, so that earlier ones can point to it. */
+    public Ref declare() {
+        return new Ref(call.owner.forNext(), Refs.NULL);
+    }
+
+    /** Makes an object. Until the batch commits, the handle can be used only in this batch. */
+    public Ref allocate(Draft fields) {
+        return allocate(declare(), fields);
+    }
+
+    /** Makes an object that was {@link #declare declared}, and returns the same handle. */
+    public Ref allocate(Ref declared, Draft fields) {
+        create(declared, fields);
+        return declared;
+    }
+
+    Result<Ref> create(Ref declared, Draft fields) {
+        if (declared.id != Refs.NULL) throw new BadArgumentException("the handle has been allocated already");
+        fields.writeTo(begin(Op.ALLOCATE));
+        if (created.isEmpty()) created = new ArrayList<>();
+        declared.id = Refs.name(created.size());
+        created.add(declared);
+        return end((self, in) -> {
+            Program program = self.owner.engine.program;
+            declared.id = in.i64();
+            program.hold(declared.owner.hand, declared.id);
+            return declared;
+        });
+    }
+
+    /** Gives a {@link Scope#reserve reserved} object its fields. */
+    public Batch fill(Ref blank, Draft fields) {
+        fields.writeTo(begin(Op.FILL).target(blank));
+        return end();
+    }
+
+    /** Adds empty fields until the object has at least so many of each kind. */
+    public Batch grow(Ref object, int refs, int longs, int blobs) {
+        begin(Op.GROW).target(object).ops.i32(refs).i32(longs).i32(blobs);
+        return end();
+    }
+
+    /** Unless the field has this value, the batch does nothing and fails with a {@link ConflictException}. */
+    public Batch expectRef(Ref object, int field, @Nullable Ref value) {
+        on(Op.EXPECT_REF, object, field).compared(value);
+        return end();
+    }
+
+    /** Unless the field has this value, the batch does nothing and fails with a {@link ConflictException}. */
+    public Batch expectLong(Ref object, int field, long value) {
+        on(Op.EXPECT_LONG, object, field).ops.i64(value);
+        return end();
+    }
+
+    public Result<View> read(Ref object) {
+        begin(Op.READ).target(object);
+        return end((self, in) -> self.readView(object.id, in));
+    }
+
+    public Result<@Nullable Ref> getRef(Ref object, int field) {
+        on(Op.GET_REF, object, field);
+        return end(Call::readRef);
+    }
+
+    public Result<Long> getLong(Ref object, int field) {
+        on(Op.GET_LONG, object, field);
+        return end(LONG);
+    }
+
+    public Result<byte[]> getBytes(Ref object, int field) {
+        on(Op.GET_BYTES, object, field);
+        return end(BYTES);
+    }
+
+    public Batch setRef(Ref object, int field, @Nullable Ref value) {
+        on(Op.SET_REF, object, field).value(value);
+        return end();
+    }
+
+    public Batch setLong(Ref object, int field, long value) {
+        on(Op.SET_LONG, object, field).ops.i64(value);
+        return end();
+    }
+
+    public Batch setBytes(Ref object, int field, byte[] value) {
+        on(Op.SET_BYTES, object, field).ops.bytes(value);
+        return end();
+    }
+
+    public Result<@Nullable Ref> swapRef(Ref object, int field, @Nullable Ref value) {
+        on(Op.SWAP_REF, object, field).value(value);
+        return end(Call::readRef);
+    }
+
+    public Result<Long> swapLong(Ref object, int field, long value) {
+        on(Op.SWAP_LONG, object, field).ops.i64(value);
+        return end(LONG);
+    }
+
+    public Result<byte[]> swapBytes(Ref object, int field, byte[] value) {
+        on(Op.SWAP_BYTES, object, field).ops.bytes(value);
+        return end(BYTES);
+    }
+
+    /** The batch goes on whether or not it matched. To stop it, use {@link #expectRef}. */
+    public Result<Boolean> compareAndSetRef(Ref object, int field, @Nullable Ref expected, @Nullable Ref value) {
+        on(Op.CAS_REF, object, field).compared(expected).value(value);
+        return end((self, in) -> in.i64() == (expected == null ? Refs.NULL : expected.id));
+    }
+
+    public Result<Boolean> compareAndSetLong(Ref object, int field, long expected, long value) {
+        on(Op.CAS_LONG, object, field).ops.i64(expected).i64(value);
+        return end((self, in) -> in.i64() == expected);
+    }
+
+    public Result<Boolean> compareAndSetBytes(Ref object, int field, byte[] expected, byte[] value) {
+        byte[] wanted = expected.clone();
+        on(Op.CAS_BYTES, object, field).ops.bytes(wanted).bytes(value);
+        return end((self, in) -> Arrays.equals(in.bytes(), wanted));
+    }
+
+    public Result<@Nullable Ref> compareAndExchangeRef(
+            Ref object, int field, @Nullable Ref expected, @Nullable Ref value) {
+        on(Op.CAS_REF, object, field).compared(expected).value(value);
+        return end(Call::readRef);
+    }
+
+    public Result<Long> compareAndExchangeLong(Ref object, int field, long expected, long value) {
+        on(Op.CAS_LONG, object, field).ops.i64(expected).i64(value);
+        return end(LONG);
+    }
+
+    public Result<Long> getAndAdd(Ref object, int field, long delta) {
+        on(Op.ADD, object, field).ops.i64(delta);
+        return end(LONG);
+    }
+
+    /** Sends the batch and waits. Afterwards its results have their values. */
+    public void commit() {
+        Engine engine = call.owner.engine;
+        engine.checkMayBlock();
+        engine.await(commitAsync());
+    }
+
+    public CompletableFuture<Void> commitAsync() {
+        checkSound();
+        return send(end((self, in) -> null));
+    }
+
+    /** Sends the batch, with the future of its last result. */
+    <T> CompletableFuture<T> send(Result<T> last) {
+        call.settleNames(created);
+        return call.send(last);
+    }
+
+    private Call begin(Op op) {
+        checkSound();
+        return call.begin(op);
+    }
+
+    private Call on(Op op, Ref object, int field) {
+        return begin(op).target(object).field(field);
+    }
+
+    private Batch end() {
+        soundBytes = call.ops.length();
+        return this;
+    }
+
+    private <T> Result<T> end(Result.Decoder<T> decoder) {
+        soundBytes = call.ops.length();
+        return call.expect(decoder);
+    }
+
+    private void checkSound() {
+        if (call.ops.length() != soundBytes)
+            throw new BadArgumentException("an earlier operation of this batch was rejected; start a new batch");
+    }
+}

@@ -1,0 +1,162 @@
+package io.driftwood.client;
+
+import io.driftwood.client.program.Failure;
+import io.driftwood.client.program.Request;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A request made of handles. The caller's thread encodes it; the loop sends it and decodes its results. */
+class Call extends Request implements Runnable {
+    static final byte[] NO_BYTES = {};
+
+    /** Of the results. */
+    final Owner owner;
+
+    private final long timeoutNs;
+    private @Nullable Promise<?> promise;
+    private @Nullable Result<?> firstResult;
+    private @Nullable Result<?> lastResult;
+
+    /** The other owners of the handles in it. Pointing to them also stops the JVM from releasing them too soon. */
+    private @Nullable List<Owner> lenders;
+
+    private @Nullable List<Mention> mentions;
+
+    /** A place where the request speaks of an object that it creates, whose name may not be settled yet. */
+    private record Mention(int at, Ref ref) {}
+
+    Call(Owner owner, long timeoutNs, int capacity) {
+        super(capacity);
+        this.owner = owner;
+        this.timeoutNs = timeoutNs;
+    }
+
+    final Call begin(Op op) {
+        if (promise != null) throw new IllegalStateException("the batch has been sent already");
+        op(op);
+        return this;
+    }
+
+    final Call target(Ref ref) {
+        return put(ref, Use.TARGET);
+    }
+
+    final Call value(@Nullable Ref ref) {
+        return put(ref, Use.VALUE);
+    }
+
+    final Call compared(@Nullable Ref ref) {
+        return put(ref, Use.MENTION);
+    }
+
+    final Call field(int field) {
+        ops.i32(field);
+        return this;
+    }
+
+    private Call put(@Nullable Ref ref, Use use) {
+        if (ref == null) {
+            ops.i64(Refs.NULL);
+        } else if (ref.isPending()) {
+            if (mentions == null) mentions = new ArrayList<>();
+            mentions.add(new Mention(ops.reserve(8), ref));
+        } else {
+            borrow(ref);
+            ref(ref.id, use);
+        }
+        return this;
+    }
+
+    private void borrow(Ref ref) {
+        Owner lender = ref.owner;
+        lender.checkOpen();
+        if (lender == owner) return;
+        owner.engine.checkOwns(ref);
+        if (lenders == null) lenders = new ArrayList<>(2);
+        if (lenders.isEmpty() || lenders.get(lenders.size() - 1) != lender) lenders.add(lender);
+    }
+
+    /** Writes in the names of the objects that the request creates, given in order. */
+    final void settleNames(List<Ref> created) {
+        if (mentions == null) return;
+        for (Mention mention : mentions) {
+            long name = mention.ref.id;
+            int index = Refs.slot(name);
+            if (!Refs.isName(name) || index >= created.size() || created.get(index) != mention.ref)
+                throw new BadArgumentException("a handle names an object that no committed batch, nor this one, makes");
+            Bytes.putI64(ops.array(), mention.at, name);
+        }
+    }
+
+    final <T> Result<T> expect(Result.Decoder<T> decoder) {
+        Result<T> result = new Result<>(decoder);
+        if (lastResult == null) firstResult = result;
+        else lastResult.next = result;
+        lastResult = result;
+        return result;
+    }
+
+    /** Hands the call to the loop. The promise is that of its last result. */
+    final <T> Promise<T> send(Result<T> last) {
+        return send(last.promise);
+    }
+
+    final <T> Promise<T> send(Promise<T> outcome) {
+        if (promise != null) throw new IllegalStateException("the batch has been sent already");
+        if (ops.length() > MAX_BYTES)
+            throw new BadArgumentException(
+                    "a request of " + ops.length() + " bytes is over the limit of " + Message.MAX_REQUEST_BYTES);
+        owner.checkOpen();
+        promise = outcome;
+        owner.engine.start(this, outcome);
+        return outcome;
+    }
+
+    /** On the loop. A scope that another thread closed after the caller's check is caught here, exactly. */
+    @Override
+    public void run() {
+        boolean closed = false;
+        if (lenders != null) for (Owner lender : lenders) closed |= lender.hand.isReleased();
+        if (closed || owner.hand.isReleased()) onFailure(Owner.CLOSED);
+        else owner.engine.program.submit(this, owner.engine.program.now() + timeoutNs);
+        lenders = null;
+    }
+
+    @Override
+    protected void onReply(Reader in) {
+        for (Result<?> result = firstResult; result != null; result = result.next) result.decode(this, in);
+    }
+
+    @Override
+    protected void onFailure(Failure failure) {
+        if (promise != null) promise.failed(failure);
+    }
+
+    @Override
+    protected void onOverdue(String why) {
+        if (promise != null) promise.overdue(why);
+    }
+
+    final @Nullable Ref readRef(Reader in) {
+        long id = in.i64();
+        if (id == Refs.NULL) return null;
+        owner.engine.program.hold(owner.hand, id);
+        return owner.handle(id);
+    }
+
+    final View readView(long id, Reader in) {
+        int at = in.position();
+        byte[] image = Arrays.copyOfRange(in.array(), at, at + Image.skip(in));
+        owner.engine.program.hold(owner.hand, id);
+        owner.engine.program.holdEdges(owner.hand, image, 0);
+        return new View(owner, id, image, 0, Path.NONE);
+    }
+}

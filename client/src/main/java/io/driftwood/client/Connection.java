@@ -1,0 +1,68 @@
+package io.driftwood.client;
+
+import io.driftwood.client.program.Failure;
+import io.driftwood.platform.Link;
+import io.driftwood.transport.EventLoop;
+import java.lang.ref.Cleaner;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An engine and the loop that runs it: our own thread and sockets, or the loop of whoever embeds the client. */
+final class Connection {
+    private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
+
+    final Engine engine;
+    private final @Nullable EventLoop ownLoop;
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+    /** Starts its thread only when a client first needs it. */
+    private static final class Shared {
+        static final Cleaner CLEANER = Cleaner.create();
+    }
+
+    Connection(Engine engine, @Nullable EventLoop ownLoop) {
+        this.engine = engine;
+        this.ownLoop = ownLoop;
+    }
+
+    static Connection open(Options options, Link.Role role) {
+        EventLoop loop = EventLoop.forClient("driftwood-" + options.name, role, options.credentials);
+        Engine engine = new Engine(options, loop, loop, loop::wake, role == Link.Role.PROGRAM ? Shared.CLEANER : null);
+        loop.onRefused((address, reason) -> {
+            // Once in, one node that turns us away is no worse than one that is down.
+            if (engine.cluster() != 0) LOG.warn("{} refused the connection: {}", address, reason);
+            else engine.program.close(new Failure(Failure.Kind.BAD_ARGUMENT, address + ": " + reason), () -> {});
+        });
+        loop.start(() -> engine);
+        Connection connection = new Connection(engine, loop);
+        var unused = loop.stopped().whenComplete((nothing, thrown) -> connection.stopped(thrown));
+        return connection;
+    }
+
+    private void stopped(@Nullable Throwable thrown) {
+        if (thrown != null) {
+            LOG.error("the client's loop has failed", thrown);
+            engine.program.close(new Failure(Failure.Kind.BROKEN, "the client's loop has failed: " + thrown), () -> {});
+            engine.stop();
+        }
+        closed.complete(null);
+    }
+
+    CompletableFuture<Void> closeAsync() {
+        engine.post(() -> engine.program.close(Engine.STOPPED, this::left));
+        return closed.copy();
+    }
+
+    private void left() {
+        engine.stop();
+        if (ownLoop == null) closed.complete(null);
+        else ownLoop.close();
+    }
+
+    void close() {
+        CompletableFuture<Void> done = closeAsync();
+        if (ownLoop != null && !engine.isOnLoop()) done.join();
+    }
+}

@@ -1,0 +1,117 @@
+package io.driftwood.client;
+
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of an object that is about to be made: {@code Draft.of(LEG).refs(route, terminal).longs(departure)}.
+ *
+ * <p>An object has three rows of fields, each numbered from 0: references, longs and byte strings. A draft is copied by
+ * the call that takes it, so it can be changed and used again.
+ */
+public final class Draft {
+    private static final Ref[] NO_REFS = {};
+    private static final long[] NO_LONGS = {};
+    private static final byte[][] NO_BLOBS = {};
+
+    private final int type;
+    private @Nullable Ref[] refs = NO_REFS;
+    private long[] longs = NO_LONGS;
+    private byte[][] blobs = NO_BLOBS;
+
+    private Draft(int type) {
+        if (type < 0 || type > Image.MAX_USER_TYPE)
+            throw new BadArgumentException("a type is from 0 to " + Image.MAX_USER_TYPE + ", not " + type);
+        this.type = type;
+    }
+
+    /** An object of type 0, with no fields yet. */
+    public static Draft of() {
+        return new Draft(0);
+    }
+
+    /** An object with no fields yet. The type means nothing to the heap; {@link View#type} gives it back. */
+    public static Draft of(int type) {
+        return new Draft(type);
+    }
+
+    /** An object with so many fields of each kind: null, zero and empty. */
+    public static Draft of(int type, int refs, int longs, int blobs) {
+        checkCounts(refs, longs, blobs);
+        Draft draft = new Draft(type);
+        if (refs > 0) draft.refs = new Ref[refs];
+        if (longs > 0) draft.longs = new long[longs];
+        if (blobs > 0) {
+            draft.blobs = new byte[blobs][];
+            Arrays.fill(draft.blobs, Call.NO_BYTES);
+        }
+        return draft;
+    }
+
+    /** Replaces the row of references. The draft keeps the array. */
+    public Draft refs(@Nullable Ref... values) {
+        refs = values;
+        return this;
+    }
+
+    /** Replaces the row of longs. The draft keeps the array. */
+    public Draft longs(long... values) {
+        longs = values;
+        return this;
+    }
+
+    /** Replaces the row of byte strings. The draft keeps the arrays. */
+    public Draft bytes(byte[]... values) {
+        blobs = values;
+        return this;
+    }
+
+    public Draft setRef(int field, @Nullable Ref value) {
+        refs[View.checkField(field, refs.length, "reference")] = value;
+        return this;
+    }
+
+    public Draft setLong(int field, long value) {
+        longs[View.checkField(field, longs.length, "long")] = value;
+        return this;
+    }
+
+    public Draft setBytes(int field, byte[] value) {
+        blobs[View.checkField(field, blobs.length, "byte")] = value;
+        return this;
+    }
+
+    /** Throws unless the heap would take it. */
+    void check() {
+        checkCounts(refs.length, longs.length, blobs.length);
+        long size = Image.dataOffset(header());
+        for (byte[] blob : blobs) size += blob.length;
+        if (size > Image.MAX_BYTES)
+            throw new BadArgumentException("an object of " + size + " bytes is over the limit of " + Image.MAX_BYTES);
+    }
+
+    void writeTo(Call call) {
+        check();
+        Writer out = call.ops.i64(header());
+        for (Ref ref : refs) call.value(ref);
+        for (long value : longs) out.i64(value);
+        int end = 0;
+        for (byte[] blob : blobs) {
+            end += blob.length;
+            out.i32(end);
+        }
+        for (byte[] blob : blobs) out.raw(blob, 0, blob.length);
+    }
+
+    private long header() {
+        return Image.header(type, refs.length, longs.length, blobs.length);
+    }
+
+    private static void checkCounts(int refs, int longs, int blobs) {
+        if ((refs | longs | blobs) < 0 || refs > Image.MAX_REFS || longs > Image.MAX_LONGS || blobs > Image.MAX_BLOBS)
+            throw new BadArgumentException(
+                    "an object cannot have " + refs + " references, " + longs + " longs and " + blobs + " byte fields");
+    }
+}

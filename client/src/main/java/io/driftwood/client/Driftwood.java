@@ -1,0 +1,141 @@
+package io.driftwood.client;
+
+import io.driftwood.platform.Actor;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A program's connection to the heap. It is safe for any number of threads, whose calls share packets, so one is
+ * usually enough for a process.
+ *
+ * <pre>{@code
+ * try (Driftwood heap = Driftwood.connect("localhost:7400");
+ *         Scope scope = heap.scope()) {
+ *     Ref counter = scope.allocate(Draft.of().longs(0));
+ *     scope.setRoot("visits", counter);
+ *     scope.getAndAdd(counter, 0, 1);
+ * }
+ * }</pre>
+ *
+ * An object lives for as long as it can be reached from a named root, a ticket, or a handle in a program's open {@link
+ * Scope}. There is no call to delete one. The program's lease is renewed in the background; if the program is paused
+ * or cut off for longer than that, it gets {@link ExpiredException} from then on.
+ */
+public final class Driftwood implements AutoCloseable {
+    private final Connection connection;
+    private final Engine engine;
+    private final long timeoutNs;
+    private final int programId;
+    private final Scope automatic;
+
+    /**
+     * A client on somebody else's loop.
+     *
+     * @param actor what that loop must drive
+     */
+    public record Embedded(Actor actor, CompletableFuture<Driftwood> connected) {}
+
+    private Driftwood(Connection connection, Options options) {
+        this.connection = connection;
+        engine = connection.engine;
+        timeoutNs = Options.nanos(options.deadline);
+        programId = engine.program.id();
+        automatic = new Scope(Owner.automatic(engine), timeoutNs);
+    }
+
+    /** Connects with the default options, given some nodes as {@code host:port}. */
+    public static Driftwood connect(String... seeds) {
+        return connect(Options.seeds(seeds));
+    }
+
+    /**
+     * Joins the cluster as a new program, and returns when it can be used.
+     *
+     * @throws RefusedException if the cluster is not there, or not ready, in time
+     * @throws BadArgumentException if it does not accept the credentials
+     */
+    public static Driftwood connect(Options options) {
+        Connection connection = Connection.open(options, Link.Role.PROGRAM);
+        return connection.engine.await(join(connection, options));
+    }
+
+    public static CompletableFuture<Driftwood> connectAsync(Options options) {
+        return join(Connection.open(options, Link.Role.PROGRAM), options);
+    }
+
+    /**
+     * Runs the whole client on the given loop and network, as the simulator does. It starts no thread and reads no
+     * other clock, and the {@link #automatic} scope never lets go. Use only the calls that give futures.
+     *
+     * @param wake asks the loop for a turn
+     */
+    public static Embedded embed(Options options, Loop loop, Network network, Runnable wake) {
+        Engine engine = new Engine(options, loop, network, wake, null);
+        return new Embedded(engine, join(new Connection(engine, null), options));
+    }
+
+    private static CompletableFuture<Driftwood> join(Connection connection, Options options) {
+        Engine engine = connection.engine;
+        Promise<Void> joined = new Promise<>();
+        CompletableFuture<Driftwood> connected = new CompletableFuture<>();
+        joined.whenDone((nothing, failure) -> {
+            if (failure != null) connected.completeExceptionally(failure);
+            if (failure != null || !connected.complete(new Driftwood(connection, options))) connection.close();
+        });
+        long timeoutNs = Options.nanos(options.connectTimeout);
+        engine.start(() -> engine.program.join(options.name, options.leaseMs, timeoutNs, joined), joined);
+        return connected;
+    }
+
+    /** Opens a scope. It costs a few small objects, and asks nothing of the cluster. */
+    public Scope scope() {
+        return new Scope(Owner.scoped(engine), timeoutNs);
+    }
+
+    /** Opens a scope whose calls have a deadline of their own. */
+    public Scope scope(Duration deadline) {
+        return new Scope(Owner.scoped(engine), Options.nanos(Options.positive(deadline, "deadline")));
+    }
+
+    /**
+     * The scope that never closes. Each of its handles and views is let go once the JVM has collected it, which may be
+     * long after its last use, and each costs more than in an ordinary scope.
+     */
+    public Scope automatic() {
+        return automatic;
+    }
+
+    /** The cluster's nodes, as last heard. */
+    public List<Node> nodes() {
+        return engine.geography().nodes;
+    }
+
+    /** The node that should lead a shard, as last heard, or 0. */
+    public int nodeOf(int shard) {
+        return engine.nodeOf(shard);
+    }
+
+    /** What the cluster's status calls this program, and an operator evicts it by. */
+    public int programId() {
+        return programId;
+    }
+
+    /** The cluster's status, over this program's connections. Commands that change things need {@link Operator#connect}. */
+    public Operator operator() {
+        return new Operator(connection, timeoutNs, false);
+    }
+
+    /** Lets go of every handle and leaves the cluster. Calls in flight fail with {@link ClosedException}. */
+    @Override
+    public void close() {
+        connection.close();
+    }
+
+    public CompletableFuture<Void> closeAsync() {
+        return connection.closeAsync();
+    }
+}

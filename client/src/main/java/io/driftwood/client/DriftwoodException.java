@@ -1,0 +1,22 @@
+package io.driftwood.client;
+
+/** Any failure of a call. Only one that {@link #mayHaveTakenEffect} leaves the state of the heap in doubt. */
+public class DriftwoodException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final boolean mayHaveTakenEffect;
+
+    public DriftwoodException(String message) {
+        this(message, false);
+    }
+
+    public DriftwoodException(String message, boolean mayHaveTakenEffect) {
+        super(message);
+        this.mayHaveTakenEffect = mayHaveTakenEffect;
+    }
+
+    /** True of an unknown outcome, and of a write that was on its way when the program expired or closed. */
+    public final boolean mayHaveTakenEffect() {
+        return mayHaveTakenEffect;
+    }
+}

@@ -1,0 +1,143 @@
+package io.driftwood.client;
+
+import io.driftwood.client.program.Failure;
+import io.driftwood.client.program.Hand;
+import io.driftwood.client.program.Program;
+import io.driftwood.platform.Actor;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.Network;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Reader;
+import java.lang.ref.Cleaner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/** Joins the callers' threads to the {@link Program}, which only the loop may touch. */
+final class Engine implements Actor {
+    private static final int MAX_WAITING_CALLS = 1 << 18;
+    private static final int WORK_PER_TURN = 2048;
+    private static final Failure BEHIND = new Failure(Failure.Kind.REFUSED, "the client has too many calls waiting");
+    static final Failure STOPPED = new Failure(Failure.Kind.CLOSED, "the client has been closed");
+
+    final Loop loop;
+    final Program program;
+    private final Mailbox mailbox;
+    private final @Nullable Cleaner cleaner;
+    private volatile Geography geography = new Geography(ClusterMap.EMPTY);
+    private volatile boolean stopped;
+
+    /** Only ever compared with the current thread, for which a stale value gives the same answer. */
+    private @Nullable Thread loopThread;
+
+    Engine(Options options, Loop loop, Network network, Runnable wake, @Nullable Cleaner cleaner) {
+        this.loop = loop;
+        this.cleaner = cleaner;
+        mailbox = new Mailbox(wake);
+        program = new Program(loop, network, options.seeds, map -> geography = new Geography(map));
+    }
+
+    @Override
+    public void receive(Link from, Reader frame) {
+        mailbox.awake();
+        program.receive(from, frame);
+    }
+
+    @Override
+    public void disconnected(Link link) {
+        program.disconnected(link);
+    }
+
+    @Override
+    public boolean endTurn() {
+        if (loopThread == null) loopThread = Thread.currentThread();
+        program.readClock();
+        mailbox.drain(WORK_PER_TURN);
+        return program.endTurn() || !mailbox.sleep();
+    }
+
+    /** For work that must not be refused. There is at most one piece for each handle or scope that the caller made. */
+    void post(Runnable work) {
+        if (!stopped) mailbox.post(work, Integer.MAX_VALUE);
+    }
+
+    void start(Runnable call, Promise<?> promise) {
+        if (stopped) promise.failed(STOPPED);
+        else if (!mailbox.post(call, MAX_WAITING_CALLS)) promise.failed(BEHIND);
+        // The loop may have stopped between the check and the post. The program had ended by then, so nothing ran.
+        else if (stopped) promise.failed(STOPPED);
+    }
+
+    /** On the loop, once the program has ended. Calls still in the queue fail as they reach it. */
+    void stop() {
+        stopped = true;
+        mailbox.drain(Integer.MAX_VALUE);
+    }
+
+    void release(Hand hand) {
+        post(() -> program.release(hand));
+    }
+
+    void releaseWhenDropped(Owner owner, Hand hand) {
+        if (cleaner != null) cleaner.register(owner, () -> release(hand));
+    }
+
+    /** Throws unless the handle is open, names an object, and is this client's. */
+    void checkOwns(Ref handle) {
+        handle.owner.checkOpen();
+        if (handle.isPending()) throw new BadArgumentException("this object's batch has not committed");
+        if (handle.owner.engine != this)
+            throw new BadArgumentException("the handle is another client's; pass it by a channel, a root or a ticket");
+    }
+
+    boolean isOnLoop() {
+        return Thread.currentThread() == loopThread;
+    }
+
+    void checkMayBlock() {
+        if (isOnLoop())
+            throw new IllegalStateException("a blocking call on the client's own loop would never end; use async()");
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw inThisThread(e);
+        }
+    }
+
+    <T> T awaitInterruptibly(CompletableFuture<T> future) throws InterruptedException {
+        try {
+            return future.get();
+        } catch (ExecutionException e) {
+            throw inThisThread(e);
+        } catch (InterruptedException e) {
+            if (future.cancel(false)) throw e;
+            // Too late to cancel: the result must not be lost.
+            Thread.currentThread().interrupt();
+            return await(future);
+        }
+    }
+
+    /** The loop's stack would tell the caller nothing. */
+    private static RuntimeException inThisThread(Exception wrapper) {
+        if (!(wrapper.getCause() instanceof DriftwoodException cause)) return new CompletionException(wrapper);
+        cause.setStackTrace(new Throwable().getStackTrace());
+        return cause;
+    }
+
+    Geography geography() {
+        return geography;
+    }
+
+    int nodeOf(int shard) {
+        return geography.nodeOf(shard);
+    }
+
+    long cluster() {
+        return geography.cluster;
+    }
+}

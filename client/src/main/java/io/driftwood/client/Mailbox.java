@@ -1,0 +1,83 @@
+package io.driftwood.client;
+
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one queue from every thread to the loop. Its order is the order in which calls, copies and closes take effect,
+ * which is what makes "all that the program holds at this instant" exact while its threads run on (G2, L2).
+ *
+ * <p>Posting is one compare-and-set onto a stack, which the loop takes whole and reverses. The loop leaves a marker
+ * when it goes to sleep, and only the thread that replaces the marker pays to wake it.
+ */
+final class Mailbox {
+    private static final Letter ASLEEP = new Letter(() -> {});
+
+    private final AtomicReference<@Nullable Letter> top = new AtomicReference<>(ASLEEP);
+    private final Runnable wake;
+    private @Nullable Letter taken;
+
+    private static final class Letter {
+        final Runnable work;
+        int depth;
+
+        @Nullable
+        Letter next;
+
+        Letter(Runnable work) {
+            this.work = work;
+        }
+    }
+
+    Mailbox(Runnable wake) {
+        this.wake = wake;
+    }
+
+    /** From any thread. False if the loop has fallen behind by the limit. */
+    boolean post(Runnable work, int limit) {
+        Letter letter = new Letter(work);
+        Letter below;
+        do {
+            below = top.get();
+            letter.next = below == ASLEEP ? null : below;
+            letter.depth = below == null ? 1 : below.depth + 1;
+            if (letter.depth > limit) return false;
+        } while (!top.compareAndSet(below, letter));
+        if (below == ASLEEP) wake.run();
+        return true;
+    }
+
+    /** The loop is in a turn, and will {@link #drain} before it sleeps. */
+    void awake() {
+        if (top.get() == ASLEEP) top.compareAndSet(ASLEEP, null);
+    }
+
+    /** Runs up to so many pieces of work, in order. */
+    void drain(int most) {
+        awake();
+        for (int left = most; left > 0; left--) {
+            Letter letter = taken == null ? takeAll() : taken;
+            if (letter == null) return;
+            taken = letter.next;
+            letter.next = null;
+            letter.work.run();
+        }
+    }
+
+    /** False if there is work left, so that the loop must take another turn. */
+    boolean sleep() {
+        return taken == null && top.compareAndSet(null, ASLEEP);
+    }
+
+    private @Nullable Letter takeAll() {
+        if (top.get() == null) return null;
+        Letter first = null;
+        for (Letter letter = top.getAndSet(null); letter != null; ) {
+            Letter below = letter.next;
+            letter.next = first;
+            first = letter;
+            letter = below;
+        }
+        return first;
+    }
+}

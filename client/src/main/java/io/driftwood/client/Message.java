@@ -1,0 +1,34 @@
+package io.driftwood.client;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What was taken from a channel. Its references belong to the scope that received it. */
+public final class Message {
+    private final View body;
+
+    Message(View body) {
+        this.body = body;
+    }
+
+    public byte[] bytes() {
+        return body.getBytes(0);
+    }
+
+    public int refCount() {
+        return body.refCount();
+    }
+
+    /** One of its references, in the order that they were sent. */
+    public @Nullable Ref ref(int index) {
+        return body.getRef(index);
+    }
+
+    public List<@Nullable Ref> refs() {
+        List<@Nullable Ref> refs = new ArrayList<>();
+        for (int index = 0; index < refCount(); index++) refs.add(ref(index));
+        return Collections.unmodifiableList(refs);
+    }
+}

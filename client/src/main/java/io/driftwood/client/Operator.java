@@ -1,0 +1,107 @@
+package io.driftwood.client;
+
+import io.driftwood.client.program.Caller;
+import io.driftwood.platform.Actor;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.Network;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Verb;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Status and commands. It holds nothing and has no lease, so it works on a cluster that is unwell or has not formed.
+ *
+ * <p>A command that the cluster turns down fails with {@link BadArgumentException} and its reason. One that gets no
+ * answer fails with {@link RefusedException}: unlike a call on the heap it may have been heard, but a repeat does no harm.
+ */
+public final class Operator implements AutoCloseable {
+    private final Connection connection;
+    private final Engine engine;
+    private final long timeoutNs;
+    private final boolean ownsConnection;
+
+    /** An operator on somebody else's loop, which must drive the actor. */
+    public record Embedded(Actor actor, Operator operator) {}
+
+    Operator(Connection connection, long timeoutNs, boolean ownsConnection) {
+        this.connection = connection;
+        this.engine = connection.engine;
+        this.timeoutNs = timeoutNs;
+        this.ownsConnection = ownsConnection;
+    }
+
+    /** Returns at once: nodes are dialled when there is something to ask. */
+    public static Operator connect(Options options) {
+        return new Operator(Connection.open(options, Link.Role.OPERATOR), Options.nanos(options.deadline), true);
+    }
+
+    /** See {@link Driftwood#embed}. */
+    public static Embedded embed(Options options, Loop loop, Network network, Runnable wake) {
+        Engine engine = new Engine(options, loop, network, wake, null);
+        return new Embedded(engine, new Operator(new Connection(engine, null), Options.nanos(options.deadline), true));
+    }
+
+    public ClusterStatus status() {
+        engine.checkMayBlock();
+        return engine.await(statusAsync());
+    }
+
+    public CompletableFuture<ClusterStatus> statusAsync() {
+        return ask(null, Verb.STATUS, "", Operator::readStatus);
+    }
+
+    /** What the node at this address knows by itself. */
+    public ClusterStatus nodeStatus(String address) {
+        engine.checkMayBlock();
+        return engine.await(nodeStatusAsync(address));
+    }
+
+    public CompletableFuture<ClusterStatus> nodeStatusAsync(String address) {
+        return ask(Options.checkAddress(address), Verb.NODE_STATUS, "", Operator::readStatus);
+    }
+
+    /** Asks for a cycle to start soon. {@link ClusterStatus#fullCycles} shows when one has completed. */
+    public void collect() {
+        engine.checkMayBlock();
+        engine.await(collectAsync());
+    }
+
+    public CompletableFuture<Void> collectAsync() {
+        return askAsync(Verb.COLLECT).thenAccept(answer -> {});
+    }
+
+    /** Any verb. Its answer is as {@link Verb} says, which for most is UTF-8 text. */
+    public byte[] ask(Verb verb, String... arguments) {
+        engine.checkMayBlock();
+        return engine.await(askAsync(verb, arguments));
+    }
+
+    public CompletableFuture<byte[]> askAsync(Verb verb, String... arguments) {
+        return ask(null, verb, String.join(" ", arguments), answer -> answer);
+    }
+
+    private <T> CompletableFuture<T> ask(@Nullable String address, Verb verb, String words, Function<byte[], T> read) {
+        Promise<T> promise = new Promise<>();
+        Caller<byte[]> caller = promise.after(read);
+        byte[] arguments = words.getBytes(StandardCharsets.UTF_8);
+        engine.start(
+                () -> engine.program.ask(address, verb.word(), arguments, engine.program.now() + timeoutNs, caller),
+                promise);
+        return promise;
+    }
+
+    private static ClusterStatus readStatus(byte[] answer) {
+        return ClusterStatus.read(Reader.of(answer));
+    }
+
+    /** Does nothing if this is a program's {@link Driftwood#operator}. */
+    @Override
+    public void close() {
+        if (ownsConnection) connection.close();
+    }
+}

@@ -1,0 +1,119 @@
+package io.driftwood.client;
+
+import io.driftwood.transport.Address;
+import io.driftwood.transport.Credentials;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** How to connect. Each method gives a changed copy: {@code Options.seeds("10.0.0.1:7400").name("planner-3")}. */
+public final class Options {
+    static final long NEVER = -1;
+
+    final List<String> seeds;
+    String name = "program";
+    long leaseMs;
+    Duration deadline = Duration.ofSeconds(5);
+    Duration connectTimeout = Duration.ofSeconds(30);
+    Credentials credentials = Credentials.NONE;
+
+    private Options(List<String> seeds) {
+        this.seeds = List.copyOf(seeds);
+    }
+
+    /** Nodes to ask for the cluster's map, each as {@code host:port}. Any one that is up will do. */
+    public static Options seeds(String... addresses) {
+        return seeds(List.of(addresses));
+    }
+
+    public static Options seeds(List<String> addresses) {
+        if (addresses.isEmpty()) throw new BadArgumentException("give the address of at least one node");
+        addresses.forEach(Options::checkAddress);
+        return new Options(addresses);
+    }
+
+    /** What the cluster's status calls this program. */
+    public Options name(String name) {
+        Options changed = copy();
+        changed.name = name;
+        return changed;
+    }
+
+    /** How long the program may be silent before it expires. Unless this is set, the cluster's default applies. */
+    public Options lease(Duration lease) {
+        Options changed = copy();
+        changed.leaseMs = Math.max(1, positive(lease, "lease").toMillis());
+        return changed;
+    }
+
+    /** The program never expires. If it dies, what it held stays until an operator evicts it. */
+    public Options neverExpire() {
+        Options changed = copy();
+        changed.leaseMs = NEVER;
+        return changed;
+    }
+
+    /** How long a call may take before it is refused or its outcome is unknown. The default is 5 seconds. */
+    public Options deadline(Duration deadline) {
+        Options changed = copy();
+        changed.deadline = positive(deadline, "deadline");
+        return changed;
+    }
+
+    /** How long connecting may take. The default is 30 seconds. */
+    public Options connectTimeout(Duration timeout) {
+        Options changed = copy();
+        changed.connectTimeout = positive(timeout, "timeout");
+        return changed;
+    }
+
+    /** Uses TLS, with the {@code program} or {@code operator} directory that {@code driftwood certs} makes. */
+    public Options credentials(java.nio.file.Path directory) {
+        return with(() -> Credentials.ofToken(directory));
+    }
+
+    /** Uses TLS, given the text of the cluster's {@code ca.pem} and a token. */
+    public Options credentials(String authorityPem, String token) {
+        return with(() -> Credentials.ofToken(authorityPem, token));
+    }
+
+    private Options with(Supplier<Credentials> credentials) {
+        Options changed = copy();
+        try {
+            changed.credentials = credentials.get();
+        } catch (IllegalArgumentException e) {
+            throw new BadArgumentException(String.valueOf(e.getMessage()));
+        }
+        return changed;
+    }
+
+    static String checkAddress(String address) {
+        try {
+            Address.parse(address);
+        } catch (IllegalArgumentException e) {
+            throw new BadArgumentException(String.valueOf(e.getMessage()));
+        }
+        return address;
+    }
+
+    private Options copy() {
+        Options copy = new Options(seeds);
+        copy.name = name;
+        copy.leaseMs = leaseMs;
+        copy.deadline = deadline;
+        copy.connectTimeout = connectTimeout;
+        copy.credentials = credentials;
+        return copy;
+    }
+
+    static Duration positive(Duration duration, String what) {
+        if (duration.isNegative() || duration.isZero())
+            throw new BadArgumentException("the " + what + " must be positive, not " + duration);
+        return duration;
+    }
+
+    /** Caps at about 30 years, so that adding it to a clock cannot overflow. */
+    static long nanos(Duration duration) {
+        return duration.toSeconds() >= 1_000_000_000 ? 1_000_000_000_000_000_000L : Math.max(0, duration.toNanos());
+    }
+}

@@ -1,0 +1,41 @@
+package io.driftwood.client;
+
+import io.driftwood.client.program.Where;
+import org.jspecify.annotations.Nullable;
+
+/** Where an object should go. */
+public final class Place {
+    private static final Place ANYWHERE = new Place(Where.ANYWHERE, null);
+
+    final Where where;
+    final @Nullable Ref neighbour;
+
+    private Place(Where where, @Nullable Ref neighbour) {
+        this.where = where;
+        this.neighbour = neighbour;
+    }
+
+    /** The library chooses: a few shards at a time, so that calls share packets, and others as time goes on. */
+    public static Place anywhere() {
+        return ANYWHERE;
+    }
+
+    /** On the same shard as another object, so that one batch can work on both. */
+    public static Place near(Ref neighbour) {
+        return new Place(new Where(Where.Kind.NEAR, neighbour.id()), neighbour);
+    }
+
+    /** On one of the shards that a {@link Node} should lead. */
+    public static Place onNode(int node) {
+        return new Place(new Where(Where.Kind.NODE, node), null);
+    }
+
+    public static Place onShard(int shard) {
+        return new Place(Where.shard(shard), null);
+    }
+
+    @Override
+    public String toString() {
+        return where.toString();
+    }
+}

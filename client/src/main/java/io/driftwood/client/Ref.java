@@ -1,0 +1,60 @@
+package io.driftwood.client;
+
+import io.driftwood.wire.Refs;
+
+/**
+ * A handle on an object, which keeps it alive until the handle's {@link Scope} closes. Handles are equal if they name
+ * the same object, whichever scopes they are in. The null reference is Java's {@code null}.
+ */
+public final class Ref {
+    final Owner owner;
+
+    /** Changes once, if a batch made this handle: from NULL to a name in that batch, and at its commit to the id. */
+    long id;
+
+    Ref(Owner owner, long id) {
+        this.owner = owner;
+        this.id = id;
+    }
+
+    /** Names the object for all its life, through every migration, and never names another. It keeps nothing alive. */
+    public long id() {
+        if (isPending()) throw new BadArgumentException("this object's batch has not committed");
+        return id;
+    }
+
+    /** The shard that the object was born on. It is still there unless it has migrated: see {@link Scope#locate}. */
+    public int homeShard() {
+        return Refs.shard(id());
+    }
+
+    /** The node that should lead {@link #homeShard}, or 0 if this program has yet to hear of that shard. */
+    public int homeNode() {
+        return owner.engine.nodeOf(homeShard());
+    }
+
+    /** Whether its scope is still open. */
+    public boolean isHeld() {
+        return !owner.isClosed();
+    }
+
+    boolean isPending() {
+        return id == Refs.NULL || Refs.isName(id);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other == this || other instanceof Ref that && id == that.id && !isPending();
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(id() * 0x9E3779B97F4A7C15L);
+    }
+
+    /** As {@code shard:slot:generation}. */
+    @Override
+    public String toString() {
+        return isPending() ? "(not yet allocated)" : Refs.format(id);
+    }
+}

@@ -1,0 +1,246 @@
+package io.driftwood.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a program works on the heap. Every handle that a call gives back belongs to the scope, and keeps its object
+ * alive until the scope closes. Calls take handles of any open scope. Scopes are cheap and only ever grow, so open one
+ * for each piece of work, and {@link #keep} what must outlive it. Any number of threads may share one.
+ *
+ * <p>These calls block, in a way that suits virtual threads; {@link #async} has the same as futures. Each is
+ * linearizable, and ends by its deadline in one of three ways: done; a {@link RefusedException}, with no effect; or,
+ * for a write, an {@link OutcomeUnknownException}. Since the wait is bounded, only {@link #receive} heeds interrupts.
+ */
+public final class Scope implements AutoCloseable {
+    private final Owner owner;
+    private final Engine engine;
+    private final AsyncScope async;
+
+    Scope(Owner owner, long timeoutNs) {
+        this.owner = owner;
+        this.engine = owner.engine;
+        this.async = new AsyncScope(owner, timeoutNs);
+    }
+
+    /** The same calls, as futures. */
+    public AsyncScope async() {
+        return async;
+    }
+
+    /** A handle in this scope on the same object. It asks nothing of the cluster, and the old handle stays valid. */
+    public Ref keep(Ref handle) {
+        engine.checkOwns(handle);
+        return owner.forNext().copy(handle.owner, handle.id());
+    }
+
+    /** Begins an atomic batch. It runs where the objects that it works on are, or anywhere if it only allocates. */
+    public Batch batch() {
+        return async.batch(Place.anywhere());
+    }
+
+    /** Begins an atomic batch that runs at a place, unless the objects that it works on say otherwise. */
+    public Batch batch(Place place) {
+        return async.batch(place);
+    }
+
+    /** Makes an object wherever the library likes. */
+    public Ref allocate(Draft fields) {
+        return engine.await(blocking().allocate(fields));
+    }
+
+    /** Makes an object. */
+    public Ref allocate(Place place, Draft fields) {
+        return engine.await(blocking().allocate(place, fields));
+    }
+
+    /**
+     * Takes one blank object for each place, so that others can point to them before they are {@link #fill filled}. A
+     * graph that spans shards can then be written in one round. Blanks come from a pool that fills itself ahead of need, so
+     * this normally takes no round trip. {@link Place#near} means where the neighbour was last seen.
+     */
+    public List<Ref> reserve(Place... places) {
+        return engine.await(blocking().reserve(places));
+    }
+
+    /** Gives a reserved object its fields. It can be done once. */
+    public void fill(Ref blank, Draft fields) {
+        engine.await(blocking().fill(blank, fields));
+    }
+
+    /** Adds empty fields until the object has at least so many of each kind. */
+    public void grow(Ref object, int refs, int longs, int blobs) {
+        engine.await(blocking().grow(object, refs, longs, blobs));
+    }
+
+    /** Reads a whole object. */
+    public View read(Ref object) {
+        return engine.await(blocking().read(object));
+    }
+
+    /** Reads an object and those that a path leads to from it. See {@link View#follow}. */
+    public View read(Ref object, Path path) {
+        return engine.await(blocking().read(object, path));
+    }
+
+    public @Nullable Ref getRef(Ref object, int field) {
+        return engine.await(blocking().getRef(object, field));
+    }
+
+    public long getLong(Ref object, int field) {
+        return engine.await(blocking().getLong(object, field));
+    }
+
+    public byte[] getBytes(Ref object, int field) {
+        return engine.await(blocking().getBytes(object, field));
+    }
+
+    public void setRef(Ref object, int field, @Nullable Ref value) {
+        engine.await(blocking().setRef(object, field, value));
+    }
+
+    public void setLong(Ref object, int field, long value) {
+        engine.await(blocking().setLong(object, field, value));
+    }
+
+    public void setBytes(Ref object, int field, byte[] value) {
+        engine.await(blocking().setBytes(object, field, value));
+    }
+
+    /** Sets a field and returns what it held. */
+    public @Nullable Ref swapRef(Ref object, int field, @Nullable Ref value) {
+        return engine.await(blocking().swapRef(object, field, value));
+    }
+
+    public long swapLong(Ref object, int field, long value) {
+        return engine.await(blocking().swapLong(object, field, value));
+    }
+
+    public byte[] swapBytes(Ref object, int field, byte[] value) {
+        return engine.await(blocking().swapBytes(object, field, value));
+    }
+
+    /** Sets a field if it holds what is expected, and says whether it did. */
+    public boolean compareAndSetRef(Ref object, int field, @Nullable Ref expected, @Nullable Ref value) {
+        return engine.await(blocking().compareAndSetRef(object, field, expected, value));
+    }
+
+    public boolean compareAndSetLong(Ref object, int field, long expected, long value) {
+        return engine.await(blocking().compareAndSetLong(object, field, expected, value));
+    }
+
+    public boolean compareAndSetBytes(Ref object, int field, byte[] expected, byte[] value) {
+        return engine.await(blocking().compareAndSetBytes(object, field, expected, value));
+    }
+
+    /** Sets a field if it holds what is expected, and returns what it held. */
+    public @Nullable Ref compareAndExchangeRef(Ref object, int field, @Nullable Ref expected, @Nullable Ref value) {
+        return engine.await(blocking().compareAndExchangeRef(object, field, expected, value));
+    }
+
+    public long compareAndExchangeLong(Ref object, int field, long expected, long value) {
+        return engine.await(blocking().compareAndExchangeLong(object, field, expected, value));
+    }
+
+    /** Adds to a field and returns what it held. */
+    public long getAndAdd(Ref object, int field, long delta) {
+        return engine.await(blocking().getAndAdd(object, field, delta));
+    }
+
+    /** What a named root points to, or null if there is none. Named roots outlive every program. */
+    public @Nullable Ref getRoot(String name) {
+        return engine.await(blocking().getRoot(name));
+    }
+
+    /** Points a named root at an object, or removes it if the value is null. */
+    public void setRoot(String name, @Nullable Ref value) {
+        engine.await(blocking().setRoot(name, value));
+    }
+
+    public void removeRoot(String name) {
+        engine.await(blocking().removeRoot(name));
+    }
+
+    /** Sets a named root and returns what it pointed to. */
+    public @Nullable Ref swapRoot(String name, @Nullable Ref value) {
+        return engine.await(blocking().swapRoot(name, value));
+    }
+
+    /** Sets a named root if it is as expected, where null means that there is none. */
+    public boolean compareAndSetRoot(String name, @Nullable Ref expected, @Nullable Ref value) {
+        return engine.await(blocking().compareAndSetRoot(name, expected, value));
+    }
+
+    /** Up to {@code limit} names of roots, in order, from the first that comes after {@code after}. Begin with "". */
+    public List<String> listRoots(String after, int limit) {
+        return engine.await(blocking().listRoots(after, limit));
+    }
+
+    /** Where the object is now. */
+    public Location locate(Ref object) {
+        return engine.await(blocking().locate(object));
+    }
+
+    /** Whether the object with this {@link Ref#id} has yet to be collected. Asking does not keep it alive. */
+    public boolean exists(long id) {
+        return engine.await(blocking().exists(id));
+    }
+
+    /** Moves an object, and returns when the move is over. Every reference to it goes on working. Channels cannot move. */
+    public void migrate(Ref object, Place destination) {
+        engine.await(blocking().migrate(object, destination));
+    }
+
+    /** Makes a channel: a queue of messages, which is an object like any other. Put it near its receivers. */
+    public Ref openChannel(Place place, int capacity) {
+        return engine.await(blocking().openChannel(place, capacity));
+    }
+
+    /**
+     * Adds a message to a channel, which from then on keeps its references alive. This program's messages to a channel
+     * arrive in the order of the calls, even if it does not wait between them; one that is refused never arrives. At a full
+     * channel it waits for room, up to the deadline or until a later message has got in.
+     */
+    public void send(Ref channel, byte[] bytes, @Nullable Ref... refs) {
+        engine.await(blocking().send(channel, bytes, refs));
+    }
+
+    /**
+     * Takes the next message, or gives nothing if none comes in time. Each message is taken exactly once. One that arrives
+     * for a receive that was interrupted or cancelled, or whose scope has closed, is kept for this program's next receive.
+     * After an {@link OutcomeUnknownException}, the message, if any, is in its outcome.
+     */
+    public Optional<Message> receive(Ref channel, Duration timeout) throws InterruptedException {
+        return engine.awaitInterruptibly(blocking().receive(channel, timeout));
+    }
+
+    /**
+     * Turns a handle into bytes that can travel through any other system. The object stays alive until they are {@link
+     * #redeem redeemed} or their life ends, whatever becomes of this program.
+     */
+    public byte[] issueTicket(Ref object, Duration life) {
+        return engine.await(blocking().issueTicket(object, life));
+    }
+
+    /** Turns a ticket back into a handle. It works once: after that, a {@link NoTicketException}. */
+    public Ref redeem(byte[] ticket) {
+        return engine.await(blocking().redeem(ticket));
+    }
+
+    public boolean isOpen() {
+        return !owner.isClosed();
+    }
+
+    /** Lets go of every handle. It never waits. Writes that are in flight go on, and hold what they need. */
+    @Override
+    public void close() {
+        owner.close();
+    }
+
+    private AsyncScope blocking() {
+        engine.checkMayBlock();
+        return async;
+    }
+}

@@ -1,0 +1,135 @@
+package io.driftwood.client;
+
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Refs;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object as it was at one instant. It never changes, and its getters ask nothing of the cluster. The scope that read
+ * it holds the object and everything that it points to.
+ */
+public final class View {
+    private static final View[] NOTHING = {};
+
+    private final Owner owner;
+    private final long id;
+    private final byte[] bytes;
+    private final int at;
+    private final long header;
+    private final Path path;
+
+    /** One for each edge of the path. */
+    final @Nullable View[] followed;
+
+    View(Owner owner, long id, byte[] bytes, int at, Path path) {
+        this.owner = owner;
+        this.id = id;
+        this.bytes = bytes;
+        this.at = at;
+        this.header = Bytes.i64(bytes, at);
+        this.path = path;
+        this.followed = path.fields.length == 0 ? NOTHING : new View[path.fields.length];
+    }
+
+    /** A handle on the object itself, in the scope that read it. */
+    public Ref ref() {
+        return owner.handle(id);
+    }
+
+    /** See {@link Ref#id}. */
+    public long id() {
+        return id;
+    }
+
+    public int type() {
+        return Image.type(header);
+    }
+
+    /** Whether it has been reserved and not yet filled. */
+    public boolean isBlank() {
+        return type() == Image.BLANK;
+    }
+
+    public int refCount() {
+        return Image.refs(header);
+    }
+
+    public int longCount() {
+        return Image.longs(header);
+    }
+
+    public int bytesCount() {
+        return Image.blobs(header);
+    }
+
+    public @Nullable Ref getRef(int field) {
+        long target = getId(field);
+        return target == Refs.NULL ? null : owner.handle(target);
+    }
+
+    /** The {@link Ref#id} of what a field points to, or 0 for null. */
+    public long getId(int field) {
+        return Bytes.i64(bytes, at + Image.refOffset(checkField(field, refCount(), "reference")));
+    }
+
+    public long getLong(int field) {
+        return Bytes.i64(bytes, at + Image.longOffset(header, checkField(field, longCount(), "long")));
+    }
+
+    /** A copy of a byte field. */
+    public byte[] getBytes(int field) {
+        return Arrays.copyOfRange(bytes, start(field), end(field));
+    }
+
+    /** A byte field, as UTF-8. */
+    public String getString(int field) {
+        int start = start(field);
+        return new String(bytes, start, end(field) - start, StandardCharsets.UTF_8);
+    }
+
+    /** A byte field without a copy: read-only and little-endian. */
+    public ByteBuffer getBuffer(int field) {
+        int start = start(field);
+        return ByteBuffer.wrap(bytes)
+                .slice(start, end(field) - start)
+                .asReadOnlyBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** What the read's {@link Path} found at the end of an edge. Null if the field is null or the object lacks it. */
+    public @Nullable View follow(int field) {
+        int edge = path.edgeOf(field);
+        if (edge < 0) throw new BadArgumentException("the read's path did not follow field " + field);
+        return followed[edge];
+    }
+
+    /** Whether the read's {@link Path} had an edge for this field. */
+    public boolean hasFollowed(int field) {
+        return path.edgeOf(field) >= 0;
+    }
+
+    private int start(int field) {
+        return at + Image.blobOffset(bytes, at, checkField(field, bytesCount(), "byte"));
+    }
+
+    private int end(int field) {
+        return at + Image.blobOffset(bytes, at, field + 1);
+    }
+
+    static int checkField(int field, int count, String kind) {
+        if (field < 0 || field >= count)
+            throw new BadArgumentException("no " + kind + " field " + field + ": the object has " + count);
+        return field;
+    }
+
+    @Override
+    public String toString() {
+        return Refs.format(id) + " (type " + type() + ", " + refCount() + " references, " + longCount() + " longs, "
+                + bytesCount() + " byte fields)";
+    }
+}

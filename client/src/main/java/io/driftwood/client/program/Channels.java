@@ -1,0 +1,52 @@
+package io.driftwood.client.program;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The channels that the program is sending to or waiting on at the moment (T2). */
+final class Channels {
+    private final Program program;
+    private final Map<Long, Outbox> outboxes = new LinkedHashMap<>();
+    private final Map<Long, Inbox> inboxes = new LinkedHashMap<>();
+
+    Channels(Program program) {
+        this.program = program;
+    }
+
+    void send(Request request) {
+        outboxes.computeIfAbsent(request.channel, channel -> new Outbox(program))
+                .send(request);
+    }
+
+    void sendAgain(Request request, long delayNs, Failure why) {
+        Outbox outbox = outboxes.get(request.channel);
+        if (outbox != null) outbox.sendAgain(request, delayNs, why);
+    }
+
+    void sent(Request request, boolean ran) {
+        Outbox outbox = outboxes.get(request.channel);
+        if (outbox == null) return;
+        outbox.ended(request, ran);
+        if (outbox.isIdle()) outboxes.remove(request.channel, outbox);
+    }
+
+    void receive(long channel, Hand hand, long waitNs, long timeoutNs, Caller<byte[]> caller) {
+        inboxes.computeIfAbsent(channel, key -> new Inbox(program, channel)).receive(hand, waitNs, timeoutNs, caller);
+    }
+
+    void woken(long channel) {
+        Inbox inbox = inboxes.get(channel);
+        if (inbox != null) inbox.woken();
+    }
+
+    void forget(long channel) {
+        inboxes.remove(channel);
+    }
+
+    /** The sends fail with all the other requests. */
+    void end(Failure why) {
+        outboxes.clear();
+        for (Inbox inbox : List.copyOf(inboxes.values())) inbox.failAll(why);
+    }
+}

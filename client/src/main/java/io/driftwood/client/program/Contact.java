@@ -1,0 +1,117 @@
+package io.driftwood.client.program;
+
+import static io.driftwood.client.program.Program.MS;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Routes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether one shard is answering, and the search for its leader when it is not (R7).
+ *
+ * <p>The search sends an empty READ to every member. It costs a few bytes, carries no reference and has no effect; a
+ * leader answers it, and anyone else redirects. Requests stay behind until it has been answered, so they can be refused.
+ */
+final class Contact {
+    private static final long LEAST_PATIENCE_NS = 50 * MS;
+    private static final long MOST_PATIENCE_NS = 300 * MS;
+    private static final long SEARCH_NS = 20 * MS;
+
+    private final Program program;
+    private final Routes routes;
+    private final Lane lane;
+
+    private boolean silent;
+    private boolean expecting;
+    private long quietSinceNs;
+    private long nextSearchNs;
+    private long roundTripNs;
+
+    Contact(Program program, Lane lane) {
+        this.program = program;
+        this.routes = program.routes;
+        this.lane = lane;
+    }
+
+    boolean isSilent() {
+        return silent;
+    }
+
+    /** How long it has been silent, or 0. */
+    long silentNs() {
+        return silent ? program.now() - quietSinceNs : 0;
+    }
+
+    boolean needsWatching() {
+        return silent || expecting;
+    }
+
+    /** How long an answer may take before it is missed. */
+    long patienceNs() {
+        return Math.max(LEAST_PATIENCE_NS, Math.min(MOST_PATIENCE_NS, 3 * roundTripNs));
+    }
+
+    /** Whether something sent for the given time, at the given instant, has waited long enough to go again. */
+    boolean isLost(long sentNs, int sendings) {
+        return program.now() - sentNs > patienceNs() << Math.min(sendings, 4);
+    }
+
+    void measured(long sampleNs) {
+        roundTripNs += (Math.min(sampleNs, MOST_PATIENCE_NS) - roundTripNs) / 8;
+    }
+
+    @Nullable
+    Link leader() {
+        return routes.toLeader(lane.shard);
+    }
+
+    /** Something has been sent that calls for an answer. */
+    void expect() {
+        if (!expecting && !silent) quietSinceNs = program.now();
+        expecting = true;
+        program.lanes.watch(lane);
+    }
+
+    /** Asks the supposed leader for a sign of life, unless one is on its way. */
+    void check() {
+        if (needsWatching()) return;
+        Link leader = leader();
+        if (leader != null) lane.ping(leader);
+        expect();
+    }
+
+    /** The supposed leader is not there, or does not lead. */
+    void doubt() {
+        if (silent) return;
+        if (!expecting) quietSinceNs = program.now();
+        silent = true;
+        nextSearchNs = program.now();
+        program.lanes.watch(lane);
+    }
+
+    /** Only a leader answers, so this node is one, or was a moment ago. */
+    void heard(Link from, boolean stillExpecting) {
+        if (silent && from != leader())
+            for (int node : routes.members(lane.shard))
+                if (routes.toNode(node) == from) routes.redirect(lane.shard, routes.term(lane.shard), node);
+        silent = false;
+        expecting = stillExpecting;
+        quietSinceNs = program.now();
+    }
+
+    void tick(boolean hasWork) {
+        long nowNs = program.now();
+        if (expecting && nowNs - quietSinceNs > patienceNs()) doubt();
+        if (!silent || nowNs - nextSearchNs < 0) return;
+        // A failover takes a few hundred milliseconds. After that, look less often, and less still for nobody.
+        long silentNs = silentNs();
+        nextSearchNs = nowNs + Math.max(SEARCH_NS, Math.min(silentNs / 16, hasWork ? 100 * MS : 1000 * MS));
+        Link leader = leader();
+        if (leader != null) lane.ping(leader);
+        for (int node : routes.members(lane.shard)) {
+            Link member = routes.toNode(node);
+            if (member != null && member != leader) lane.ping(member);
+        }
+        if (leader == null || silentNs > 500 * MS) program.atlas.refresh();
+    }
+}

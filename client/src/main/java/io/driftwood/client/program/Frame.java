@@ -1,0 +1,31 @@
+package io.driftwood.client.program;
+
+import io.driftwood.platform.Link;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A READ or WRITE that has been sent and is not yet resolved. Its requests do not change meanwhile (R5). */
+final class Frame {
+    final long number;
+    final boolean writes;
+    final long previous;
+    final List<Request> requests;
+
+    /** Null if it is known not to be there any more. */
+    @Nullable
+    Link sentTo;
+
+    long sentNs;
+    int sendings;
+
+    /** It was outstanding when the current report began (G2). */
+    boolean inReport;
+
+    Frame(long number, boolean writes, long previous, int capacity) {
+        this.number = number;
+        this.writes = writes;
+        this.previous = previous;
+        this.requests = new ArrayList<>(capacity);
+    }
+}

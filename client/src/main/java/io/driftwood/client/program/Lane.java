@@ -1,0 +1,331 @@
+package io.driftwood.client.program;
+
+import static io.driftwood.client.program.Program.MS;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The program's traffic with one shard. Lanes share nothing that can fill up, so a stuck shard delays no other (R5).
+ * Requests queue here until the turn ends, and then leave together in one READ and one WRITE frame.
+ */
+final class Lane {
+    private static final int FRAME_BYTES = 64 << 10;
+    private static final int FRAME_REQUESTS = 512;
+    private static final int READ_WINDOW = 8;
+    private static final int WRITE_WINDOW = 16;
+    private static final int MAX_QUEUED = 1 << 18;
+    private static final long MAX_QUEUED_BYTES = 256 << 20;
+    private static final int MAX_LINK_BYTES = 2 << 20;
+    private static final long GIVE_AWAY_NS = 600 * MS;
+
+    final int shard;
+    final Contact contact;
+    final Marks marks;
+    final Loans loans;
+
+    /** Kept by {@link Lanes}. */
+    boolean ready;
+
+    boolean watched;
+
+    /** When it last refused for want of room. */
+    long fullAtNs;
+
+    /** Kept by {@link Pools}. */
+    Pools.@Nullable Pool pool;
+
+    private final Program program;
+    private final ArrayDeque<Request> reads = new ArrayDeque<>();
+    private final ArrayDeque<Request> writes = new ArrayDeque<>();
+    private long queuedBytes;
+
+    /** Requests that wait elsewhere to be tried again, and count against this lane's bound. */
+    int parked;
+
+    /** In the order of their numbers. */
+    private final List<Frame> frames = new ArrayList<>();
+
+    private int writesInFlight;
+    private long lastNumber;
+    private long lastWrite;
+    private long nextDeadlineNs;
+    private int redirects;
+    private boolean gaveAway;
+
+    Lane(Program program, int shard) {
+        this.program = program;
+        this.shard = shard;
+        contact = new Contact(program, this);
+        marks = new Marks(program, this);
+        loans = new Loans(program, this);
+        fullAtNs = program.now() - 3_600_000 * MS;
+    }
+
+    /** False if the lane is full. */
+    boolean offer(Request request) {
+        if (queued() + parked >= MAX_QUEUED || queuedBytes > MAX_QUEUED_BYTES) return false;
+        if (!hasRequests() || request.deadlineNs - nextDeadlineNs < 0) nextDeadlineNs = request.deadlineNs;
+        (request.writes ? writes : reads).add(request);
+        queuedBytes += request.ops.length();
+        program.lanes.flushSoon(this);
+        program.lanes.watch(this);
+        return true;
+    }
+
+    /** Every frame up to this one has been answered or given up. */
+    long resolved() {
+        return frames.isEmpty() ? lastNumber : frames.get(0).number - 1;
+    }
+
+    List<Frame> frames() {
+        return frames;
+    }
+
+    boolean hasUnansweredWrites() {
+        return writesInFlight > 0;
+    }
+
+    private int queued() {
+        return reads.size() + writes.size();
+    }
+
+    private boolean hasRequests() {
+        return queued() > 0 || !frames.isEmpty();
+    }
+
+    /** At the end of a turn. */
+    void flush() {
+        if (contact.isSilent()) return;
+        Link leader = contact.leader();
+        if (leader == null) {
+            contact.doubt();
+            return;
+        }
+        marks.flush(leader);
+        long before = lastNumber;
+        while (!reads.isEmpty() && frames.size() - writesInFlight < READ_WINDOW && hasRoom(leader))
+            send(pack(reads, false), leader);
+        // R6: once a write has gone, it can no longer be refused. So it waits for a connection.
+        if (!writes.isEmpty() && !leader.isConnected()) contact.check();
+        else
+            while (!writes.isEmpty() && writesInFlight < WRITE_WINDOW && hasRoom(leader))
+                send(pack(writes, true), leader);
+        if (lastNumber != before) loans.ride(leader);
+    }
+
+    /** The shard keeps results until they are resolved, so one lost frame must not let others run far ahead. */
+    private boolean hasRoom(Link leader) {
+        boolean tooFarAhead = !frames.isEmpty()
+                && frames.get(frames.size() - 1).number - resolved() >= Message.MAX_WRITES_IN_FLIGHT - 1;
+        return !tooFarAhead && leader.queuedBytes() < MAX_LINK_BYTES;
+    }
+
+    private Frame pack(ArrayDeque<Request> queue, boolean writing) {
+        Frame frame = new Frame(++lastNumber, writing, lastWrite, Math.min(queue.size(), FRAME_REQUESTS));
+        int bytes = 0;
+        do {
+            Request request = queue.remove();
+            request.sent = true;
+            frame.requests.add(request);
+            bytes += request.ops.length();
+        } while (!queue.isEmpty()
+                && frame.requests.size() < FRAME_REQUESTS
+                && bytes + queue.element().ops.length() <= FRAME_BYTES);
+        queuedBytes -= bytes;
+        frames.add(frame);
+        if (writing) {
+            writesInFlight++;
+            lastWrite = frame.number;
+        }
+        return frame;
+    }
+
+    private void send(Frame frame, Link to) {
+        Writer out = program.begin(frame.writes ? Message.WRITE : Message.READ, shard);
+        out.i64(frame.number).i64(resolved());
+        if (frame.writes) out.i64(frame.previous);
+        for (int i = 0; i < frame.requests.size(); i++) {
+            Writer ops = frame.requests.get(i).ops;
+            out.i32(ops.length()).raw(ops.array(), 0, ops.length());
+        }
+        to.send(out);
+        frame.sentTo = to;
+        frame.sentNs = program.now();
+        frame.sendings++;
+        contact.expect();
+    }
+
+    void ping(Link to) {
+        long resolved = resolved();
+        to.send(program.begin(Message.READ, shard).i64(++lastNumber).i64(resolved));
+    }
+
+    /** Sends again what this leader has not been sent, or has not answered in a long time. */
+    private void resend() {
+        Link leader = contact.leader();
+        if (leader == null) return;
+        boolean gap = false;
+        for (Frame frame : frames) {
+            boolean lost = frame.sentTo != leader
+                    || leader.queuedBytes() < MAX_LINK_BYTES && contact.isLost(frame.sentNs, frame.sendings);
+            // A shard drops a WRITE that comes before the one that it follows.
+            if (lost || gap && frame.writes) send(frame, leader);
+            gap |= lost && frame.writes;
+        }
+        marks.resend(leader);
+    }
+
+    void replied(Link from, Reader in) {
+        long number = in.i64();
+        Frame frame = null;
+        for (int i = 0; i < frames.size() && frame == null; i++)
+            if (frames.get(i).number == number) frame = frames.get(i);
+        // Otherwise it is a ping's answer, a repeat, or the late answer to a read that was given up.
+        if (frame != null) {
+            checkReply(in, frame.requests.size());
+            if (frame.sendings == 1) contact.measured(program.now() - frame.sentNs);
+            remove(frame);
+            loans.answered(frame.requests.size());
+        }
+        heard(from);
+        if (frame != null) settle(frame, in);
+    }
+
+    /** Before anything changes, so that a malformed reply is as if it had never come. */
+    private void checkReply(Reader reply, int requests) {
+        Reader in = program.result.wrap(reply.array(), reply.position(), reply.remaining());
+        for (int i = 0; i < requests; i++) {
+            Outcome.read(in);
+            in.skip(in.i32());
+        }
+    }
+
+    private void settle(Frame frame, Reader in) {
+        program.report.beginReply(shard, frame);
+        for (int i = 0; i < frame.requests.size(); i++) {
+            Request request = frame.requests.get(i);
+            Outcome outcome = Outcome.read(in);
+            Reader result = program.result.slice(in, in.i32());
+            // A read that was refused at its deadline has let go, and its late answer gives the program nothing.
+            if (!request.released) program.dispatcher.settle(request, this, outcome, result);
+        }
+        program.report.resolved(frame);
+    }
+
+    private void remove(Frame frame) {
+        frames.remove(frame);
+        if (frame.writes) writesInFlight--;
+    }
+
+    void heard(Link from) {
+        boolean wasSilent = contact.isSilent();
+        contact.heard(from, !frames.isEmpty() || marks.areInFlight());
+        gaveAway = false;
+        if (wasSilent) resend();
+        if (queued() > 0 || !marks.isEmpty()) program.lanes.flushSoon(this);
+    }
+
+    void redirected(Link from, long term, int leader) {
+        if (leader != 0 && program.routes.toNode(leader) == null) program.atlas.refreshFrom(from);
+        boolean wasLeader = from == contact.leader();
+        if (wasLeader) forget(from);
+        // While leadership changes hands, two members can point at each other. Then wait for the search.
+        if (program.routes.redirect(shard, term, leader) && ++redirects <= 3) {
+            resend();
+            Link next = contact.leader();
+            if (next != null && frames.isEmpty() && contact.needsWatching()) ping(next);
+        } else if (wasLeader) {
+            contact.doubt();
+        }
+    }
+
+    void disconnected(Link link) {
+        forget(link);
+        if (link == contact.leader() && (hasRequests() || contact.needsWatching())) contact.doubt();
+    }
+
+    private void forget(Link link) {
+        for (Frame frame : frames) if (frame.sentTo == link) frame.sentTo = null;
+        marks.forget(link);
+    }
+
+    /** Every few milliseconds, for as long as it returns true. */
+    boolean tick() {
+        redirects = 0;
+        contact.tick(hasRequests() || !marks.isEmpty());
+        if (!contact.isSilent()) {
+            resend();
+            if (queued() > 0) program.lanes.flushSoon(this);
+        } else if (!gaveAway && contact.silentNs() > GIVE_AWAY_NS) {
+            gaveAway = true;
+            for (Request request : takeQueued(Request::canGoAnywhere)) program.dispatcher.dispatch(request);
+        }
+        if (hasRequests() && program.now() - nextDeadlineNs >= 0) enforceDeadlines();
+        return hasRequests() || !marks.isEmpty() || contact.needsWatching();
+    }
+
+    /** R6: reads and unsent writes are refused; sent writes are unknown, and stay. */
+    private void enforceDeadlines() {
+        long nowNs = program.now();
+        nextDeadlineNs = nowNs + 1000 * MS;
+        List<Request> refused = takeQueued(this::isLate);
+        for (Frame frame : List.copyOf(frames)) {
+            boolean wanted = frame.writes;
+            for (Request request : frame.requests) {
+                if (request.released || request.overdue) continue;
+                if (!isLate(request)) {
+                    wanted = true;
+                } else if (frame.writes) {
+                    request.overdue = true;
+                    request.onOverdue("shard " + shard + " has not answered a write in time; it may yet take effect");
+                } else {
+                    refused.add(request);
+                }
+            }
+            if (wanted) continue;
+            // Q3 does not apply: a read leaves nothing at a shard, so giving one up is as if it had never been sent.
+            remove(frame);
+            program.report.resolved(frame);
+        }
+        Failure failure =
+                Failure.refused("shard " + shard + (contact.isSilent() ? " is out of reach" : " is too slow"));
+        for (Request request : refused) program.dispatcher.fail(request, failure);
+        // A long queue is gone through less often.
+        long soonestNs = nowNs + 1000L * queued();
+        if (nextDeadlineNs - soonestNs < 0) nextDeadlineNs = soonestNs;
+    }
+
+    /** Also notes the earliest deadline that has not passed. */
+    private boolean isLate(Request request) {
+        if (program.now() - request.deadlineNs >= 0) return true;
+        if (request.deadlineNs - nextDeadlineNs < 0) nextDeadlineNs = request.deadlineNs;
+        return false;
+    }
+
+    private List<Request> takeQueued(Predicate<Request> which) {
+        List<Request> taken = new ArrayList<>();
+        for (var queue : List.of(reads, writes)) {
+            for (int left = queue.size(); left > 0; left--) {
+                Request request = queue.remove();
+                (which.test(request) ? taken : queue).add(request);
+            }
+        }
+        for (Request request : taken) queuedBytes -= request.ops.length();
+        return taken;
+    }
+
+    /** For frames that expect no answer, and are repeated if they matter. */
+    @Nullable
+    Link leaderUnlessSilent() {
+        return contact.isSilent() ? null : contact.leader();
+    }
+}

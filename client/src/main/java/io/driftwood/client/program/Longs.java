@@ -1,0 +1,29 @@
+package io.driftwood.client.program;
+
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
+
+/** A growing list of longs. */
+final class Longs {
+    private long[] values = {};
+    private int size;
+
+    int size() {
+        return size;
+    }
+
+    void add(long value) {
+        if (size == values.length) values = Arrays.copyOf(values, Math.max(16, 2 * size));
+        values[size++] = value;
+    }
+
+    void dropFirst(int count) {
+        size -= count;
+        System.arraycopy(values, count, values, 0, size);
+    }
+
+    void writeTo(Writer out) {
+        out.i32(size);
+        for (int i = 0; i < size; i++) out.i64(values[i]);
+    }
+}

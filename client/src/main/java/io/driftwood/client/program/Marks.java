@@ -1,0 +1,94 @@
+package io.driftwood.client.program;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a report that is bound for one shard: sent in batches, a few at a time, until acknowledged (G4). */
+final class Marks {
+    private static final int BATCH = 2048;
+    private static final int WINDOW = 2;
+
+    private final Program program;
+    private final Lane lane;
+    private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
+    private final List<Batch> inFlight = new ArrayList<>();
+    private long lastToken;
+
+    private static final class Batch {
+        final Longs refs = new Longs();
+        long token;
+        long sentNs;
+        int sendings;
+
+        @Nullable
+        Link sentTo;
+    }
+
+    Marks(Program program, Lane lane) {
+        this.program = program;
+        this.lane = lane;
+    }
+
+    void add(long ref) {
+        if (waiting.isEmpty() || waiting.getLast().refs.size() == BATCH) {
+            waiting.add(new Batch());
+            program.report.awaitOneMore();
+            program.lanes.flushSoon(lane);
+            program.lanes.watch(lane);
+        }
+        waiting.getLast().refs.add(ref);
+    }
+
+    boolean isEmpty() {
+        return waiting.isEmpty() && inFlight.isEmpty();
+    }
+
+    boolean areInFlight() {
+        return !inFlight.isEmpty();
+    }
+
+    void clear() {
+        waiting.clear();
+        inFlight.clear();
+    }
+
+    void flush(Link leader) {
+        while (!waiting.isEmpty() && inFlight.size() < WINDOW) {
+            Batch batch = waiting.remove();
+            batch.token = ++lastToken;
+            inFlight.add(batch);
+            send(batch, leader);
+        }
+    }
+
+    void resend(Link leader) {
+        for (Batch batch : inFlight)
+            if (batch.sentTo != leader || lane.contact.isLost(batch.sentNs, batch.sendings)) send(batch, leader);
+    }
+
+    void forget(Link link) {
+        for (Batch batch : inFlight) if (batch.sentTo == link) batch.sentTo = null;
+    }
+
+    private void send(Batch batch, Link to) {
+        Writer out = program.begin(Message.MARK, lane.shard);
+        batch.refs.writeTo(out.i64(program.report.cycle()).i64(batch.token));
+        to.send(out);
+        batch.sentTo = to;
+        batch.sentNs = program.now();
+        batch.sendings++;
+        lane.contact.expect();
+    }
+
+    void acknowledged(Link from, long cycle, long token) {
+        // G7: an acknowledgement from another cycle says nothing about this one's seeds.
+        if (cycle == program.report.cycle() && inFlight.removeIf(batch -> batch.token == token))
+            program.report.oneFewer();
+        lane.heard(from);
+    }
+}

@@ -1,0 +1,261 @@
+package io.driftwood.client.program;
+
+import io.driftwood.platform.Actor;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.Network;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One program, as the cluster sees it. This class only connects the parts:
+ *
+ * <ul>
+ *   <li>{@link Lease}, {@link Atlas} and {@link Questions} talk to the directory;
+ *   <li>{@link Dispatcher} sees each request through, by way of one {@link Lane} for each shard;
+ *   <li>{@link Roots} knows what is held, {@link Report} tells the global mark, and {@link Notices} each shard.
+ * </ul>
+ *
+ * Every method must be called on the loop, and none from inside a callback of {@link Caller}.
+ */
+public final class Program implements Actor {
+    static final long MS = 1_000_000;
+
+    final Loop loop;
+    final Routes routes;
+    final Roots roots = new Roots();
+    final Hints hints = new Hints();
+    final Lanes lanes;
+    final Dispatcher dispatcher;
+    final Placement placement;
+    final Report report;
+    final Notices notices;
+    final Channels channels;
+    final Atlas atlas;
+
+    /** For one request's part of a reply. */
+    final Reader result = new Reader();
+
+    private final Pools pools;
+    private final Lease lease;
+    private final Questions questions;
+    private final Writer out = new Writer(1024);
+    private final ArrayDeque<Runnable> beforeFlush = new ArrayDeque<>();
+    private long nowNs;
+    private @Nullable Failure ended;
+
+    public Program(Loop loop, Network network, List<String> seeds, Consumer<ClusterMap> onMap) {
+        this.loop = loop;
+        nowNs = loop.nanoTime();
+        routes = new Routes(network);
+        lanes = new Lanes(this);
+        dispatcher = new Dispatcher(this);
+        placement = new Placement(this);
+        report = new Report(this);
+        notices = new Notices(this);
+        channels = new Channels(this);
+        atlas = new Atlas(this, network, seeds, onMap);
+        pools = new Pools(this);
+        lease = new Lease(this);
+        questions = new Questions(this);
+    }
+
+    /** Done when it has a lease and the cluster can take requests. A lease of 0 is the default, and -1 is "never". */
+    public void join(String name, long leaseMs, long timeoutNs, Caller<Void> caller) {
+        if (isRunning(caller)) lease.join(name, leaseMs, timeoutNs, caller);
+    }
+
+    /** 0 until it has joined. */
+    public int id() {
+        return lease.id();
+    }
+
+    /** Fails all its work, lets go of everything, and tells the directory. */
+    public void close(Failure why, Runnable then) {
+        long horizon = report.horizonToLeave();
+        end(why);
+        lease.leave(why, horizon, then);
+    }
+
+    /** Why it can do no more, or null. */
+    public @Nullable Failure ended() {
+        return ended;
+    }
+
+    /** The time when the current frame, timer or end of turn began. */
+    public long now() {
+        return nowNs;
+    }
+
+    public void readClock() {
+        nowNs = loop.nanoTime();
+    }
+
+    /** The references in it must be held at this instant. */
+    public void submit(Request request, long deadlineNs) {
+        dispatcher.submit(request, deadlineNs, 0);
+    }
+
+    /** The reference must be held already, or be from the reply that is being read. A released hand holds nothing. */
+    public void hold(Hand hand, long ref) {
+        if (hand.released) return;
+        roots.hold(hand, ref);
+        report.acquired(ref);
+    }
+
+    /** Holds all that an image points to. */
+    public void holdEdges(Hand hand, byte[] bytes, int imageAt) {
+        for (int field = Image.refs(Bytes.i64(bytes, imageAt)) - 1; field >= 0; field--) {
+            long ref = Bytes.i64(bytes, imageAt + Image.refOffset(field));
+            if (ref != Refs.NULL) hold(hand, ref);
+        }
+    }
+
+    public void release(Hand hand) {
+        roots.release(hand);
+        if (hand.listed) notices.pollSoon();
+    }
+
+    /** Puts a blank object from each place in the hand. */
+    public void reserve(Where[] places, Hand hand, long deadlineNs, Caller<long[]> caller) {
+        if (isRunning(caller)) pools.reserve(places, hand, deadlineNs, caller);
+    }
+
+    /** Gives the next message's image, with its references in the hand, or no bytes if none came in the wait. */
+    public void receive(long channel, Hand hand, long waitNs, long timeoutNs, Caller<byte[]> caller) {
+        if (isRunning(caller)) channels.receive(channel, hand, waitNs, timeoutNs, caller);
+    }
+
+    /** Gives the reference that the object has where it is now. */
+    public void locate(long home, long deadlineNs, Caller<Long> caller) {
+        Probe.locate(this, home, deadlineNs, caller);
+    }
+
+    public void migrate(long home, Where destination, long deadlineNs, Caller<Void> caller) {
+        if (isRunning(caller)) Migration.start(this, home, destination, deadlineNs, caller);
+    }
+
+    /** Asks the node at the address, or the coordinator if there is none. The program need not have joined. */
+    public void ask(@Nullable String address, String verb, byte[] arguments, long deadlineNs, Caller<byte[]> caller) {
+        if (isRunning(caller)) questions.ask(address, verb, arguments, deadlineNs, caller);
+    }
+
+    @Override
+    public void receive(Link from, Reader frame) {
+        readClock();
+        Message type = Message.read(frame);
+        int group = frame.u16();
+        if (type == Message.EXPIRED) {
+            if (frame.i32() == id() && id() != 0) expire();
+        } else if (group == Refs.DIRECTORY || type == Message.MAP) {
+            fromDirectory(type, from, frame);
+        } else {
+            Lane lane = lanes.find(group);
+            if (lane != null && ended == null) fromShard(type, lane, from, frame);
+        }
+    }
+
+    private void fromDirectory(Message type, Link from, Reader in) {
+        switch (type) {
+            case MAP -> {
+                boolean first = routes.map().nodes().isEmpty();
+                if (!atlas.received(ClusterMap.read(in))) return;
+                lease.mapChanged();
+                if (first) questions.redirected();
+            }
+            case REDIRECT -> {
+                long term = in.i64();
+                int leader = in.i32();
+                if (leader != 0 && routes.toNode(leader) == null) atlas.refreshFrom(from);
+                if (!routes.redirect(Refs.DIRECTORY, term, leader)) return;
+                lease.redirected();
+                questions.redirected();
+            }
+            case JOINED -> lease.joined(from, in);
+            case RENEWED -> {
+                lease.heard(from);
+                atlas.heardOf(from, in.i64());
+            }
+            case ROOTS -> {
+                if (id() != 0 && ended == null) report.asked(from, in);
+            }
+            case ANSWER -> questions.answered(in);
+            default -> throw new MalformedException("the directory does not send " + type + " to a program");
+        }
+    }
+
+    private void fromShard(Message type, Lane lane, Link from, Reader in) {
+        switch (type) {
+            case REPLY -> lane.replied(from, in);
+            case REDIRECT -> lane.redirected(from, in.i64(), in.i32());
+            case MARK_ACK -> lane.marks.acknowledged(from, in.i64(), in.i64());
+            case NOTICE_ACK -> lane.loans.acknowledged(in.i64());
+            case WAKE -> channels.woken(in.i64());
+            default -> throw new MalformedException("a shard does not send " + type + " to a program");
+        }
+    }
+
+    @Override
+    public void disconnected(Link link) {
+        readClock();
+        if (ended == null) for (Lane lane : lanes.all()) lane.disconnected(link);
+    }
+
+    @Override
+    public boolean endTurn() {
+        if (ended != null) return false;
+        while (!beforeFlush.isEmpty()) beforeFlush.remove().run();
+        boolean more = roots.step();
+        lanes.flush();
+        return more;
+    }
+
+    private void expire() {
+        Failure why = new Failure(Failure.Kind.EXPIRED, "program " + id() + " has expired, and its handles are void");
+        end(why);
+        lease.expired(why);
+    }
+
+    private void end(Failure why) {
+        if (ended != null) return;
+        ended = why;
+        channels.end(why);
+        pools.end(why);
+        questions.end(why);
+        for (Request request : roots.requests()) dispatcher.fail(request, why);
+    }
+
+    private boolean isRunning(Caller<?> caller) {
+        if (ended != null) caller.failed(ended);
+        return ended == null;
+    }
+
+    /** A timer that does not outlive the program. */
+    void after(long delayNs, Runnable task) {
+        loop.schedule(delayNs, () -> {
+            readClock();
+            if (ended == null) task.run();
+        });
+    }
+
+    void beforeFlush(Runnable task) {
+        beforeFlush.add(task);
+    }
+
+    /** Starts a frame in the one buffer, so it must be sent before the next is begun. */
+    Writer begin(Message type, int group) {
+        out.begin(type, group);
+        return type.sender() == Message.Sender.PROGRAM ? out.i32(lease.id()).i64(lease.key()) : out;
+    }
+}

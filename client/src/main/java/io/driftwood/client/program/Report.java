@@ -1,0 +1,124 @@
+package io.driftwood.client.program;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The program's part in a global mark (G2), and the horizon that it keeps during an outage (Q1 to Q4).
+ *
+ * <p>It marks all that it held when it was asked, and all that comes back in replies to frames that were outstanding
+ * then. Without the latter, a swap that ran before ARM could hand it the only reference to an object after it had
+ * reported. A request that was still queued is like one made later: its own references are marked, and that is enough.
+ */
+final class Report implements Roots.Scanner {
+    private final Program program;
+    private long cycle;
+    private Horizon kept = Horizon.NONE;
+    private final BitSet present = new BitSet();
+
+    /** Every mark that passes it is waited for, so dropping a repeat is safe even while the first is pending (G4). */
+    private @Nullable Recent marked;
+
+    /** The scan, the frames that were outstanding, and the batches of marks that are not acknowledged. */
+    private int awaited;
+
+    private boolean markingReply;
+    private @Nullable Link asker;
+
+    Report(Program program) {
+        this.program = program;
+    }
+
+    long cycle() {
+        return cycle;
+    }
+
+    /** Q1: a program that joins during an outage takes its horizon before the first request. */
+    void joined(Horizon latest) {
+        kept = latest;
+    }
+
+    void asked(Link from, Reader in) {
+        long asked = in.i64();
+        Horizon horizon = Horizon.read(in);
+        int[] shards = in.ints();
+        if (asked < cycle) return;
+        asker = from;
+        if (asked > cycle) begin(asked, horizon, shards);
+        else if (awaited == 0) answer();
+    }
+
+    private void begin(long next, Horizon horizon, int[] shards) {
+        cycle = next;
+        // Q1: only the opening cycle gives a horizon, and only once. One that has been broken stays broken.
+        if (horizon.id() == next) kept = horizon;
+        present.clear();
+        for (int shard : shards) present.set(shard & 0xFFFF);
+        marked = new Recent(12);
+        awaited = 1;
+        for (Lane lane : program.lanes.all()) {
+            lane.marks.clear();
+            for (Frame frame : lane.frames()) {
+                // Q2: frames at an absent shard are not waited for. The scan still finds the references in them.
+                frame.inReport = present.get(lane.shard);
+                if (frame.inReport) awaited++;
+            }
+        }
+        program.roots.beginScan(this);
+    }
+
+    @Override
+    public void visit(long ref) {
+        int shard = Refs.shard(ref);
+        if (present.get(shard) && marked != null && marked.add(ref))
+            program.lanes.get(shard).marks.add(ref);
+    }
+
+    @Override
+    public void finished() {
+        oneFewer();
+    }
+
+    void beginReply(int shard, Frame frame) {
+        // Q3: the program is about to let go of a request to an absent shard, which may now know of new objects.
+        if (kept.lacksShard(shard)) kept = Horizon.NONE;
+        markingReply = frame.inReport;
+    }
+
+    /** The program has come to hold a reference. */
+    void acquired(long ref) {
+        if (markingReply) visit(ref);
+    }
+
+    /** The frame has been answered and its references taken, or it has been given up. */
+    void resolved(Frame frame) {
+        markingReply = false;
+        if (frame.inReport) oneFewer();
+    }
+
+    void awaitOneMore() {
+        awaited++;
+    }
+
+    void oneFewer() {
+        if (--awaited == 0) answer();
+    }
+
+    private void answer() {
+        marked = null;
+        if (asker != null)
+            asker.send(
+                    program.begin(Message.REPORTED, Refs.DIRECTORY).i64(cycle).i64(kept.id()));
+    }
+
+    /** Q3, Q4: closing lets go of every request, and an unanswered write may have reached an absent shard. */
+    long horizonToLeave() {
+        for (Lane lane : program.lanes.all()) if (lane.hasUnansweredWrites() && kept.lacksShard(lane.shard)) return 0;
+        return kept.id();
+    }
+}

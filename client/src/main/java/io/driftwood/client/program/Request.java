@@ -1,0 +1,134 @@
+package io.driftwood.client.program;
+
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
+
+/**
+ * Operations for one shard. From when it is submitted until it is resolved, it holds every reference in it, however
+ * long ago its caller gave up (T1). It ends with one call of {@link #onReply} or {@link #onFailure}.
+ */
+public abstract class Request extends Holding {
+    /** Leaves room for the frame's header. */
+    public static final int MAX_BYTES = Message.MAX_REQUEST_BYTES - 64;
+
+    private static final Use[] USES = Use.values();
+    private static final long[] NONE = {};
+
+    public final Writer ops;
+
+    /** Two entries for each reference: the reference, and then its offset in {@link #ops} and its use. */
+    private long[] uses = NONE;
+
+    private int count;
+
+    Where where = Where.ANYWHERE;
+    boolean writes;
+    long startNs;
+    long deadlineNs;
+    int retries;
+    boolean overdue;
+
+    /** It is in a frame that has not been answered. */
+    boolean sent;
+
+    /** Whether its targets have been looked up since they last seemed to be on different shards. */
+    boolean located;
+
+    /** The channel that it sends to, or NULL, and its place among this program's sends. */
+    long channel;
+
+    long sequence;
+    boolean launched;
+
+    /** What a reference is doing in a request. */
+    public enum Use {
+        /** It is worked on. It decides the shard, and a location hint may stand in for it. */
+        TARGET,
+        /** It may be stored, which on another shard than its own exports it (L2). */
+        VALUE,
+        /** It is only compared or named. */
+        MENTION
+    }
+
+    protected Request(int capacity) {
+        ops = new Writer(capacity);
+    }
+
+    /** The results of its operations. Pass any references in them to {@link Program#hold} before returning. */
+    protected abstract void onReply(Reader in);
+
+    protected abstract void onFailure(Failure failure);
+
+    /** It is a write that has been sent, and its deadline has passed. It will still end as usual. */
+    protected void onOverdue(String why) {}
+
+    public final void op(Op op) {
+        ops.code(op);
+        writes |= op.writes();
+    }
+
+    public final void ref(long ref, Use use) {
+        note(ref, use);
+        ops.i64(ref);
+    }
+
+    /** Holds a reference that the operations do not name. */
+    final void holdOnly(long ref) {
+        note(ref, Use.MENTION);
+    }
+
+    private void note(long ref, Use use) {
+        if (2 * count == uses.length) uses = Arrays.copyOf(uses, count == 0 ? 2 : 8 * count);
+        uses[2 * count] = ref;
+        uses[2 * count + 1] = (long) ops.length() << 2 | use.ordinal();
+        count++;
+    }
+
+    public final void where(Where where) {
+        this.where = where;
+    }
+
+    /** It must not overtake, or be overtaken by, this program's other sends to the channel (T2). */
+    public final void inOrderOn(long channel) {
+        this.channel = channel;
+    }
+
+    @Override
+    final int size() {
+        return count;
+    }
+
+    @Override
+    final long get(int index) {
+        return uses[2 * index];
+    }
+
+    final Use use(int index) {
+        return USES[(int) uses[2 * index + 1] & 3];
+    }
+
+    /** What the request says in place of a target: the target itself, or a hint. */
+    final long aim(int index) {
+        return Bytes.i64(ops.array(), (int) (uses[2 * index + 1] >>> 2));
+    }
+
+    final void aim(int index, long location) {
+        Bytes.putI64(ops.array(), (int) (uses[2 * index + 1] >>> 2), location);
+    }
+
+    final boolean canGoAnywhere() {
+        for (int i = 0; i < count; i++) if (use(i) == Use.TARGET) return false;
+        return where.kind() == Where.Kind.ANYWHERE;
+    }
+
+    /** The target for which the request names this location, or NULL. */
+    final long targetAimedAt(long location) {
+        for (int i = 0; i < count; i++) if (use(i) == Use.TARGET && aim(i) == location) return get(i);
+        return Refs.NULL;
+    }
+}
