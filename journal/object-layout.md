@@ -37,3 +37,8 @@ Smaller decisions:
   checking pass would have had to be a second interpreter.
 - **`malloc`, not `Arena`.** A confined arena cannot be closed from another thread, and closing a shared one stops every
   thread for a handshake.
+
+**A wrong guess: huge pages.** A first profile of marking was nearly all cache and TLB misses, and one run with huge
+pages looked 1.5 times faster. So pages were cut from 2 MiB chunks (commit c3281ff). Run side by side with huge pages on and
+off, two runs each, on a busy virtual machine, tracing 2.1 million objects took 264 and 270 ms with them and 239 and
+282 ms without. The first result was noise. The code was removed; on bare metal it may deserve another try.

@@ -142,12 +142,8 @@ final class Tracer {
     private void scanFields(long address, int from, int to) {
         for (int field = from; field < to; field++) {
             long ref = Memory.getLong(address + Image.refOffset(field));
-            if (!heap.isLocal(ref)) {
-                if (ref != Refs.NULL) remote.accept(ref);
-            } else if (heap.live().get(Refs.slot(ref))) {
-                // The generation would cost a cache miss. Only garbage has stale local edges, and keeping is safe.
-                shadeSlot(Refs.slot(ref));
-            }
+            if (heap.isLocal(ref)) shade(ref);
+            else if (ref != Refs.NULL) remote.accept(ref);
         }
     }
 

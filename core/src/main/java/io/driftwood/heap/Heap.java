@@ -15,9 +15,8 @@ public final class Heap {
     private static final int COMPACTION_SLICE_BYTES = 256 << 10;
 
     private final int shard;
-    private final Blocks blocks = new Blocks();
-    private final Slots slots = new Slots(blocks);
-    private final Pages pages = new Pages(blocks);
+    private final Slots slots = new Slots();
+    private final Pages pages = new Pages();
     private int epoch;
     private long allocated;
     private @Nullable Snapshot snapshot;
@@ -252,6 +251,5 @@ public final class Heap {
     public void close() {
         pages.close();
         slots.close();
-        blocks.close();
     }
 }

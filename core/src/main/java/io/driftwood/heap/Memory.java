@@ -19,16 +19,6 @@ public final class Memory {
             link("malloc", FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
     private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG));
 
-    private static final MethodHandle ALIGNED_ALLOC = link(
-            "aligned_alloc",
-            FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
-    private static final MethodHandle MADVISE = link(
-            "madvise", FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT));
-    private static final int MADV_DONTNEED = 4;
-
-    /** Linux only. Other systems refuse it, which does no harm. */
-    private static final int MADV_HUGEPAGE = 14;
-
     private Memory() {}
 
     // Not an Arena: a confined one cannot be closed by another thread, and closing a shared one stops every thread.
@@ -38,36 +28,14 @@ public final class Memory {
     }
 
     static long allocate(long bytes) {
+        long address;
         try {
-            return checked((long) MALLOC.invokeExact(bytes));
+            address = (long) MALLOC.invokeExact(bytes);
         } catch (Throwable e) {
             throw new IllegalStateException("malloc failed", e);
         }
-    }
-
-    /** Aligned to its size, and on huge pages if the system has them. */
-    static long allocateHuge(long bytes) {
-        try {
-            long address = checked((long) ALIGNED_ALLOC.invokeExact(bytes, bytes));
-            MADVISE.invokeExact(address, bytes, MADV_HUGEPAGE);
-            return address;
-        } catch (Throwable e) {
-            throw new IllegalStateException("aligned_alloc failed", e);
-        }
-    }
-
-    private static long checked(long address) {
         if (address == 0) throw new OutOfMemoryError("the machine has less memory than this node's limit");
         return address;
-    }
-
-    /** Lets the system have the memory until it is next written. */
-    static void discard(long address, long bytes) {
-        try {
-            MADVISE.invokeExact(address, bytes, MADV_DONTNEED);
-        } catch (Throwable e) {
-            throw new IllegalStateException("madvise failed", e);
-        }
     }
 
     static void free(long address) {

@@ -26,12 +26,12 @@ final class Page {
     @Nullable
     Page next;
 
-    Page(int number, long address, int cellBytes, int capacity) {
+    Page(int number, int cellBytes, int capacity) {
         this.number = number;
         this.cellBytes = cellBytes;
         this.capacity = capacity;
         this.taken = new long[(capacity + 63) / 64];
-        this.address = address;
+        this.address = Memory.allocate(sizeBytes());
     }
 
     long sizeBytes() {

@@ -18,7 +18,7 @@ final class Pages {
     static final long BLANK = 0;
 
     private static final int CELL_BITS = 12;
-
+    private static final int PAGE_BYTES = 64 << 10;
     private static final int LARGEST_SMALL_BYTES = 8 << 10;
     private static final long BLANK_ADDRESS = Memory.allocate(Image.HEADER_BYTES);
 
@@ -26,7 +26,6 @@ final class Pages {
         Memory.putLong(BLANK_ADDRESS, Image.header(Image.BLANK, 0, 0, 0));
     }
 
-    private final Blocks blocks;
     private @Nullable Page[] pages = new Page[8];
 
     /** Each page's {@code address << 14 | cellBytes}, side by side so that finding an object is one load. */
@@ -43,8 +42,7 @@ final class Pages {
     private long freedSinceCompactionBytes;
     private boolean grewWhileWasteful;
 
-    Pages(Blocks blocks) {
-        this.blocks = blocks;
+    Pages() {
         geometry[0] = BLANK_ADDRESS << 14;
     }
 
@@ -98,9 +96,7 @@ final class Pages {
             pages = Arrays.copyOf(pages, 2 * number);
             geometry = Arrays.copyOf(geometry, 2 * number);
         }
-        Page page = small
-                ? new Page(number, blocks.take(), cellBytes, Blocks.BYTES / cellBytes)
-                : new Page(number, Memory.allocate(cellBytes), cellBytes, 1);
+        Page page = new Page(number, cellBytes, small ? PAGE_BYTES / cellBytes : 1);
         check(page.address >>> 50 == 0, "addresses fit in 50 bits");
         pages[number] = page;
         geometry[number] = page.address << 14 | (small ? cellBytes : 0);
@@ -115,8 +111,7 @@ final class Pages {
         pages[page.number] = null;
         spareNumbers.addInt(page.number);
         residentBytes -= page.sizeBytes();
-        if (page.capacity == 1) Memory.free(page.address);
-        else blocks.give(page.address);
+        Memory.free(page.address);
     }
 
     private void list(Page page) {

@@ -26,23 +26,18 @@ final class Slots {
 
     private static final int COUNT_BITS = 20;
     private static final long LAST_COUNT = (1 << COUNT_BITS) - 1;
-    private static final int CHUNK_BITS = Integer.numberOfTrailingZeros(Blocks.BYTES / BYTES);
+    private static final int CHUNK_BITS = 13;
 
     final Bitmap live = new Bitmap();
 
     /** H1. A slot whose count has run out is never used again, so a stale reference cannot come to match. */
     private final Bitmap retired = new Bitmap();
 
-    private final Blocks blocks;
     private long[] chunks = {};
     private int end;
     private int cursor;
     private int liveCount;
     private int retiredCount;
-
-    Slots(Blocks blocks) {
-        this.blocks = blocks;
-    }
 
     /** One past the highest slot ever used. */
     int end() {
@@ -93,7 +88,7 @@ final class Slots {
         end = newEnd;
         while ((long) chunks.length << CHUNK_BITS < end) {
             chunks = Arrays.copyOf(chunks, chunks.length + 1);
-            chunks[chunks.length - 1] = blocks.take();
+            chunks[chunks.length - 1] = Memory.allocate(BYTES << CHUNK_BITS);
         }
     }
 
@@ -139,7 +134,7 @@ final class Slots {
     }
 
     void close() {
-        for (long chunk : chunks) blocks.give(chunk);
+        for (long chunk : chunks) Memory.free(chunk);
         chunks = new long[0];
         end = 0;
     }
