@@ -1,0 +1,106 @@
+package io.driftwood.replication;
+
+import io.driftwood.storage.CheckpointWriter;
+import io.driftwood.storage.StoredCheckpoint;
+import io.driftwood.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one member's log bounded: writes checkpoints between turns, and lets go of the entries that they cover. */
+final class Checkpointer {
+    /** Every roster since the checkpoint is repeated in the state record. */
+    private static final int MAX_ROSTERS = 16;
+
+    /** With this much copied on write and waiting in memory, a checkpoint is no longer throttled. */
+    private static final int HURRY_BYTES = 4 << 20;
+
+    private final Context context;
+    private final Ledger log;
+    private @Nullable CheckpointWriter writer;
+    private StateMachine.@Nullable Checkpoint source;
+    private long retryAtNs;
+
+    /** From 1 to 1.25, so that the members of a group do not all slow down at once. */
+    private double spread;
+
+    Checkpointer(Context context, Ledger log) {
+        this.context = context;
+        this.log = log;
+        spread = context.random().nextDouble(1, 1.25);
+    }
+
+    /** How much log is worth a checkpoint of this machine. */
+    long thresholdBytes(@Nullable StateMachine machine) {
+        return Math.max(context.settings().checkpointLogBytes(), machine == null ? 0 : 2 * machine.sizeBytes());
+    }
+
+    /**
+     * Starts a checkpoint if one is due, and trims the log.
+     *
+     * @param maxEntries this member's share of the node's memory for indexes of logs
+     * @param squeezed the node's log is too long, and this group holds its oldest part
+     * @param wantedIndex a follower that is answering still needs the entries after this one
+     */
+    void review(StateMachine machine, long appliedIndex, int maxEntries, boolean squeezed, long wantedIndex) {
+        long thresholdBytes = thresholdBytes(machine);
+        long from = log.checkpointIndex();
+        boolean due = log.bytes(from, appliedIndex) > thresholdBytes * spread
+                || appliedIndex - from > maxEntries
+                || log.rostersSinceCheckpoint() > MAX_ROSTERS
+                || (squeezed && log.baseIndex() == from);
+        if (due && writer == null && appliedIndex > from && context.nowNs() >= retryAtNs) {
+            writer = log.beginCheckpoint(log.cutAt(appliedIndex));
+            source = machine.beginCheckpoint();
+            spread = context.random().nextDouble(1, 1.25);
+        }
+        // Some log is kept behind the checkpoint, so that a member that was away briefly needs no whole copy.
+        long spare = squeezed ? from : keeping(thresholdBytes / 2, maxEntries / 2);
+        long forFollowers = Math.max(wantedIndex, keeping(3 * thresholdBytes, 2 * maxEntries));
+        log.release(Math.min(from, Math.min(spare, forFollowers)));
+    }
+
+    /** The lowest base that leaves the log within both limits. */
+    private long keeping(long bytes, int entries) {
+        long high = log.lastIndex();
+        long low = Math.max(log.baseIndex(), high - entries);
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (log.bytes(middle, log.lastIndex()) > bytes) low = middle + 1;
+            else high = middle;
+        }
+        return low;
+    }
+
+    /** Writes a chunk if it may, and says whether it did. */
+    boolean advance() {
+        if (writer == null || source == null) return false;
+        if (writer.failure() != null) {
+            abandon();
+            finished(null);
+            return false;
+        }
+        if (!writer.hasRoom()) return false;
+        if (source.backlogBytes() < HURRY_BYTES && !context.checkpoints().allows()) return false;
+        Writer chunk = context.chunk().truncate(0);
+        boolean more = source.writeChunk(chunk, context.settings().chunkBytes());
+        writer.write(chunk.array(), 0, chunk.length());
+        context.checkpoints().spend(chunk.length());
+        if (!more) {
+            source = null;
+            writer.finish(this::finished);
+        }
+        return more;
+    }
+
+    private void finished(@Nullable StoredCheckpoint checkpoint) {
+        writer = null;
+        if (checkpoint != null) log.adopt(checkpoint);
+        else retryAtNs = context.nowNs() + 3 * context.settings().electionNs();
+    }
+
+    void abandon() {
+        if (source != null) source.abandon();
+        if (writer != null) writer.abandon();
+        source = null;
+        writer = null;
+    }
+}

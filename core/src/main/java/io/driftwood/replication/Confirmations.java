@@ -1,0 +1,80 @@
+package io.driftwood.replication;
+
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * R2. Tasks are numbered, and a probe carries the number of the latest. A voter that answers it had joined no later term
+ * when the probe arrived, which was after those tasks were asked for. Once a majority has, no other leader can have
+ * been elected before they were.
+ */
+final class Confirmations {
+    private static final int PROBES_IN_FLIGHT = 4;
+
+    private final Member member;
+    private final Context context;
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private long asked;
+    private long waitingSinceNs;
+    private int retries;
+
+    Confirmations(Member member) {
+        this.member = member;
+        context = member.context();
+    }
+
+    void add(Runnable task) {
+        if (tasks.isEmpty()) waitingSinceNs = context.nowNs();
+        tasks.addLast(task);
+        asked++;
+    }
+
+    /** Whether the eager followers have been too slow, and all are being asked. */
+    boolean isLate() {
+        return retries > 0;
+    }
+
+    /** Probes the eager voters, in the same packets as their appends; and all the voters if those are slow. */
+    void probe(List<Feed> feeds, long hedgeNs) {
+        if (tasks.isEmpty()) return;
+        long patienceNs =
+                Math.min(hedgeNs << Math.min(retries, 16), context.settings().heartbeatNs());
+        boolean late = context.pacer().reached(waitingSinceNs + patienceNs);
+        if (late) {
+            retries++;
+            waitingSinceNs = context.nowNs();
+            context.pacer().reached(waitingSinceNs + patienceNs);
+        }
+        for (int i = 0; i < feeds.size(); i++) {
+            Feed feed = feeds.get(i);
+            boolean usual = feed.eager && feed.probed < asked && feed.probesInFlight < PROBES_IN_FLIGHT;
+            if (!feed.voter || feed.confirmed == asked || !(late || usual)) continue;
+            member.frame(Signal.PROBE, feed.to()).i64(asked);
+            context.post().send();
+            feed.probed = asked;
+            feed.probesInFlight++;
+        }
+    }
+
+    void answered(Feed feed, long sequence) {
+        if (sequence > feed.probed) return;
+        feed.confirmed = Math.max(feed.confirmed, sequence);
+        feed.probesInFlight = feed.confirmed == feed.probed ? 0 : Math.max(0, feed.probesInFlight - 1);
+    }
+
+    /** Runs the tasks that this leader and enough others have confirmed. */
+    void run(List<Feed> feeds, int majority) {
+        long confirmed = 0;
+        for (int i = 0; i < feeds.size(); i++) {
+            long sequence = feeds.get(i).confirmed;
+            int votes = 1;
+            for (int j = 0; j < feeds.size(); j++)
+                if (feeds.get(j).voter && feeds.get(j).confirmed >= sequence) votes++;
+            if (votes >= majority) confirmed = Math.max(confirmed, sequence);
+        }
+        if (asked - tasks.size() >= confirmed) return;
+        waitingSinceNs = context.nowNs();
+        retries = 0;
+        while (asked - tasks.size() < confirmed) tasks.removeFirst().run();
+    }
+}

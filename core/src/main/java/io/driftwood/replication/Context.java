@@ -1,0 +1,35 @@
+package io.driftwood.replication;
+
+import io.driftwood.storage.Storage;
+import io.driftwood.wire.Writer;
+import java.util.random.RandomGenerator;
+
+/**
+ * What all the members on one node share.
+ *
+ * @param process the node, and the incarnation that a placement names when it makes this process a founder
+ * @param chunk a buffer for one chunk of a checkpoint
+ */
+record Context(
+        Identity process,
+        ReplicationSettings settings,
+        RandomGenerator random,
+        Pacer pacer,
+        Post post,
+        Storage storage,
+        Tail tail,
+        Throttle copies,
+        Throttle checkpoints,
+        Writer chunk) {
+    int node() {
+        return process.node();
+    }
+
+    long nowNs() {
+        return pacer.nowNs();
+    }
+
+    Identity newIdentity() {
+        return new Identity(node(), random.nextLong() | 1);
+    }
+}

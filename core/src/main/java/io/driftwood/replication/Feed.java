@@ -1,0 +1,230 @@
+package io.driftwood.replication;
+
+import io.driftwood.storage.StoredCheckpoint;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader sends to one other member, and what it knows of it. Appends are pipelined. Any append that tells the
+ * truth about the leader's log is safe whenever it is sent, so nothing here can lose an entry, only time.
+ */
+final class Feed {
+    static final int MAX_APPEND_ENTRIES = 512;
+
+    /** How many full appends may be unacknowledged. */
+    private static final int WINDOW_APPENDS = 16;
+
+    private final Member member;
+    private final Context context;
+    private final ReplicationSettings settings;
+    private final Ledger log;
+    private final Identity to;
+    private final Cursor cursor;
+    private @Nullable CopySender copy;
+
+    /** Its log is known to match, on its disk, up to here. */
+    private long matchIndex;
+
+    private long sentIndex;
+
+    /** What was sent after this has not been acknowledged. */
+    private long settledIndex;
+
+    /** Counts the times that we went back, so that the refusals of a whole pipeline send us back only once. */
+    private long attempt;
+
+    /** While it is not known where the logs match, one append goes at a time. */
+    private boolean searching;
+
+    private long sentNs;
+    private long fedNs;
+    private long heardNs;
+    private long copiedNs;
+    private long timedIndex;
+    private long timedNs;
+    private long roundTripNs;
+    private boolean ready;
+    private boolean willing;
+
+    // Kept here for the leader's other parts.
+    boolean voter;
+    boolean eager;
+    long probed;
+    long confirmed;
+    int probesInFlight;
+
+    /** The member that answers on its node now, which proves that this one is dead. */
+    @Nullable
+    Identity successor;
+
+    Feed(Member member, Identity to, long sentIndex) {
+        this.member = member;
+        this.to = to;
+        this.sentIndex = sentIndex;
+        context = member.context();
+        settings = context.settings();
+        log = member.log();
+        cursor = new Cursor(log, context);
+        settledIndex = sentIndex;
+        heardNs = context.nowNs();
+    }
+
+    Identity to() {
+        return to;
+    }
+
+    long matchIndex() {
+        return matchIndex;
+    }
+
+    /** How long it usually takes to have an entry on its disk, or 0 if that is not known. */
+    long roundTripNs() {
+        return roundTripNs;
+    }
+
+    long silenceNs() {
+        return context.pacer().silenceNs(heardNs);
+    }
+
+    boolean isAnswering() {
+        return successor == null && silenceNs() < 2 * settings.electionNs();
+    }
+
+    boolean isCaughtUp(long index) {
+        return isAnswering() && ready && matchIndex >= index;
+    }
+
+    /** Whether it would take over: it is not stopping, and its disk works. */
+    boolean isWilling() {
+        return willing;
+    }
+
+    /** The log must be kept after this entry, if it is to catch up without another copy. */
+    long wantedIndex() {
+        if (!isAnswering()) return Long.MAX_VALUE;
+        return copy != null ? copy.index() : settledIndex;
+    }
+
+    /** Sends what is due, and says whether there is more to send at once. A lazy feed waits to make a batch. */
+    boolean advance(boolean urgent) {
+        if (successor != null) return false;
+        if (sentIndex < log.baseIndex()) goBackTo(log.baseIndex());
+        boolean more = copy != null ? advanceCopy(copy) : advanceLog(urgent);
+        if (context.pacer().isTick() && context.nowNs() - sentNs >= settings.heartbeatNs() / 2) {
+            // An idle follower answers only now and then. One that has missed something refuses this, and is resent it.
+            boolean answer = matchIndex < sentIndex || !ready || silenceNs() > settings.electionNs() / 2;
+            begin(answer);
+            send();
+        }
+        return more;
+    }
+
+    private boolean advanceLog(boolean urgent) {
+        if (sentIndex >= log.lastIndex() || !hasWindow()) return false;
+        boolean full = log.bytes(sentIndex, log.lastIndex()) >= settings.appendBytes()
+                || log.lastIndex() - sentIndex >= MAX_APPEND_ENTRIES;
+        if (!urgent && !full && !context.pacer().reached(fedNs + settings.lazyNs())) return false;
+        if (context.post().isBusy(to.node())) {
+            return context.pacer().reached(context.nowNs() + settings.hedgeNs());
+        }
+        Writer out = begin(true);
+        long from = sentIndex;
+        while (sentIndex < log.lastIndex()
+                && sentIndex - from < MAX_APPEND_ENTRIES
+                && log.bytes(from, sentIndex) < settings.appendBytes()) {
+            long index = sentIndex + 1;
+            Reader entry = cursor.get(index, log.lastIndex());
+            if (entry == null) break;
+            out.i32(log.termAt(index)).u8(log.tagAt(index)).i32(entry.remaining());
+            out.raw(entry.array(), entry.position(), entry.remaining());
+            sentIndex = index;
+        }
+        if (sentIndex == from) return false;
+        send();
+        fedNs = context.nowNs();
+        if (timedIndex == 0) {
+            timedIndex = sentIndex;
+            timedNs = fedNs;
+        }
+        return sentIndex < log.lastIndex();
+    }
+
+    private boolean hasWindow() {
+        if (searching) return sentIndex == settledIndex;
+        return log.bytes(settledIndex, sentIndex) < (long) WINDOW_APPENDS * settings.appendBytes()
+                && sentIndex - settledIndex < 2 * MAX_APPEND_ENTRIES;
+    }
+
+    private boolean advanceCopy(CopySender running) {
+        if (!running.isOver()) return running.advance();
+        goBackTo(Math.max(running.index(), log.baseIndex()));
+        close();
+        return true;
+    }
+
+    private Writer begin(boolean answer) {
+        Writer out = member.frame(Signal.APPEND, to).i64(sentIndex).i32(log.termAt(sentIndex));
+        return out.i64(log.commitIndex()).i64(attempt).bool(answer);
+    }
+
+    private void send() {
+        context.post().send();
+        sentNs = context.nowNs();
+    }
+
+    private void goBackTo(long index) {
+        sentIndex = index;
+        settledIndex = index;
+        searching = true;
+        timedIndex = 0;
+        fedNs = 0;
+        attempt++;
+    }
+
+    void heard() {
+        heardNs = context.nowNs();
+    }
+
+    void accepted(long index, boolean nowReady, boolean nowWilling) {
+        ready = nowReady;
+        willing = nowWilling;
+        matchIndex = Math.max(matchIndex, index);
+        if (index < settledIndex) return;
+        settledIndex = index;
+        sentIndex = Math.max(sentIndex, index);
+        searching = false;
+        if (copy != null && index >= log.baseIndex()) close();
+        if (timedIndex != 0 && index >= timedIndex) {
+            long sampleNs = context.nowNs() - timedNs;
+            // One long sample, as after a pause, says little about the next.
+            roundTripNs =
+                    roundTripNs == 0 ? sampleNs : roundTripNs + (Math.min(sampleNs, 4 * roundTripNs) - roundTripNs) / 8;
+            timedIndex = 0;
+        }
+    }
+
+    void refused(long ofAttempt, long previous, long hint) {
+        if (ofAttempt != attempt || copy != null || previous <= matchIndex) return;
+        if (previous > log.baseIndex()) {
+            goBackTo(Math.clamp(Math.max(hint, matchIndex), log.baseIndex(), Math.min(previous - 1, log.lastIndex())));
+        } else if (previous == log.baseIndex() && context.nowNs() - copiedNs > settings.electionNs()) {
+            goBackTo(previous);
+            StoredCheckpoint checkpoint = Objects.requireNonNull(log.checkpoint());
+            copy = new CopySender(member, to, context.nowNs(), checkpoint);
+        }
+    }
+
+    void chunkTaken(long id, int next) {
+        if (copy != null) copy.taken(id, next);
+    }
+
+    /** Ends any copy. */
+    void close() {
+        if (copy == null) return;
+        copy.close();
+        copy = null;
+        copiedNs = context.nowNs();
+    }
+}

@@ -1,0 +1,280 @@
+package io.driftwood.replication;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's one term as leader. Just enough followers for a majority are <em>eager</em>, and get each entry and
+ * probe at once. The rest get entries in batches, unless the eager ones are late; then whoever answers first becomes
+ * eager.
+ */
+final class Leader {
+    private static final byte[] NOTHING = {};
+
+    private final Member member;
+    private final Context context;
+    private final ReplicationSettings settings;
+    private final Ledger log;
+    private final Consensus consensus;
+    private final long term;
+    private final Confirmations confirmations;
+    private final Reconciler reconciler;
+    private final long firstIndex;
+    private List<Feed> feeds = List.of();
+
+    /** The state machine that has been told that it leads. */
+    private @Nullable StateMachine serving;
+
+    private long seenCommitIndex;
+    private long waitingSinceNs;
+    private boolean late;
+
+    /** A roster whose commitment the log does not show yet, or 0. */
+    private long unsealedIndex;
+
+    private @Nullable Feed heir;
+    private long handOverEndsNs;
+    private long invitedNs;
+
+    /** Begins the term, after a level-up with the roster that it agreed. */
+    Leader(Member member, Consensus consensus, @Nullable Roster levelled) {
+        this.member = member;
+        this.consensus = consensus;
+        context = member.context();
+        settings = context.settings();
+        log = member.log();
+        term = log.term();
+        confirmations = new Confirmations(member);
+        reconciler = new Reconciler(member);
+        if (levelled != null) change(levelled);
+        else arrangeFeeds(log.lastIndex());
+        if (log.rosterIndex() > log.commitIndex()) unsealedIndex = log.rosterIndex();
+        append(Entry.BLANK, NOTHING, 0);
+        firstIndex = log.lastIndex();
+    }
+
+    long term() {
+        return term;
+    }
+
+    List<Feed> feeds() {
+        return feeds;
+    }
+
+    Reconciler reconciler() {
+        return reconciler;
+    }
+
+    boolean isServing() {
+        return serving != null;
+    }
+
+    /** Raft allows a change of roster only when the last is committed, and so is an entry of the leader's own term. */
+    boolean isRosterCommitted() {
+        return log.commitIndex() >= Math.max(firstIndex, log.rosterIndex());
+    }
+
+    boolean canPropose() {
+        return serving != null
+                && heir == null
+                && log.lastIndex() - log.commitIndex() < settings.entriesInFlight()
+                && member.replica().isReady()
+                && context.storage().hasRoom();
+    }
+
+    void append(int kind, byte[] bytes, int length) {
+        if (log.commitIndex() == log.lastIndex()) waitingSinceNs = context.nowNs();
+        long index = log.lastIndex() + 1;
+        int tag = Entry.tag(kind, index - log.commitIndex());
+        consensus.propose(new Entry(index, Terms.count(term), tag, bytes, 0, length));
+    }
+
+    void confirm(Runnable task) {
+        confirmations.add(task);
+    }
+
+    void change(Roster next) {
+        check(next.voters().size() >= 2 && next.voters().contains(member.identity()), "R1: two voters, one leading");
+        member.note("changes the roster to " + next);
+        Writer bytes = new Writer();
+        next.write(bytes);
+        append(Entry.ROSTER, bytes.array(), bytes.length());
+        unsealedIndex = log.lastIndex();
+        arrangeFeeds(log.lastIndex() - 1);
+    }
+
+    private void arrangeFeeds(long sentIndex) {
+        Roster roster = log.roster();
+        List<Feed> next = new ArrayList<>();
+        for (Identity other : roster.members()) {
+            if (other.equals(member.identity())) continue;
+            Feed feed = feed(other);
+            if (feed == null) feed = new Feed(member, other, sentIndex);
+            feed.voter = roster.voters().contains(other);
+            next.add(feed);
+        }
+        for (Feed old : feeds) if (!next.contains(old)) old.close();
+        // The order of the nodes is the same in every group, so groups with the same partners share packets and syncs.
+        next.sort(Comparator.comparing((Feed feed) -> !feed.isAnswering())
+                .thenComparingLong(feed -> Integer.toUnsignedLong(feed.to().node() - context.node())));
+        int needed = roster.majority() - 1;
+        for (Feed feed : next) feed.eager = feed.voter && needed-- > 0;
+        feeds = next;
+    }
+
+    private @Nullable Feed feed(Identity to) {
+        for (int i = 0; i < feeds.size(); i++) if (feeds.get(i).to().equals(to)) return feeds.get(i);
+        return null;
+    }
+
+    /** Takes a follower's answer, of this term. */
+    void receive(Header header, Reader in) {
+        Feed feed = feed(header.from());
+        if (feed == null) return;
+        feed.heard();
+        switch (header.signal()) {
+            case ACCEPTED -> accepted(feed, header, in);
+            case REFUSED -> feed.refused(in.i64(), in.i64(), in.i64());
+            case CHUNK_TAKEN -> feed.chunkTaken(in.i64(), in.i32());
+            case CONFIRMED -> {
+                confirmations.answered(feed, in.i64());
+                if (confirmations.isLate()) overtake(feed, true);
+                confirmations.run(feeds, log.roster().majority());
+            }
+            default -> throw new IllegalArgumentException(header.signal() + " is no answer");
+        }
+    }
+
+    private void accepted(Feed feed, Header header, Reader in) {
+        long index = in.i64();
+        if (index > log.lastIndex()) return;
+        boolean news = index > feed.matchIndex();
+        feed.accepted(index, in.bool(), in.bool());
+        if (!news) return;
+        if (late) overtake(feed, false);
+        consensus.durable(log.durableIndex());
+        consensus.accepted(header, index);
+        // Applied now rather than at the end of the turn, so that the replies and the next batch leave in this one.
+        if (log.commitIndex() > seenCommitIndex) apply();
+    }
+
+    private void overtake(Feed quick, boolean byProbe) {
+        if (quick.eager || !quick.voter || quick.matchIndex() < seenCommitIndex) return;
+        for (Feed slow : feeds) {
+            boolean behind = byProbe ? slow.confirmed < quick.confirmed : slow.matchIndex() < quick.matchIndex();
+            if (!slow.eager || !(behind || !slow.isAnswering())) continue;
+            slow.eager = false;
+            quick.eager = true;
+            return;
+        }
+    }
+
+    /** A frame for that incarnation, or for any if it is 0, reached this member instead. */
+    void met(Identity here, long addressed) {
+        Feed dead = feed(new Identity(here.node(), addressed));
+        if (dead != null && !dead.to().equals(here)) dead.successor = here;
+        if (addressed == 0) reconciler.met(here);
+        if (heir == null) reconciler.step(this);
+    }
+
+    private boolean apply() {
+        if (log.commitIndex() > seenCommitIndex) {
+            seenCommitIndex = log.commitIndex();
+            waitingSinceNs = context.nowNs();
+            late = false;
+        }
+        boolean more = member.replica().advance();
+        StateMachine machine = member.replica().machine();
+        if (serving == null && machine != null && member.replica().appliedIndex() >= firstIndex) {
+            serving = machine;
+            member.note("leads");
+            machine.startLeading();
+        }
+        return more;
+    }
+
+    /** Says whether another turn is wanted at once. */
+    boolean endTurn() {
+        long appliedIndex = member.replica().appliedIndex();
+        consensus.durable(log.durableIndex());
+        // The state machine's own end of turn has passed, so what is applied here needs another.
+        boolean more = apply() || member.replica().appliedIndex() != appliedIndex;
+        if (unsealedIndex != 0 && log.commitIndex() >= unsealedIndex && heir == null) {
+            // Its lag tells a later level-up that the members which the roster dropped need not be waited for (R4).
+            unsealedIndex = 0;
+            append(Entry.BLANK, NOTHING, 0);
+        }
+        if (context.pacer().isTick()) reconciler.tick(this);
+        if (heir != null) more |= advanceHandOver(heir);
+        else if (context.pacer().isTick()) reconciler.step(this);
+
+        long hedgeNs = hedgeNs();
+        late = log.commitIndex() < log.lastIndex() && context.pacer().reached(waitingSinceNs + hedgeNs);
+        for (int i = 0; i < feeds.size(); i++) {
+            Feed feed = feeds.get(i);
+            more |= feed.advance(feed.eager || (late && feed.voter) || feed == heir);
+        }
+        confirmations.probe(feeds, hedgeNs);
+        return more;
+    }
+
+    /** Twice what the quickest voter usually takes, within bounds. */
+    private long hedgeNs() {
+        long quickestNs = Long.MAX_VALUE / 2;
+        for (int i = 0; i < feeds.size(); i++) {
+            Feed feed = feeds.get(i);
+            if (feed.voter && feed.roundTripNs() > 0) quickestNs = Math.min(quickestNs, feed.roundTripNs());
+        }
+        return Math.max(settings.hedgeNs(), Math.min(2 * quickestNs, settings.lazyNs()));
+    }
+
+    /** Whether a majority still answers. A leader that can speak but not hear must make way. */
+    boolean hasMajority() {
+        int answering = 1;
+        for (Feed feed : feeds) if (feed.voter && feed.isAnswering()) answering++;
+        return answering >= log.roster().majority();
+    }
+
+    /** Stops proposing, and asks a voter to stand once it has the whole log. Reads go on meanwhile. */
+    void handOverTo(Feed voter) {
+        member.note("hands over to node " + voter.to().node());
+        heir = voter;
+        handOverEndsNs = context.nowNs() + settings.electionNs();
+        invitedNs = 0;
+    }
+
+    private boolean advanceHandOver(Feed voter) {
+        long last = log.lastIndex();
+        if (context.pacer().reached(handOverEndsNs)) {
+            heir = null;
+            return true;
+        }
+        if (voter.matchIndex() == last
+                && member.replica().appliedIndex() == last
+                && context.pacer().reached(invitedNs + settings.heartbeatNs() / 2)) {
+            invitedNs = context.nowNs();
+            member.frame(Signal.TAKE_OVER, voter.to()).i64(last).i32(log.lastTerm());
+            context.post().send();
+        }
+        return false;
+    }
+
+    long wantedIndex() {
+        long wanted = Long.MAX_VALUE;
+        for (Feed feed : feeds) wanted = Math.min(wanted, feed.wantedIndex());
+        return wanted;
+    }
+
+    void stop() {
+        feeds.forEach(Feed::close);
+        if (serving == null) return;
+        member.note("no longer leads");
+        serving.stopLeading();
+    }
+}

@@ -1,0 +1,260 @@
+package io.driftwood.replication;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.storage.CheckpointWriter;
+import io.driftwood.storage.EntryCallback;
+import io.driftwood.storage.GroupLog;
+import io.driftwood.storage.LogEntry;
+import io.driftwood.storage.Storage;
+import io.driftwood.storage.StoredCheckpoint;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** What one node has stored of a group: its term, checkpoint and log. It outlasts the identities that use it. */
+final class Ledger {
+    private static final int RECENT_ENTRIES = 2048;
+
+    private final Storage storage;
+    private final GroupLog stored;
+    private final Tail tail;
+    private final EntryIndex entries = new EntryIndex();
+    private final long[] recentIndexes = new long[RECENT_ENTRIES];
+    private final long[] recentPositions = new long[RECENT_ENTRIES];
+
+    /** The checkpoint's roster and those after it, by index. */
+    private final TreeMap<Long, Roster> rosters = new TreeMap<>();
+
+    private Roster roster = Roster.NONE;
+    private long term;
+    private long commitIndex;
+    private long durableIndex;
+    private long writtenPosition;
+    private @Nullable String damage;
+
+    Ledger(int group, Storage storage, Tail tail) {
+        this.storage = storage;
+        this.tail = tail;
+        stored = storage.group(group);
+        TreeMap<Long, Roster> noted = new TreeMap<>();
+        if (stored.state().length > 0) {
+            Reader state = Reader.of(stored.state());
+            term = state.i64();
+            while (state.hasMore()) noted.put(state.i64(), Roster.read(state));
+        }
+        startAt(cut(stored.checkpoint()));
+        for (LogEntry entry : stored.takeRecovered()) {
+            check(entry.index() == lastIndex() + 1, "a recovered log has no gaps");
+            entries.add((int) entry.term(), entry.kind(), entry.handle(), entry.length());
+            commitIndex = Math.max(commitIndex, Entry.committedBefore(entry.index(), entry.kind()));
+            if (Entry.kind(entry.kind()) != Entry.ROSTER) continue;
+            check(noted.containsKey(entry.index()), "a roster is noted before its entry is written");
+            rosters.put(entry.index(), noted.get(entry.index()));
+        }
+        roster = rosters.lastEntry().getValue();
+    }
+
+    static Cut cut(@Nullable StoredCheckpoint checkpoint) {
+        return checkpoint == null ? Cut.START : Cut.read(Reader.of(checkpoint.metadata()));
+    }
+
+    private void startAt(Cut cut) {
+        entries.reset(cut.index(), cut.term());
+        Arrays.fill(recentIndexes, 0);
+        rosters.clear();
+        rosters.put(cut.index(), cut.roster());
+        roster = cut.roster();
+        commitIndex = cut.index();
+        durableIndex = cut.index();
+    }
+
+    long term() {
+        return term;
+    }
+
+    void raiseTerm(long next) {
+        if (next <= term) return;
+        term = next;
+        saveState();
+    }
+
+    /** The rosters are repeated in the state record, so that recovery needs to read no entry. */
+    private void saveState() {
+        Writer state = new Writer().i64(term);
+        rosters.tailMap(checkpointIndex(), false).forEach((index, each) -> each.write(state.i64(index)));
+        stored.setState(state.toArray());
+        writtenPosition = storage.position();
+    }
+
+    /** Adds an entry, in place of any from its index on. */
+    void append(long index, int entryTerm, int tag, byte[] bytes, int offset, int length) {
+        if (index <= lastIndex()) truncateFrom(index);
+        if (Entry.kind(tag) == Entry.ROSTER) {
+            roster = Roster.read(new Reader().wrap(bytes, offset, length));
+            rosters.put(index, roster);
+            saveState();
+        }
+        entries.add(entryTerm, tag, stored.append(index, entryTerm, tag, bytes, offset, length), length);
+        writtenPosition = storage.position();
+        recentIndexes[(int) (index % RECENT_ENTRIES)] = index;
+        recentPositions[(int) (index % RECENT_ENTRIES)] = tail.put(bytes, offset, length);
+    }
+
+    private void truncateFrom(long index) {
+        check(index > commitIndex, "R1: no committed entry is replaced");
+        stored.truncateFrom(index);
+        entries.truncateFrom(index);
+        rosters.tailMap(index).clear();
+        roster = rosters.lastEntry().getValue();
+        durableIndex = Math.min(durableIndex, index - 1);
+    }
+
+    void commit(long index) {
+        check(index <= lastIndex(), "only entries that are here are committed");
+        commitIndex = Math.max(commitIndex, index);
+    }
+
+    long commitIndex() {
+        return commitIndex;
+    }
+
+    long durableIndex() {
+        while (durableIndex < lastIndex() && entries.handle(durableIndex + 1) < storage.durable()) durableIndex++;
+        return durableIndex;
+    }
+
+    /** The position in the node's storage that makes all that is here durable. */
+    long writtenPosition() {
+        return writtenPosition;
+    }
+
+    boolean isDurable() {
+        return storage.durable() >= writtenPosition;
+    }
+
+    boolean isEmpty() {
+        return lastIndex() == 0;
+    }
+
+    /** The last entry that is no longer here. */
+    long baseIndex() {
+        return entries.base();
+    }
+
+    long lastIndex() {
+        return entries.last();
+    }
+
+    int lastTerm() {
+        return termAt(lastIndex());
+    }
+
+    int termAt(long index) {
+        return entries.term(index);
+    }
+
+    int tagAt(long index) {
+        return entries.tag(index);
+    }
+
+    /** The bytes of the entries after {@code from}, up to and including {@code to}. */
+    long bytes(long from, long to) {
+        return entries.bytes(from, to);
+    }
+
+    /** Where an entry is in the {@link Tail}, if it was ever put there. */
+    long tailPosition(long index) {
+        int slot = (int) (index % RECENT_ENTRIES);
+        return recentIndexes[slot] == index ? recentPositions[slot] : Tail.NOWHERE;
+    }
+
+    void read(long index, EntryCallback callback) {
+        stored.read(entries.handle(index), (int) bytes(index - 1, index), callback);
+    }
+
+    Roster roster() {
+        return roster;
+    }
+
+    long rosterIndex() {
+        return rosters.lastKey();
+    }
+
+    int rostersSinceCheckpoint() {
+        return rosters.size() - 1;
+    }
+
+    /** The nodes of every roster that may be in force: the last that is known to be committed, and any after it. */
+    List<Integer> possibleMembers() {
+        TreeSet<Integer> nodes = new TreeSet<>();
+        for (Roster each : rosters.tailMap(rosters.floorKey(commitIndex)).values())
+            nodes.addAll(Roster.nodes(each.members()));
+        return List.copyOf(nodes);
+    }
+
+    @Nullable
+    StoredCheckpoint checkpoint() {
+        return stored.checkpoint();
+    }
+
+    long checkpointIndex() {
+        StoredCheckpoint checkpoint = stored.checkpoint();
+        return checkpoint == null ? 0 : checkpoint.index();
+    }
+
+    Cut cutAt(long index) {
+        return new Cut(index, termAt(index), rosters.floorEntry(index).getValue());
+    }
+
+    CheckpointWriter beginCheckpoint(Cut cut) {
+        Writer metadata = new Writer();
+        cut.write(metadata);
+        return stored.beginCheckpoint(cut.index(), cut.term(), metadata.toArray());
+    }
+
+    /** Takes a checkpoint of this log's own entries. */
+    void adopt(StoredCheckpoint checkpoint) {
+        stored.adopt(checkpoint);
+        rosters.headMap(rosters.floorKey(checkpoint.index())).clear();
+    }
+
+    /** Forgets every entry, and goes on from another member's checkpoint, or from nothing. */
+    void resetTo(@Nullable StoredCheckpoint checkpoint) {
+        stored.resetTo(checkpoint);
+        startAt(cut(checkpoint));
+        writtenPosition = storage.position();
+        damage = null;
+    }
+
+    /** Lets go of entries that the checkpoint covers. */
+    void release(long through) {
+        if (through <= baseIndex()) return;
+        check(through <= checkpointIndex(), "only entries in a checkpoint are released");
+        durableIndex = Math.max(durableIndex(), through);
+        entries.forgetThrough(through);
+        stored.release(through);
+    }
+
+    boolean holdsUpTrimming() {
+        return storage.oldestGroup() == stored;
+    }
+
+    /** Something that was written can't be read back. The member starts again, as if its disk were lost. */
+    void damaged(String why) {
+        damage = why;
+    }
+
+    @Nullable
+    String damage() {
+        return damage;
+    }
+
+    void drop() {
+        stored.drop();
+    }
+}

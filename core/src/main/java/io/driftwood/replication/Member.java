@@ -1,0 +1,388 @@
+package io.driftwood.replication;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's member of one group. Its identity begins <em>frozen</em>: it has a disk's word for its log and nothing
+ * more, and no roster names it. It <em>joins</em> Raft when it founds the group, or wins a level-up, or is called on by
+ * a member whose roster does name it. To be frozen again it <em>retires</em>, and takes a new identity (R4).
+ */
+final class Member implements Group {
+    private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+
+    private final int id;
+    private final Context context;
+    private final Ledger log;
+    private final Replica replica;
+    private Identity identity;
+    private @Nullable Placement placement;
+    private @Nullable Follower follower;
+    private @Nullable Leader leader;
+    private @Nullable LevelUp levelUp;
+
+    /** The highest epoch that has been heard of. Nothing is done in an older one. */
+    private int fenceEpoch;
+
+    /** The latest claim that was granted, and whether this log is of the same epoch as the claimant's. */
+    private @Nullable Header grant;
+
+    private boolean sharesGrantedLog;
+    private boolean handingOver;
+    private boolean removed;
+
+    Member(int id, Context context, Identity identity, Function<Group, StateMachine> machines) {
+        this.id = id;
+        this.context = context;
+        this.identity = identity;
+        log = new Ledger(id, context.storage(), context.tail());
+        replica = new Replica(context, log, () -> machines.apply(this));
+        fenceEpoch = Terms.epoch(log.term());
+    }
+
+    void place(Placement next) {
+        placement = next;
+        fence(next.epoch());
+        boolean untouched = follower == null && log.isEmpty() && log.term() == 0 && fenceEpoch == 0;
+        if (untouched && next.founders().size() >= 2 && next.founders().contains(identity)) found(next.founders());
+    }
+
+    /** Every founder writes the same first entry, so it is committed from the start. */
+    private void found(List<Identity> founders) {
+        Writer roster = new Writer();
+        new Roster(0, founders, List.of(), "").write(roster);
+        log.raiseTerm(1);
+        log.append(1, 1, Entry.tag(Entry.ROSTER, 0), roster.array(), 0, roster.length());
+        log.commit(1);
+        follower = new Follower(this);
+    }
+
+    private void fence(int epoch) {
+        if (epoch <= fenceEpoch) return;
+        fenceEpoch = epoch;
+        if (follower != null) retire("an operator has begun epoch " + epoch);
+        levelUp = null;
+    }
+
+    /** Ends this identity, as a restart would. */
+    void retire(String why) {
+        note("takes a new identity: " + why);
+        leave();
+        identity = context.newIdentity();
+    }
+
+    private void leave() {
+        stopLeading();
+        if (follower != null) follower.closeCopy();
+        follower = null;
+        levelUp = null;
+        grant = null;
+    }
+
+    private void stopLeading() {
+        Leader ended = leader;
+        leader = null;
+        if (ended != null) ended.stop();
+    }
+
+    private Follower join() {
+        // What an older epoch committed may not be what the new one went on from, unless its first leader saw this log.
+        boolean seen = grant != null && sharesGrantedLog && grant.term() == log.term() && grant.epoch() == fenceEpoch;
+        if (!log.isEmpty() && log.roster().epoch() < fenceEpoch && !seen) {
+            note("discards its copy, of epoch " + log.roster().epoch());
+            wipe();
+        }
+        log.raiseTerm(Terms.of(fenceEpoch, 0));
+        follower = new Follower(this);
+        return follower;
+    }
+
+    private void wipe() {
+        replica.close();
+        log.resetTo(null);
+    }
+
+    void receive(Header header, Reader in) {
+        fence(header.epoch());
+        Signal signal = header.signal();
+        if (signal == Signal.SURVEY) {
+            long sentNs = in.i64();
+            report().write(Report.writePlacement(placement, frame(Signal.REPORT, header.from()))
+                    .i64(sentNs));
+            context.post().send();
+        } else if (signal == Signal.WHO || header.to() != identity.incarnation()) {
+            if (signal != Signal.WHO && signal != Signal.APPEND) return;
+            frame(Signal.HERE, header.from()).i64(header.to());
+            context.post().send();
+        } else if (signal == Signal.REPORT) {
+            if (levelUp != null) levelUp.reported(in.i64(), Report.read(header, in));
+        } else if (signal == Signal.HERE) {
+            if (leader != null) leader.met(header.from(), in.i64());
+        } else if (header.epoch() == fenceEpoch) {
+            receiveInEpoch(header, in);
+        }
+    }
+
+    private void receiveInEpoch(Header header, Reader in) {
+        switch (header.signal()) {
+            case CLAIM -> claimed(header, in.u8());
+            case GRANTED -> {
+                if (levelUp != null) levelUp.granted(header);
+            }
+            case ACCEPTED, REFUSED, CONFIRMED, CHUNK_TAKEN -> {
+                if (leader != null && header.term() == leader.term()) leader.receive(header, in);
+                else if (follower != null) follower.receive(header, in);
+            }
+            default -> (follower == null ? join() : follower).receive(header, in);
+        }
+        matchRole();
+    }
+
+    private void claimed(Header claim, int logEpoch) {
+        if (follower != null || claim.term() < log.term() || (claim.term() == log.term() && !claim.equals(grant)))
+            return;
+        grant = claim;
+        sharesGrantedLog = logEpoch == log.roster().epoch();
+        log.raiseTerm(claim.term());
+        // Durable first: the next level-up must find this term, even if the claimant's disk is lost by then.
+        Identity granting = identity;
+        context.storage().whenDurable(log.writtenPosition(), () -> {
+            context.post().begin(id, Signal.GRANTED, granting, claim.from(), claim.term());
+            context.post().send();
+        });
+    }
+
+    /** Starts or ends a term as leader, as consensus has decided. */
+    private void matchRole() {
+        if (follower == null) return;
+        Consensus consensus = follower.consensus();
+        if (leader != null && !(consensus.isLeader() && leader.term() == log.term())) stopLeading();
+        if (leader == null && consensus.isLeader()) leader = new Leader(this, consensus, null);
+    }
+
+    void disconnected(Link link) {
+        Identity followed = follower == null ? null : follower.timer().leader();
+        if (follower != null && followed != null && context.post().leadsTo(link, followed.node()))
+            follower.timer().giveUp();
+    }
+
+    /** The part of a turn that others are waiting for. Says whether another turn is wanted at once. */
+    boolean speak() {
+        String damage = log.damage();
+        if (damage != null) {
+            LOG.error("This node's copy of group {} is damaged, and must come from the other members: {}", id, damage);
+            retire("its copy is damaged");
+            wipe();
+        }
+        if (leader != null && follower != null && context.pacer().isTick() && !leader.hasMajority()) {
+            follower.consensus().follow(0);
+            follower.timer().electionBegan();
+            matchRole();
+        }
+        boolean more = follower != null && follower.endTurn();
+        seekLeader();
+        return (leader != null && leader.endTurn()) || more;
+    }
+
+    private void seekLeader() {
+        if (leader != null || (follower != null && follower.timer().leader() != null)) {
+            levelUp = null;
+            return;
+        }
+        LevelUp spell = levelUp == null ? new LevelUp(this) : levelUp;
+        levelUp = spell;
+        Roster levelled = spell.won();
+        if (levelled != null) {
+            note("has the latest log, and levels the others up to entry " + log.lastIndex());
+            follower = new Follower(this);
+            follower.consensus().lead();
+            leader = new Leader(this, follower.consensus(), levelled);
+        } else if (context.pacer().isTick() && matters()) {
+            spell.tick();
+        } else if (!matters() && spell.ageNs() > 100 * context.settings().electionNs()) {
+            removed = true; // It was made only to answer someone.
+        }
+    }
+
+    /** The part of a turn that can overlap with the disk's. Says whether another turn is wanted at once. */
+    boolean work() {
+        boolean more = leader == null && replica.advance();
+        return replica.checkpointer().advance() || more;
+    }
+
+    void reviewLog(int maxEntries, boolean nodeLogIsLong) {
+        StateMachine machine = replica.machine();
+        if (machine == null) return;
+        long wantedIndex = leader == null ? Long.MAX_VALUE : leader.wantedIndex();
+        boolean squeezed = nodeLogIsLong && log.holdsUpTrimming();
+        replica.checkpointer().review(machine, replica.appliedIndex(), maxEntries, squeezed, wantedIndex);
+    }
+
+    /** Gives away the leadership now, if any voter can take it, and avoids it from now on. */
+    void handOver() {
+        handingOver = true;
+    }
+
+    void removed() {
+        removed = true;
+    }
+
+    boolean isRemoved() {
+        return removed;
+    }
+
+    void close() {
+        leave();
+        replica.close();
+    }
+
+    Report report() {
+        Report.Standing standing = follower == null ? Report.Standing.FROZEN : Report.Standing.JOINED;
+        if (leader != null)
+            standing = leader.isRosterCommitted() ? Report.Standing.ESTABLISHED : Report.Standing.LEADING;
+        boolean founder = placement != null && placement.founders().contains(context.process());
+        return new Report(
+                identity,
+                log.term(),
+                standing,
+                log.lastTerm(),
+                log.lastIndex(),
+                log.roster(),
+                log.possibleMembers(),
+                placement,
+                founder);
+    }
+
+    MemberStatus status() {
+        MemberStatus.Role role = isVoter() ? MemberStatus.Role.FOLLOWER : MemberStatus.Role.LEARNER;
+        if (follower == null) role = MemberStatus.Role.RECOVERING;
+        if (leader != null) role = MemberStatus.Role.LEADER;
+        boolean following = follower != null && follower.isCaughtUp() && isVoter() && replica.isReady();
+        String trouble = context.storage().trouble();
+        return new MemberStatus(
+                id,
+                role,
+                term(),
+                epoch(),
+                leaderNode(),
+                Roster.nodes(log.roster().members()),
+                Roster.nodes(log.roster().voters()),
+                log.lastIndex(),
+                replica.appliedIndex(),
+                leader == null ? following : leader.isServing(),
+                leader != null && leader.reconciler().isSettled(leader),
+                levelUp == null ? List.of() : levelUp.waitingFor(),
+                trouble != null ? trouble : levelUp == null ? "" : levelUp.problem(),
+                log.roster().loss());
+    }
+
+    Writer frame(Signal signal, Identity to) {
+        return frame(signal, to, log.term());
+    }
+
+    Writer frame(Signal signal, Identity to, long term) {
+        return context.post().begin(id, signal, identity, to, term);
+    }
+
+    void note(String event) {
+        LOG.info("Group {}, member {}, term {}: {}", id, identity, Terms.count(log.term()), event);
+    }
+
+    Context context() {
+        return context;
+    }
+
+    Ledger log() {
+        return log;
+    }
+
+    Replica replica() {
+        return replica;
+    }
+
+    Identity identity() {
+        return identity;
+    }
+
+    @Nullable
+    Placement placement() {
+        return placement;
+    }
+
+    int fenceEpoch() {
+        return fenceEpoch;
+    }
+
+    /** Whether it has data, or should have. */
+    boolean matters() {
+        return !log.isEmpty() || (placement != null && placement.nodes().contains(context.node()));
+    }
+
+    boolean isFrozen() {
+        return follower == null;
+    }
+
+    boolean isElected() {
+        return leader != null;
+    }
+
+    boolean isVoter() {
+        return log.roster().voters().contains(identity);
+    }
+
+    boolean isWillingToLead() {
+        return !handingOver && context.storage().trouble() == null;
+    }
+
+    @Override
+    public int id() {
+        return id;
+    }
+
+    @Override
+    public boolean isLeading() {
+        return leader != null && leader.isServing();
+    }
+
+    @Override
+    public long term() {
+        return log.term();
+    }
+
+    @Override
+    public int leaderNode() {
+        if (leader != null) return context.node();
+        Identity followed = follower == null ? null : follower.timer().leader();
+        return followed != null ? followed.node() : levelUp == null ? 0 : levelUp.leaderNode();
+    }
+
+    @Override
+    public int epoch() {
+        return log.roster().epoch();
+    }
+
+    @Override
+    public boolean canPropose() {
+        return leader != null && leader.canPropose();
+    }
+
+    @Override
+    public void propose(byte[] entry, int length) {
+        check(isLeading() && length <= MAX_ENTRY_BYTES, "only a leader proposes, and no more than fits");
+        context.pacer().look();
+        if (leader != null) leader.append(Entry.COMMAND, entry, length);
+    }
+
+    @Override
+    public void confirm(Runnable task) {
+        if (leader != null && leader.isServing()) leader.confirm(task);
+    }
+}

@@ -1,0 +1,73 @@
+package io.driftwood.replication;
+
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who the members of a group are. It is an entry of the log, in force from the moment that it is appended. A node has
+ * at most one member.
+ *
+ * @param loss what the forced recovery that began this epoch may have lost, in words
+ */
+record Roster(int epoch, List<Identity> voters, List<Identity> learners, String loss) {
+    static final Roster NONE = new Roster(0, List.of(), List.of(), "");
+
+    int majority() {
+        return voters.size() / 2 + 1;
+    }
+
+    List<Identity> members() {
+        return Stream.concat(voters.stream(), learners.stream()).toList();
+    }
+
+    @Nullable
+    Identity on(int node) {
+        for (Identity member : members()) if (member.node() == node) return member;
+        return null;
+    }
+
+    Roster without(int node) {
+        return new Roster(epoch, except(voters, node), except(learners, node), loss);
+    }
+
+    /** Adds a learner, in place of any other member on its node. */
+    Roster withLearner(Identity member) {
+        return new Roster(epoch, except(voters, member.node()), plus(learners, member), loss);
+    }
+
+    Roster withVoter(Identity member) {
+        return new Roster(epoch, plus(voters, member), except(learners, member.node()), loss);
+    }
+
+    static List<Integer> nodes(List<Identity> members) {
+        return members.stream().map(Identity::node).toList();
+    }
+
+    private static List<Identity> except(List<Identity> members, int node) {
+        return members.stream().filter(member -> member.node() != node).toList();
+    }
+
+    private static List<Identity> plus(List<Identity> members, Identity member) {
+        return Stream.concat(except(members, member.node()).stream(), Stream.of(member))
+                .toList();
+    }
+
+    void write(Writer out) {
+        out.u8(epoch)
+                .list(voters, Identity::write)
+                .list(learners, Identity::write)
+                .string(loss);
+    }
+
+    static Roster read(Reader in) {
+        return new Roster(in.u8(), in.list(Identity::read), in.list(Identity::read), in.string());
+    }
+
+    @Override
+    public String toString() {
+        return "voters " + voters + (learners.isEmpty() ? "" : ", learners " + learners);
+    }
+}

@@ -1,0 +1,51 @@
+package io.driftwood.replication;
+
+/**
+ * The kinds of REPLICATION frame. Each is {@code signal:u8 from:identity to:i64 term:i64} and then the body shown.
+ * {@code to} is the incarnation that it is meant for, or 0 for whichever is there.
+ */
+enum Signal {
+    /** {@code previous:i64 previousTerm:i32 commit:i64 attempt:i64 answer:bool entry...}: see {@link Entry}. */
+    APPEND,
+    /** {@code index:i64 ready:bool willing:bool}: the log matches up to there, and is on the disk (R1). */
+    ACCEPTED,
+    /** {@code attempt:i64 previous:i64 hint:i64}: it does not match at {@code previous}; try at {@code hint}. */
+    REFUSED,
+    /** {@code sequence:i64}: is this term still the latest? (R2) */
+    PROBE,
+    /** {@code sequence:i64}: it was when the probe arrived. */
+    CONFIRMED,
+    /** {@code lastIndex:i64 lastTerm:i32} */
+    PRE_VOTE,
+    /** {@code granted:bool} */
+    PRE_VOTED,
+    /** {@code lastIndex:i64 lastTerm:i32 sticky:bool} */
+    VOTE,
+    /** {@code granted:bool} */
+    VOTED,
+    /** {@code lastIndex:i64 lastTerm:i32}: the leader asks this follower to stand at once. */
+    TAKE_OVER,
+    /** {@code copy:i64 number:i32 last:bool bytes}: a piece of a checkpoint. Number 0 is its {@link Cut}. */
+    CHUNK,
+    /** {@code copy:i64 next:i32} */
+    CHUNK_TAKEN,
+    /** Empty. A leader wants to add the node's member, whoever that is. */
+    WHO,
+    /** {@code addressed:i64}: a frame for that incarnation reached this one instead, which proves that it is dead. */
+    HERE,
+    /** {@code placement? sentNs:i64}: a member without a leader asks how things stand (R4). */
+    SURVEY,
+    /** {@code placement? sentNs:i64} and a {@link Report}. */
+    REPORT,
+    /** {@code logEpoch:u8}: asks a recovering member to accept the sender as this term's leader (R4). */
+    CLAIM,
+    /** Empty. */
+    GRANTED;
+
+    static final Signal[] ALL = values();
+
+    /** Whether a node that has no member of the group makes an empty one to take this. */
+    boolean needsAnswer() {
+        return this == APPEND || this == WHO || this == SURVEY || this == PRE_VOTE || this == VOTE;
+    }
+}

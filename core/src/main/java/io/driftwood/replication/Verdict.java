@@ -1,0 +1,107 @@
+package io.driftwood.replication;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the reports of a group with no leader say must happen (R4). The argument for each rule is in
+ * journal/restart-safety.md.
+ *
+ * @param best the latest log that has been found
+ * @param needed the nodes that must all take part in a level-up
+ * @param missing those of them that have not reported
+ * @param obstacle why there can be no level-up even with all of them, or empty
+ * @param forced an operator has raised the epoch above that of the best log
+ */
+record Verdict(Report best, SortedSet<Integer> needed, List<Integer> missing, String obstacle, boolean forced) {
+    static Verdict of(Map<Integer, Report> reports, int epoch, @Nullable Placement placement) {
+        Report best =
+                Collections.max(reports.values(), Report.BY_LOG.thenComparing(Report::node, Comparator.reverseOrder()));
+        boolean forced = best.roster().epoch() < epoch;
+        SortedSet<Integer> needed = new TreeSet<>(List.of(best.node()));
+        String obstacle;
+        if (!forced) {
+            obstacle = levelUpObstacle(reports, best, needed);
+        } else if (placement == null || placement.epoch() != epoch) {
+            obstacle = "waiting to hear where epoch " + epoch + " is placed";
+        } else {
+            needed.addAll(placement.nodes());
+            // Starting empty takes the very processes that the operator's command named, so it can't happen twice.
+            boolean mayStart = !best.isEmpty()
+                    || placement.nodes().stream()
+                            .map(reports::get)
+                            .allMatch(report -> report == null || report.founder());
+            obstacle = mayStart && placement.nodes().size() >= 2 ? "" : "no member has any of its data";
+        }
+        List<Integer> missing =
+                needed.stream().filter(node -> !reports.containsKey(node)).toList();
+        return new Verdict(best, needed, missing, obstacle, forced);
+    }
+
+    /** Adds the nodes that an ordinary level-up needs, and says what else stands in its way. */
+    private static String levelUpObstacle(Map<Integer, Report> reports, Report best, SortedSet<Integer> needed) {
+        if (best.isEmpty()) return "no member that has answered has any of its data";
+        needed.addAll(best.possibleMembers());
+        List<Integer> lost = new ArrayList<>();
+        for (int node : best.possibleMembers()) {
+            Report report = reports.get(node);
+            if (report == null || !report.isEmpty()) continue;
+            Placement placement = report.placement();
+            if (placement == null) return "node " + node + " has no data, and has not heard where the group is placed";
+            // It may have deleted its copy because the group moved on, and then the best log here is long out of date.
+            needed.addAll(placement.nodes());
+            boolean voted = Roster.nodes(best.roster().voters()).contains(node);
+            if (voted && placement.founders().isEmpty()) lost.add(node);
+        }
+        return lost.size() < best.roster().majority()
+                ? ""
+                : "nodes " + lost + " have lost its data, so only an operator can make it go on";
+    }
+
+    /** Whether some member could still win an ordinary election, so that no level-up is needed. */
+    static boolean canElect(Map<Integer, Report> reports) {
+        for (Report candidate : reports.values()) {
+            if (candidate.isFrozen() || !candidate.roster().voters().contains(candidate.from())) continue;
+            int votes = 0;
+            for (Identity voter : candidate.roster().voters()) {
+                Report report = reports.get(voter.node());
+                if (report != null && report.from().equals(voter) && Report.BY_LOG.compare(report, candidate) <= 0)
+                    votes++;
+            }
+            if (votes >= candidate.roster().majority()) return true;
+        }
+        return false;
+    }
+
+    /** The roster that the group goes on with: the same nodes in the same parts, under the identities that reported. */
+    Roster roster(Map<Integer, Report> reports, int epoch) {
+        Roster old = best.roster();
+        List<Integer> voters = forced ? List.copyOf(needed) : Roster.nodes(old.voters());
+        Roster next = new Roster(epoch, List.of(), List.of(), forced ? loss(reports) : old.loss());
+        for (int node : voters)
+            next = next.withVoter(Objects.requireNonNull(reports.get(node)).from());
+        for (int node : forced ? List.<Integer>of() : Roster.nodes(old.learners()))
+            next = next.withLearner(Objects.requireNonNull(reports.get(node)).from());
+        return voters.contains(best.node()) ? next : next.withVoter(best.from());
+    }
+
+    private String loss(Map<Integer, Report> reports) {
+        if (best.isEmpty()) return "It was started again empty: all that it held is lost.";
+        List<Integer> gone = Roster.nodes(best.roster().voters()).stream()
+                .filter(node -> !reports.containsKey(node) || reports.get(node).isEmpty())
+                .toList();
+        String from = "It went on from entry " + best.lastIndex() + " of term " + best.lastTerm() + ", on node "
+                + best.node() + ". ";
+        return gone.size() < best.roster().majority()
+                ? from + "Too few voters were gone to have acknowledged a later write, so unless a disk was old, none"
+                        + " was lost."
+                : from + "Any later writes, acknowledged by nodes " + gone + " alone, are lost.";
+    }
+}
