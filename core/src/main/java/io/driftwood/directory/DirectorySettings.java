@@ -27,6 +27,21 @@ public record DirectorySettings(int shardsPerNode, long shardCapBytes, long hear
         if (!holds) throw new IllegalArgumentException(message);
     }
 
+    /** How often timers look for something to do. */
+    public long tickNs() {
+        return heartbeatNs / 5;
+    }
+
+    /** The time between one node's heartbeats, stretched so that the coordinator's load stops growing at 64 nodes. */
+    public long intervalNs(int nodes) {
+        return Math.max(heartbeatNs, Math.min(heartbeatNs * nodes / 64, graceNs / 6));
+    }
+
+    /** How long a node may go unheard before it counts as silent. */
+    public long silenceNs(int nodes) {
+        return 4 * intervalNs(nodes);
+    }
+
     public DirectorySettings withShardsPerNode(int count) {
         return new DirectorySettings(count, shardCapBytes, heartbeatNs, graceNs, leaseMs);
     }

@@ -1,26 +1,52 @@
 package io.driftwood.wire;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where things are, as the directory last said (R7). Everyone caches it, and it may be out of date.
  *
  * @param cluster drawn at random when the cluster formed
- * @param directory the nodes that should have a member of the directory
+ * @param nodes in order of id
+ * @param directoryGroup the directory, placed as a shard is
+ * @param shards in order of id
  * @param rootShard the shard that keeps the named roots, or 0 until one has opened
+ * @param highestNode the highest id ever given to a node. No id goes to two
+ * @param highestShard likewise for shards
  */
 public record ClusterMap(
-        long cluster, long version, List<NodeEntry> nodes, int[] directory, List<ShardEntry> shards, int rootShard) {
+        long cluster,
+        long version,
+        List<NodeEntry> nodes,
+        ShardEntry directoryGroup,
+        List<ShardEntry> shards,
+        int rootShard,
+        int highestNode,
+        int highestShard) {
     public static final ClusterMap EMPTY = new ClusterMap(0, 0, List.of(), new int[0], List.of(), 0);
 
-    /** @param id from 1 */
-    public record NodeEntry(int id, String address, String host) {
-        void write(Writer out) {
-            out.i32(id).string(address).string(host);
+    /** The map of a cluster that has never lost a node or a shard. */
+    public ClusterMap(
+            long cluster, long version, List<NodeEntry> nodes, int[] directory, List<ShardEntry> shards, int root) {
+        this(cluster, version, nodes, new ShardEntry(Refs.DIRECTORY, directory, true, 0), shards, root, nodes.size(), shards.size());
+    }
+
+    /**
+     * @param id from 1
+     * @param memoryLimitBytes how much the objects of all its members may take
+     * @param draining whether an operator wants it to hold nothing
+     */
+    public record NodeEntry(int id, String address, String host, long memoryLimitBytes, boolean draining) {
+        public NodeEntry(int id, String address, String host) {
+            this(id, address, host, 0, false);
         }
 
-        static NodeEntry read(Reader in) {
-            return new NodeEntry(in.i32(), in.string(), in.string());
+        public void write(Writer out) {
+            out.i32(id).string(address).string(host).i64(memoryLimitBytes).bool(draining);
+        }
+
+        public static NodeEntry read(Reader in) {
+            return new NodeEntry(in.i32(), in.string(), in.string(), in.i64(), in.bool());
         }
     }
 
@@ -28,24 +54,84 @@ public record ClusterMap(
      * @param nodes those that should have a member; the first should lead, and is the node that its objects are "on"
      * @param open whether programs may use it yet
      * @param limitBytes how much its objects may take on each member
+     * @param epoch how many times an operator has forced it on
+     * @param founders until it is first used, the incarnation of each of its nodes that may start it from nothing (R4)
      */
-    public record ShardEntry(int id, int[] nodes, boolean open, long limitBytes) {
+    public record ShardEntry(int id, int[] nodes, boolean open, long limitBytes, int epoch, long[] founders) {
+        public ShardEntry(int id, int[] nodes, boolean open, long limitBytes) {
+            this(id, nodes, open, limitBytes, 0, new long[0]);
+        }
+
+        public boolean isOn(int node) {
+            for (int member : nodes) {
+                if (member == node) return true;
+            }
+            return false;
+        }
+
         void write(Writer out) {
-            out.u16(id).ints(nodes).bool(open).i64(limitBytes);
+            out.u16(id).ints(nodes).bool(open).i64(limitBytes).u8(epoch).longs(founders);
         }
 
         static ShardEntry read(Reader in) {
-            return new ShardEntry(in.u16(), in.ints(), in.bool(), in.i64());
+            return new ShardEntry(in.u16(), in.ints(), in.bool(), in.i64(), in.u8(), in.longs());
         }
     }
 
+    /** The nodes that should have a member of the directory. */
+    public int[] directory() {
+        return directoryGroup.nodes;
+    }
+
+    public @Nullable NodeEntry node(int id) {
+        return nodes.stream().filter(node -> node.id == id).findFirst().orElse(null);
+    }
+
+    public @Nullable NodeEntry nodeAt(String address) {
+        return nodes.stream().filter(node -> node.address.equals(address)).findFirst().orElse(null);
+    }
+
+    public @Nullable ShardEntry shard(int id) {
+        return shards.stream().filter(shard -> shard.id == id).findFirst().orElse(null);
+    }
+
+    public ClusterMap withVersion(long next) {
+        return new ClusterMap(cluster, next, nodes, directoryGroup, shards, rootShard, highestNode, highestShard);
+    }
+
+    public ClusterMap withNodes(List<NodeEntry> next, int highest) {
+        return new ClusterMap(
+                cluster, version, List.copyOf(next), directoryGroup, shards, rootShard, highest, highestShard);
+    }
+
+    public ClusterMap withDirectory(ShardEntry next) {
+        return new ClusterMap(cluster, version, nodes, next, shards, rootShard, highestNode, highestShard);
+    }
+
+    /** The first shard ever to open keeps the named roots. */
+    public ClusterMap withShards(List<ShardEntry> next, int highest) {
+        int root = rootShard != 0
+                ? rootShard
+                : next.stream().filter(ShardEntry::open).mapToInt(ShardEntry::id).findFirst().orElse(0);
+        return new ClusterMap(cluster, version, nodes, directoryGroup, List.copyOf(next), root, highestNode, highest);
+    }
+
     public void write(Writer out) {
-        out.i64(cluster).i64(version).list(nodes, NodeEntry::write).ints(directory);
+        out.i64(cluster).i64(version).list(nodes, NodeEntry::write);
+        directoryGroup.write(out);
         out.list(shards, ShardEntry::write).u16(rootShard);
+        out.i32(highestNode).u16(highestShard);
     }
 
     public static ClusterMap read(Reader in) {
         return new ClusterMap(
-                in.i64(), in.i64(), in.list(NodeEntry::read), in.ints(), in.list(ShardEntry::read), in.u16());
+                in.i64(),
+                in.i64(),
+                in.list(NodeEntry::read),
+                ShardEntry.read(in),
+                in.list(ShardEntry::read),
+                in.u16(),
+                in.i32(),
+                in.u16());
     }
 }

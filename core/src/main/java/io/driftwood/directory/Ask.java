@@ -1,0 +1,72 @@
+package io.driftwood.directory;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Verb;
+import io.driftwood.wire.Writer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An {@link Message#ASK} that its sender is allowed to ask, and the means to answer it now or later. */
+public record Ask(Link from, long id, Verb verb, List<String> arguments) {
+    private static final int MAX_ARGUMENT_CHARS = 1024;
+
+    /** Returns null if it has answered with an error instead. */
+    public static @Nullable Ask read(Link from, Reader body) {
+        long id = body.i64();
+        Verb verb = Verb.of(body.string());
+        String text = body.string().strip();
+        String error;
+        if (verb == null) error = "This node does not know that verb.";
+        else if (verb.isOperatorsOnly() && from.role() != Link.Role.OPERATOR)
+            error = "Only an operator may " + verb.word() + ": connect with the operator's credential.";
+        else if (text.length() > MAX_ARGUMENT_CHARS) error = "The arguments are too long.";
+        else return new Ask(from, id, verb, text.isEmpty() ? List.of() : List.of(text.split("\\s+")));
+        send(from, id, false, text(error));
+        return null;
+    }
+
+    /** The word at the index, or an empty one. */
+    public String argument(int index) {
+        return index < arguments.size() ? arguments.get(index) : "";
+    }
+
+    /** The first word as a number, or -1 if it is none. */
+    public int number() {
+        String word = argument(0);
+        return word.matches("\\d{1,10}") && Long.parseLong(word) <= Integer.MAX_VALUE ? Integer.parseInt(word) : -1;
+    }
+
+    public boolean isForced() {
+        return argument(1).equals("force");
+    }
+
+    public void answer(Consumer<Writer> bytes) {
+        send(from, id, true, bytes);
+    }
+
+    public void say(String words) {
+        send(from, id, true, text(words));
+    }
+
+    public void refuse(String why) {
+        send(from, id, false, text(why));
+    }
+
+    private static Consumer<Writer> text(String words) {
+        byte[] bytes = words.getBytes(StandardCharsets.UTF_8);
+        return out -> out.raw(bytes, 0, bytes.length);
+    }
+
+    private static void send(Link to, long id, boolean ok, Consumer<Writer> bytes) {
+        Writer out = new Writer().begin(Message.ANSWER, Refs.DIRECTORY).i64(id).bool(ok);
+        int length = out.beginLength();
+        bytes.accept(out);
+        out.endLength(length);
+        to.send(out);
+    }
+}

@@ -1,0 +1,206 @@
+package io.driftwood.directory;
+
+import io.driftwood.directory.NodeReport.Member;
+import io.driftwood.replication.MemberStatus.Role;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The latest report from each node, and how long ago it came. It starts empty, so everyone gets a fresh grace. */
+public final class Census implements Observations {
+    /** How many grace periods to wait when so many nodes are silent that the fault is more likely the network's. */
+    private static final int MASS_PATIENCE = 10;
+
+    private final LongSupplier clockNs;
+    private final DirectorySettings settings;
+    private final Map<Integer, Heard> nodes = new HashMap<>();
+    private final Map<Integer, List<Member>> groups = new HashMap<>();
+    private long silentAfterNs;
+    private boolean massSilence;
+
+    private static final class Heard {
+        @Nullable NodeReport report;
+        long atNs;
+        long writableAtNs;
+    }
+
+    /** A census that is over: the nodes that made these reports are up, and the rest are silent. */
+    public static Census of(ClusterMap map, Collection<NodeReport> reports, DirectorySettings settings) {
+        Census census = new Census(map, () -> 0, settings);
+        for (Heard heard : census.nodes.values()) heard.atNs -= census.silentAfterNs;
+        reports.forEach(census::record);
+        return census;
+    }
+
+    Census(ClusterMap map, LongSupplier clockNs, DirectorySettings settings) {
+        this.clockNs = clockNs;
+        this.settings = settings;
+        follow(map);
+    }
+
+    /** Starts to expect the map's nodes, and forgets any other. */
+    void follow(ClusterMap map) {
+        silentAfterNs = settings.silenceNs(map.nodes().size());
+        Map<Integer, Heard> before = new HashMap<>(nodes);
+        for (NodeEntry node : map.nodes()) {
+            if (before.remove(node.id()) != null) continue;
+            Heard heard = new Heard();
+            heard.atNs = clockNs.getAsLong();
+            heard.writableAtNs = heard.atNs;
+            nodes.put(node.id(), heard);
+        }
+        before.forEach((id, heard) -> {
+            unlist(heard);
+            nodes.remove(id);
+        });
+    }
+
+    void record(NodeReport report) {
+        Heard heard = nodes.get(report.node().id());
+        if (heard == null) return;
+        NodeReport last = heard.report;
+        if (last != null && last.incarnation() == report.incarnation() && last.uptimeNs() > report.uptimeNs()) return;
+        unlist(heard);
+        heard.report = report;
+        heard.atNs = clockNs.getAsLong();
+        if (report.diskProblem().isEmpty()) heard.writableAtNs = heard.atNs;
+        for (Member member : report.members())
+            groups.computeIfAbsent(member.status().group(), group -> new ArrayList<>()).add(member);
+    }
+
+    private void unlist(Heard heard) {
+        if (heard.report == null) return;
+        for (Member member : heard.report.members()) {
+            List<Member> listed = groups.get(member.status().group());
+            if (listed != null) listed.removeIf(other -> other == member);
+        }
+    }
+
+    /** Looks for mass silence: more than a quarter of the nodes that hold something, and more than two. */
+    void weighSilence(ClusterMap map) {
+        BitSet holders = new BitSet();
+        for (ShardEntry shard : map.shards()) {
+            for (int node : shard.nodes()) holders.set(node);
+        }
+        long silent = holders.stream().filter(node -> silentNs(node) >= silentAfterNs).count();
+        massSilence = silent > Math.max(2, holders.cardinality() / 4);
+    }
+
+    boolean isMassSilence() {
+        return massSilence;
+    }
+
+    long graceNs() {
+        return settings.graceNs() * (massSilence ? MASS_PATIENCE : 1);
+    }
+
+    @Nullable NodeReport report(int node) {
+        Heard heard = nodes.get(node);
+        return heard == null ? null : heard.report;
+    }
+
+    long silentNs(int node) {
+        Heard heard = nodes.get(node);
+        return heard == null ? 0 : clockNs.getAsLong() - heard.atNs;
+    }
+
+    /** Whether it has reported lately, well or not. */
+    boolean isHeard(int node) {
+        return report(node) != null && silentNs(node) < silentAfterNs;
+    }
+
+    /** Whether every node has reported, or has had the time to. */
+    boolean isComplete() {
+        long now = clockNs.getAsLong();
+        return nodes.values().stream().allMatch(heard -> heard.report != null || now - heard.atNs >= silentAfterNs);
+    }
+
+    /** Every member of the group that any node has reported, silent nodes included. */
+    List<Member> members(int group) {
+        return groups.getOrDefault(group, List.of());
+    }
+
+    /** The member that leads, unless its node is silent or another member has seen a later term's leader. */
+    @Nullable Member leader(ShardEntry group) {
+        Member leader = null;
+        for (Member member : members(group.id())) {
+            if (member.status().role() != Role.LEADER || member.status().epoch() < group.epoch()) continue;
+            if (leader == null || member.status().term() > leader.status().term()) leader = member;
+        }
+        return leader != null && isHeard(leader.node()) ? leader : null;
+    }
+
+    /** Whether its leader says that it has just the members that the map names, all caught up. */
+    boolean isSettled(ShardEntry group) {
+        Member leader = leader(group);
+        if (leader == null || !leader.status().settled()) return false;
+        List<Integer> voters = leader.status().voters();
+        return voters.size() == group.nodes().length && voters.stream().allMatch(group::isOn);
+    }
+
+    /** Whether the map puts a member on the node, or some group has not yet got by without the one that it had there. */
+    boolean isNeeded(int node, ClusterMap map) {
+        return isNeeded(node, map.directoryGroup()) || map.shards().stream().anyMatch(shard -> isNeeded(node, shard));
+    }
+
+    private boolean isNeeded(int node, ShardEntry group) {
+        if (group.isOn(node)) return true;
+        Member leader = leader(group);
+        if (leader != null) return leader.status().members().contains(node);
+        List<Member> members = members(group.id());
+        if (members.isEmpty()) return group.open();
+        return members.stream().anyMatch(member -> member.status().members().contains(node));
+    }
+
+    @Override
+    public Liveness liveness(int node) {
+        Heard heard = nodes.get(node);
+        if (heard == null) return Liveness.DOUBTFUL;
+        // A node that can't write acknowledges nothing, so for its groups it might as well be silent.
+        if (clockNs.getAsLong() - heard.writableAtNs >= graceNs()) return Liveness.DEAD;
+        boolean well = heard.report != null && heard.report.diskProblem().isEmpty();
+        return well && isHeard(node) ? Liveness.UP : Liveness.DOUBTFUL;
+    }
+
+    @Override
+    public long incarnation(int node) {
+        NodeReport report = report(node);
+        return report == null ? 0 : report.incarnation();
+    }
+
+    @Override
+    public int[] voters(ShardEntry group) {
+        Member leader = leader(group);
+        int[] voters = new int[leader == null ? 0 : leader.status().voters().size()];
+        for (int i = 0; leader != null && i < voters.length; i++) voters[i] = leader.status().voters().get(i);
+        return voters;
+    }
+
+    /** The member whose counts to believe: the one that has applied the most. */
+    @Nullable Member furthest(int group) {
+        Member furthest = null;
+        for (Member member : members(group)) {
+            if (furthest == null || isFurther(member, furthest)) furthest = member;
+        }
+        return furthest;
+    }
+
+    private static boolean isFurther(Member one, Member other) {
+        if (one.status().epoch() != other.status().epoch()) return one.status().epoch() > other.status().epoch();
+        return one.status().appliedIndex() > other.status().appliedIndex();
+    }
+
+    @Override
+    public long bytes(int shard) {
+        Member furthest = furthest(shard);
+        return furthest == null ? 0 : furthest.stats().bytes();
+    }
+}

@@ -1,0 +1,227 @@
+package io.driftwood.directory;
+
+import io.driftwood.collector.Fence;
+import io.driftwood.cycle.Coordinator;
+import io.driftwood.cycle.Registry;
+import io.driftwood.platform.Link;
+import io.driftwood.replication.Group;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.CycleStatus;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One term as the coordinator. Nothing here outlives the term: the next leader hears it all again. */
+public final class Leadership {
+    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+
+    final Proposals proposals;
+    private final Group group;
+    private final Ledger ledger;
+    private final Seat seat;
+    private final AwakeClock clock;
+    private final Census census;
+    private final MapEditor editor;
+    private final Leases leases;
+    private final Commands commands;
+    private @Nullable Coordinator cycles;
+    private boolean adopting;
+    private boolean stopped;
+
+    Leadership(Group group, Ledger ledger, Seat seat) {
+        this.group = group;
+        this.ledger = ledger;
+        this.seat = seat;
+        DirectorySettings settings = seat.settings();
+        proposals = new Proposals(group);
+        clock = new AwakeClock(seat.loop(), settings.heartbeatNs());
+        census = new Census(ledger.map(), clock, settings);
+        editor = new MapEditor(ledger, proposals, census, settings, clock, () -> seat.announce(group.term()));
+        leases = new Leases(ledger, proposals, seat, clock);
+        commands = new Commands(ledger, editor, census, leases);
+        ledger.departuresKeptHorizon = false;
+        seat.loop().schedule(0, this::tick);
+    }
+
+    boolean isServing() {
+        return cycles != null;
+    }
+
+    void stop() {
+        stopped = true;
+        if (cycles != null) cycles.stop();
+    }
+
+    private void tick() {
+        if (stopped) return;
+        seat.loop().schedule(seat.settings().tickNs(), this::tick);
+        clock.tick();
+        if (cycles == null) {
+            begin();
+        } else {
+            leases.expireSilent();
+            editor.tick();
+        }
+    }
+
+    /** The log must have a map, and none older than the nodes have, before anything else is put in it. */
+    private void begin() {
+        if (adopting) return;
+        Charter known = seat.charter();
+        // A forced recovery has reached this member and not yet this node's map, or the other way round.
+        if (known.map().directoryGroup().epoch() != group.epoch()) return;
+        if (known.isNone()) adopt(seat.draftCharter());
+        else if (known.map().version() > ledger.map().version())
+            adopt(new Charter(known.secret(), Recovery.resume(known.map())));
+        else serve();
+    }
+
+    private void adopt(Charter charter) {
+        adopting = true;
+        proposals.commit(new Change.Adopt(charter), this::serve);
+    }
+
+    private void serve() {
+        LOG.info("Node {} is the coordinator in term {}", seat.node(), group.term());
+        editor.follow();
+        cycles = seat.startCycles(new CycleRegistry());
+    }
+
+    private Coordinator coordinator() {
+        return Objects.requireNonNull(cycles);
+    }
+
+    public long term() {
+        return group.term();
+    }
+
+    public void heartbeat(NodeReport report) {
+        if (editor.admit(report.node())) census.record(report);
+    }
+
+    public void join(Link from, Reader body) {
+        leases.join(from, body);
+    }
+
+    /** Takes a frame whose program and key have been checked. */
+    public void fromProgram(Message type, int program, Link from, Reader body) {
+        if (!leases.heard(program, from)) return;
+        switch (type) {
+            case RENEW -> leases.renew(program, from, body.i64());
+            case LEAVE -> leases.leave(program, from, body.i64());
+            case REPORTED -> coordinator().reported(program, body);
+            default -> throw new MalformedException(type + " is not for the directory");
+        }
+    }
+
+    public void ask(Ask ask) {
+        switch (ask.verb()) {
+            case STATUS, NODE_STATUS -> ask.answer(status()::write);
+            case PROGRAMS -> ask.answer(out -> out.list(leases.list(), ClusterStatus.Program::write));
+            case COLLECT -> {
+                coordinator().hurry();
+                ask.say("A cycle will start soon. The latest to begin was number " + ledger.cycles().begun() + ".");
+            }
+            case EVICT -> commands.evict(ask);
+            case DRAIN -> commands.drain(ask, true);
+            case UNDRAIN -> commands.drain(ask, false);
+            case FORGET -> commands.forget(ask);
+            case RECOVER -> commands.recover(ask);
+        }
+    }
+
+    public CycleStatus cycle() {
+        return coordinator().status();
+    }
+
+    public ClusterStatus status() {
+        return new StatusWriter(ledger.map(), census)
+                .byCoordinator(seat.node(), ledger.cycles(), cycle(), leases.list(), editor::isDone);
+    }
+
+    /** What the collector's coordinator may know and do. */
+    private final class CycleRegistry implements Registry {
+        @Override
+        public int[] openShards() {
+            return ledger.map().shards().stream()
+                    .filter(ShardEntry::open)
+                    .mapToInt(ShardEntry::id)
+                    .toArray();
+        }
+
+        /** Only those that every founder has on its disk: from then on a founder's loss is an ordinary failure. */
+        @Override
+        public int[] openingShards() {
+            return ledger.map().shards().stream()
+                    .filter(shard -> !shard.open() && census.isSettled(shard))
+                    .mapToInt(ShardEntry::id)
+                    .toArray();
+        }
+
+        @Override
+        public Fence programs() {
+            return ledger.programs.fence();
+        }
+
+        @Override
+        public void confirm(Runnable task) {
+            group.confirm(task);
+        }
+
+        @Override
+        public void open(int[] shards, Runnable done) {
+            int[] ids = Arrays.stream(shards).sorted().toArray();
+            editor.edit(map -> opened(map, ids), done);
+        }
+
+        private static ClusterMap opened(ClusterMap map, int[] ids) {
+            List<ShardEntry> shards = map.shards().stream()
+                    .map(shard -> shard.open() || Arrays.binarySearch(ids, shard.id()) < 0
+                            ? shard
+                            : new ShardEntry(shard.id(), shard.nodes(), true, shard.limitBytes()))
+                    .toList();
+            return map.withShards(shards, map.highestShard());
+        }
+
+        @Override
+        public void beginCycle(Horizon horizon, LongConsumer begun) {
+            proposals.commit(new Change.BeginCycle(horizon), () -> begun.accept(ledger.cycles().begun()));
+        }
+
+        @Override
+        public boolean departuresKeptHorizon() {
+            return ledger.departuresKeptHorizon;
+        }
+
+        @Override
+        public void forgetDepartures() {
+            ledger.departuresKeptHorizon = true;
+        }
+
+        @Override
+        public void completeCycle(long cycle, boolean full, long tookMs) {
+            proposals.commit(new Change.CompleteCycle(cycle, full, tookMs), () -> {});
+        }
+
+        @Override
+        public void sendToProgram(int program, Writer frame) {
+            leases.send(program, frame);
+        }
+
+        @Override
+        public long silenceNs(int program) {
+            return leases.silenceNs(program);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package io.driftwood.directory;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The coordinator's dealings with programs during one term. Renewals are not logged, so each term starts afresh (T3). */
+final class Leases {
+    private static final Logger LOG = LoggerFactory.getLogger(Leases.class);
+    private static final int MAX_JOINING = 1024;
+
+    private final Ledger ledger;
+    private final Proposals proposals;
+    private final Seat seat;
+    private final LongSupplier clockNs;
+    private final Map<Integer, Lease> leases = new HashMap<>();
+    private final Set<Long> joining = new HashSet<>();
+    private final Writer out = new Writer();
+
+    private static final class Lease {
+        long heardAtNs;
+        long handles;
+        boolean ending;
+        Runnable evicted = () -> {};
+        @Nullable Link link;
+    }
+
+    /** @param clockNs 0 when the term began */
+    Leases(Ledger ledger, Proposals proposals, Seat seat, LongSupplier clockNs) {
+        this.ledger = ledger;
+        this.proposals = proposals;
+        this.seat = seat;
+        this.clockNs = clockNs;
+    }
+
+    void join(Link from, Reader body) {
+        long nonce = body.i64();
+        String name = body.string();
+        long leaseMs = body.i64();
+        if (leaseMs < DirectorySettings.NEVER) throw new MalformedException("a lease can't be negative");
+        if (ledger.programs.joinedWith(nonce) != null) {
+            welcome(from, nonce);
+        } else if (joining.size() < MAX_JOINING && joining.add(nonce)) {
+            name = name.substring(0, Math.min(name.length(), Programs.MAX_NAME_CHARS));
+            proposals.commit(new Change.Join(nonce, name, leaseMs == 0 ? seat.settings().leaseMs() : leaseMs), () -> {
+                joining.remove(nonce);
+                welcome(from, nonce);
+            });
+        }
+    }
+
+    private void welcome(Link to, long nonce) {
+        Programs.Entry program = ledger.programs.joinedWith(nonce);
+        if (program == null) return; // The list is full. It asks again, and status says why.
+        if (ledger.programs.live(program.id()) != null) {
+            Lease lease = lease(program.id());
+            lease.heardAtNs = clockNs.getAsLong();
+            if (lease.link == null) lease.link = to;
+        }
+        out.begin(Message.JOINED, Refs.DIRECTORY).i64(nonce).i32(program.id());
+        out.i64(seat.keyOf(program.id())).i64(program.leaseMs());
+        ledger.horizon().write(out);
+        to.send(out);
+    }
+
+    private Lease lease(int program) {
+        return leases.computeIfAbsent(program, id -> new Lease());
+    }
+
+    /** Notes a sign of life. Returns false if the program is not live, and tells it so if it has expired. */
+    boolean heard(int program, Link from) {
+        if (ledger.programs.live(program) != null) {
+            lease(program).heardAtNs = clockNs.getAsLong();
+            return true;
+        }
+        // A deposed leader may not know of a program that has joined since. Only an id that it has seen can be expired.
+        if (program <= ledger.programs.highest()) sendExpired(program, from);
+        return false;
+    }
+
+    void renew(int program, Link from, long handles) {
+        Lease lease = lease(program);
+        lease.link = from;
+        lease.handles = handles;
+        from.send(out.begin(Message.RENEWED, Refs.DIRECTORY).i64(ledger.map().version()));
+    }
+
+    void leave(int program, Link from, long horizon) {
+        lease(program).link = from;
+        end(program, horizon);
+    }
+
+    void evict(int program, Runnable done) {
+        lease(program).evicted = done;
+        end(program, 0);
+    }
+
+    private void end(int program, long horizon) {
+        Lease lease = lease(program);
+        if (lease.ending) return;
+        lease.ending = true;
+        proposals.commit(new Change.Expire(program, horizon), () -> {
+            leases.remove(program);
+            if (lease.link != null) sendExpired(program, lease.link);
+            lease.evicted.run();
+        });
+    }
+
+    private void sendExpired(int program, Link to) {
+        to.send(out.begin(Message.EXPIRED, Refs.DIRECTORY).i32(program));
+    }
+
+    void expireSilent() {
+        for (Programs.Entry program : ledger.programs.all()) {
+            if (program.leaseMs() == DirectorySettings.NEVER || lease(program.id()).ending) continue;
+            if (silenceNs(program.id()) <= MILLISECONDS.toNanos(program.leaseMs())) continue;
+            LOG.warn("Program {} ({}) has been silent past its lease, and is expired", program.id(), program.name());
+            end(program.id(), 0);
+        }
+    }
+
+    long silenceNs(int program) {
+        Lease lease = leases.get(program);
+        return clockNs.getAsLong() - (lease == null ? 0 : lease.heardAtNs);
+    }
+
+    void send(int program, Writer frame) {
+        Lease lease = leases.get(program);
+        if (lease != null && lease.link != null) lease.link.send(frame);
+    }
+
+    List<ClusterStatus.Program> list() {
+        return ledger.programs.all().stream()
+                .map(program -> new ClusterStatus.Program(
+                        program.id(),
+                        program.name(),
+                        program.leaseMs(),
+                        NANOSECONDS.toMillis(silenceNs(program.id())),
+                        lease(program.id()).handles))
+                .toList();
+    }
+}

@@ -1,0 +1,92 @@
+package io.driftwood.directory;
+
+import io.driftwood.cycle.Registry;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Invariants;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/** The directory's replicated state, and what each {@link Change} does to it. */
+final class Ledger {
+    /** Each epoch has its own range of program ids and cycle numbers, for when nothing is left of the one before. */
+    private static final int PROGRAM_EPOCH_SHIFT = 27;
+
+    private static final int CYCLE_EPOCH_SHIFT = 40;
+
+    /** More ids and numbers than lost entries can have given out. */
+    private static final int LOST_IDS = 1 << 20;
+
+    final Programs programs = new Programs();
+    private Charter charter = Charter.NONE;
+    private CycleCounts cycles = CycleCounts.NONE;
+    private Horizon horizon = Horizon.NONE;
+
+    /** Not replicated: it is only asked about departures within one term (Q4). */
+    boolean departuresKeptHorizon;
+
+    Charter charter() {
+        return charter;
+    }
+
+    ClusterMap map() {
+        return charter.map();
+    }
+
+    CycleCounts cycles() {
+        return cycles;
+    }
+
+    Horizon horizon() {
+        return horizon;
+    }
+
+    void apply(Change change) {
+        switch (change) {
+            case Change.Adopt(Charter next) -> adopt(next);
+            case Change.SetMap(ClusterMap map) -> {
+                Invariants.check(map.version() == map().version() + 1, "each map is made from the one before");
+                charter = new Charter(charter.secret(), map);
+            }
+            case Change.Join(long nonce, String name, long leaseMs) -> programs.join(nonce, name, leaseMs);
+            case Change.Expire(int program, long named) -> {
+                if (programs.expire(program) && !horizon.lacksProgram(program))
+                    departuresKeptHorizon &= !horizon.isNone() && named == horizon.id();
+            }
+            case Change.BeginCycle(Horizon next) -> {
+                cycles = cycles.begin(cycles.begun() + 1);
+                horizon = next.id() == Registry.NEW_HORIZON
+                        ? new Horizon(cycles.begun(), next.absentShards(), next.absentPrograms())
+                        : next;
+            }
+            case Change.CompleteCycle(long cycle, boolean full, long tookMs) ->
+                cycles = cycles.complete(cycle, full, tookMs);
+        }
+    }
+
+    private void adopt(Charter next) {
+        charter = next;
+        if (next.map().version() == 1) return;
+        // Entries have been lost. A program that joined in one has a key that still works, and a shard may have seen a
+        // cycle that began in one: so neither kind of number may be given out again. Such programs count as expired.
+        long epoch = next.map().directoryGroup().epoch();
+        long highest = Math.max(programs.highest(), epoch << PROGRAM_EPOCH_SHIFT) + LOST_IDS;
+        programs.skipTo((int) Math.min(highest, Integer.MAX_VALUE));
+        cycles = cycles.begin(Math.max(cycles.begun(), epoch << CYCLE_EPOCH_SHIFT) + LOST_IDS);
+        horizon = Horizon.NONE;
+    }
+
+    void write(Writer out) {
+        charter.write(out);
+        cycles.write(out);
+        horizon.write(out);
+        programs.write(out);
+    }
+
+    void restore(Reader in) {
+        charter = Charter.read(in);
+        cycles = CycleCounts.read(in);
+        horizon = Horizon.read(in);
+        programs.restore(in);
+    }
+}

@@ -1,0 +1,164 @@
+package io.driftwood.directory;
+
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only writer of the map. One new map is in the log at a time, made from the last by all the edits that have
+ * waited and then by the planner. So edits can't race, and a hundred nodes that join together cost a few maps.
+ */
+final class MapEditor {
+    private static final int MAX_WAITING = 4096;
+
+    /** Every node has to parse and save each map, so a larger cluster gets them less often. */
+    private static final long SPACING_NS_PER_NODE = 500_000;
+
+    private record Edit(UnaryOperator<ClusterMap> change, Runnable done) {}
+
+    private final Ledger ledger;
+    private final Proposals proposals;
+    private final Census census;
+    private final DirectorySettings settings;
+    private final LongSupplier clockNs;
+    private final Runnable changed;
+    private final List<Edit> edits = new ArrayList<>();
+    private final Map<String, NodeEntry> applicants = new LinkedHashMap<>();
+    private final Map<String, NodeEntry> byAddress = new HashMap<>();
+    private boolean committing;
+    private long plannedAtNs;
+    private long firstArrivalNs;
+    private long lastArrivalNs;
+
+    MapEditor(
+            Ledger ledger,
+            Proposals proposals,
+            Census census,
+            DirectorySettings settings,
+            LongSupplier clockNs,
+            Runnable changed) {
+        this.ledger = ledger;
+        this.proposals = proposals;
+        this.census = census;
+        this.settings = settings;
+        this.clockNs = clockNs;
+        this.changed = changed;
+    }
+
+    /** Call when the ledger has a new map. */
+    void follow() {
+        byAddress.clear();
+        for (NodeEntry node : ledger.map().nodes()) byAddress.put(node.address(), node);
+        census.follow(ledger.map());
+        changed.run();
+    }
+
+    /** The task runs once a map with the edit is committed, or the edit has turned out to change nothing. */
+    void edit(UnaryOperator<ClusterMap> change, Runnable done) {
+        edits.add(new Edit(change, done));
+    }
+
+    boolean isBusy() {
+        return edits.size() >= MAX_WAITING;
+    }
+
+    /** Lists the node as it describes itself, if it isn't already. Returns whether it has the id that it thinks. */
+    boolean admit(NodeEntry node) {
+        NodeEntry listed = byAddress.get(node.address());
+        boolean current = listed != null
+                && listed.host().equals(node.host())
+                && listed.memoryLimitBytes() == node.memoryLimitBytes();
+        if (!current && applicants.size() < MAX_WAITING) applicants.put(node.address(), node);
+        return listed != null && listed.id() == node.id();
+    }
+
+    void tick() {
+        long now = clockNs.getAsLong();
+        int nodes = ledger.map().nodes().size();
+        long spacingNs = nodes * SPACING_NS_PER_NODE;
+        if (edits.isEmpty() && applicants.isEmpty()) spacingNs = Math.max(2 * spacingNs, settings.heartbeatNs());
+        if (committing || now - plannedAtNs < spacingNs) return;
+        plannedAtNs = now;
+
+        List<Edit> batch = List.copyOf(edits);
+        edits.clear();
+        ClusterMap next = admitApplicants(now);
+        for (Edit edit : batch) next = edit.change.apply(next);
+        census.weighSilence(next);
+        next = Planner.plan(next, census, settings, isCalm(now));
+        if (isCurrent(next)) {
+            batch.forEach(edit -> edit.done.run());
+            return;
+        }
+        committing = true;
+        proposals.commit(new Change.SetMap(next.withVersion(next.version() + 1)), () -> {
+            committing = false;
+            follow();
+            batch.forEach(edit -> edit.done.run());
+        });
+    }
+
+    /** Nodes that start together are placed together, but a steady trickle of them can't put placing off for ever. */
+    private boolean isCalm(long now) {
+        if (!census.isComplete() && now - firstArrivalNs < settings.silenceNs(byAddress.size())) return false;
+        return now - lastArrivalNs >= 2 * settings.heartbeatNs() || now - firstArrivalNs >= 20 * settings.heartbeatNs();
+    }
+
+    /** Whether the planner has nothing left to do. */
+    boolean isDone() {
+        if (committing || !edits.isEmpty() || !applicants.isEmpty()) return false;
+        return isCurrent(Planner.plan(ledger.map(), census, settings, true));
+    }
+
+    private boolean isCurrent(ClusterMap map) {
+        return Arrays.equals(encode(map), encode(ledger.map()));
+    }
+
+    private static byte[] encode(ClusterMap map) {
+        Writer out = new Writer(128 * map.nodes().size());
+        map.write(out);
+        return out.toArray();
+    }
+
+    private ClusterMap admitApplicants(long now) {
+        ClusterMap map = ledger.map();
+        if (applicants.isEmpty()) return map;
+        if (now - lastArrivalNs >= 2 * settings.heartbeatNs()) firstArrivalNs = now;
+        lastArrivalNs = now;
+        List<NodeEntry> nodes = new ArrayList<>(map.nodes());
+        int highest = map.highestNode();
+        for (NodeEntry applicant : applicants.values()) {
+            NodeEntry listed = byAddress.get(applicant.address());
+            nodes.remove(listed);
+            int id = listed != null ? listed.id() : formerId(applicant, nodes, highest);
+            if (id == 0) id = ++highest;
+            boolean draining = listed != null && listed.draining();
+            nodes.add(new NodeEntry(id, applicant.address(), applicant.host(), applicant.memoryLimitBytes(), draining));
+        }
+        applicants.clear();
+        nodes.sort(Comparator.comparingInt(NodeEntry::id));
+        return map.withNodes(nodes, highest);
+    }
+
+    /** A node that was forgotten while it ran, or comes back with its disk, keeps the id that it has. */
+    private static int formerId(NodeEntry applicant, List<NodeEntry> nodes, int highest) {
+        int id = applicant.id();
+        return id > 0 && id <= highest && nodes.stream().noneMatch(node -> node.id() == id) ? id : 0;
+    }
+
+    @Nullable NodeEntry find(String idOrAddress) {
+        return idOrAddress.matches("\\d{1,9}")
+                ? ledger.map().node(Integer.parseInt(idOrAddress))
+                : byAddress.get(idOrAddress);
+    }
+}

@@ -1,0 +1,35 @@
+package io.driftwood.directory;
+
+import io.driftwood.directory.Layout.Placed;
+import io.driftwood.directory.Layout.Site;
+import java.util.Arrays;
+
+/** Divides each node's memory among its members. A shard's limit is the least share that any of its members has. */
+final class MemoryShares {
+    private MemoryShares() {}
+
+    static void assign(Layout layout, long capBytes) {
+        for (Placed shard : layout.shards) {
+            long limit = Long.MAX_VALUE;
+            for (Site member : shard.members) {
+                // A seed that the directory has not heard from yet has no known limit.
+                if (member.entry.memoryLimitBytes() > 0) limit = Math.min(limit, level(member));
+            }
+            // A shard that has outgrown its share keeps what it has, so that it can still replace its own garbage.
+            limit = Math.min(capBytes, Math.max(limit, Math.min(shard.bytes, shard.limitBytes)));
+            // Sizes drift, and each new limit is a new map for every node. Small changes wait for a large one.
+            if (Math.abs(limit - shard.limitBytes) > shard.limitBytes / 32) shard.limitBytes = limit;
+        }
+    }
+
+    /** An equal share of the node's memory, after the members that are over such a share have kept what they hold. */
+    private static long level(Site site) {
+        long[] sizes = new long[site.load()];
+        for (int i = 0; i < sizes.length; i++) sizes[i] = site.shards.get(i).bytes;
+        Arrays.sort(sizes);
+        long left = site.entry.memoryLimitBytes();
+        int sharing = sizes.length;
+        while (sharing > 1 && sizes[sharing - 1] > left / sharing) left -= sizes[--sharing];
+        return Math.max(0, left / sharing);
+    }
+}

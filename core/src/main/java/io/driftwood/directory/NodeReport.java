@@ -1,0 +1,82 @@
+package io.driftwood.directory;
+
+import io.driftwood.replication.MemberStatus;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.ProcessStats;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.ShardStats;
+import io.driftwood.wire.Writer;
+import java.util.List;
+
+/**
+ * All that a node says of itself in a heartbeat. None of it goes into the directory's log.
+ *
+ * @param node as it would like to be listed; the id is 0 until it has one
+ * @param uptimeNs orders the reports of one incarnation
+ * @param diskProblem why it can't write, or empty
+ */
+public record NodeReport(
+        NodeEntry node,
+        long incarnation,
+        long uptimeNs,
+        long mapVersion,
+        ProcessStats process,
+        String diskProblem,
+        List<Member> members) {
+
+    public record Member(int node, MemberStatus status, ShardStats stats) {
+        void write(Writer out) {
+            out.i32(node).u16(status.group()).code(status.role()).i64(status.term());
+            out.u8(status.epoch()).i32(status.leader());
+            writeNodes(status.members(), out);
+            writeNodes(status.voters(), out);
+            out.i64(status.lastIndex()).i64(status.appliedIndex());
+            out.bool(status.caughtUp()).bool(status.settled());
+            writeNodes(status.waitingFor(), out);
+            out.string(status.problem()).string(status.loss());
+            stats.write(out);
+        }
+
+        private static void writeNodes(List<Integer> nodes, Writer out) {
+            out.list(nodes, (node, to) -> to.i32(node));
+        }
+
+        static Member read(Reader in) {
+            int node = in.i32();
+            MemberStatus status = new MemberStatus(
+                    in.u16(),
+                    in.oneOf(MemberStatus.Role.values()),
+                    in.i64(),
+                    in.u8(),
+                    in.i32(),
+                    in.list(Reader::i32),
+                    in.list(Reader::i32),
+                    in.i64(),
+                    in.i64(),
+                    in.bool(),
+                    in.bool(),
+                    in.list(Reader::i32),
+                    in.string(),
+                    in.string());
+            return new Member(node, status, ShardStats.read(in));
+        }
+    }
+
+    public void write(Writer out) {
+        node.write(out);
+        out.i64(incarnation).i64(uptimeNs).i64(mapVersion);
+        process.write(out);
+        out.string(diskProblem).list(members, Member::write);
+    }
+
+    public static NodeReport read(Reader in) {
+        return new NodeReport(
+                NodeEntry.read(in),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                ProcessStats.read(in),
+                in.string(),
+                in.list(Member::read));
+    }
+}

@@ -1,0 +1,48 @@
+package io.driftwood.directory;
+
+import io.driftwood.replication.Group;
+import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
+
+/**
+ * One term's changes on their way into the log. A leader applies its own entries and no others, in the order that it
+ * proposed them, so the next change to be applied is always the oldest one here. Each source of changes bounds itself.
+ */
+final class Proposals {
+    private static final int ENTRY_BYTES = 256 << 10;
+
+    private record Pending(Change change, Runnable applied) {}
+
+    private final Group group;
+    private final ArrayDeque<Pending> waiting = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> proposed = new ArrayDeque<>();
+
+    Proposals(Group group) {
+        this.group = group;
+    }
+
+    /** The task runs just after the change is applied, or never if the term ends first. */
+    void commit(Change change, Runnable applied) {
+        waiting.add(new Pending(change, applied));
+    }
+
+    boolean canFlush() {
+        return !waiting.isEmpty() && group.canPropose();
+    }
+
+    void flush() {
+        while (canFlush()) {
+            Writer entry = new Writer();
+            while (!waiting.isEmpty() && entry.length() < ENTRY_BYTES) {
+                Pending next = waiting.remove();
+                next.change.write(entry);
+                proposed.add(next.applied);
+            }
+            group.propose(entry.array(), entry.length());
+        }
+    }
+
+    void applied() {
+        proposed.remove().run();
+    }
+}

@@ -1,0 +1,30 @@
+package io.driftwood.directory;
+
+import io.driftwood.cycle.Coordinator;
+import io.driftwood.cycle.Registry;
+import io.driftwood.platform.Loop;
+
+/** The node that a member of the directory sits on, as that member sees it. */
+public interface Seat {
+    int node();
+
+    Loop loop();
+
+    DirectorySettings settings();
+
+    /** The latest that this node has learned, from anyone. */
+    Charter charter();
+
+    /** A charter for a new cluster of the seeds, with an id and a secret drawn now. */
+    Charter draftCharter();
+
+    /** Tells the node of a committed map. */
+    void learn(Charter charter);
+
+    /** Tells every node of the latest map, and that this one coordinates. */
+    void announce(long term);
+
+    long keyOf(int program);
+
+    Coordinator startCycles(Registry registry);
+}

@@ -1,0 +1,40 @@
+package io.driftwood.directory;
+
+import io.driftwood.wire.Refs;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.stream.Collectors;
+
+/** Pieces of the sentences that operators read. */
+public final class Words {
+    private static final int MOST_LISTED = 8;
+
+    private Words() {}
+
+    public static String group(int id) {
+        return id == Refs.DIRECTORY ? "the directory" : "shard " + id;
+    }
+
+    public static String capital(String words) {
+        return Character.toUpperCase(words.charAt(0)) + words.substring(1);
+    }
+
+    static String nodes(int[] ids) {
+        return list("node", ids);
+    }
+
+    public static String nodes(Collection<Integer> ids) {
+        return nodes(ids.stream().mapToInt(id -> id).toArray());
+    }
+
+    /** As "shard 4", "shards 4, 7" or "shards 1, 2, ... and 12 more". */
+    static String list(String noun, int[] ids) {
+        String listed = Arrays.stream(ids).limit(MOST_LISTED).mapToObj(Integer::toString).collect(Collectors.joining(", "));
+        return noun + (ids.length == 1 ? " " : "s ") + listed
+                + (ids.length > MOST_LISTED ? " and " + (ids.length - MOST_LISTED) + " more" : "");
+    }
+
+    static String duration(long ms) {
+        return ms < 120_000 ? ms / 1000 + " s" : ms / 60_000 + " min";
+    }
+}

@@ -1,0 +1,101 @@
+package io.driftwood.node;
+
+import io.driftwood.directory.Charter;
+import io.driftwood.replication.Identity;
+import io.driftwood.replication.Placement;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a seed without a map has heard from the other seeds. When all of them have none, the first few start the
+ * directory, and its first entry decides the cluster's id. Nothing is decided here, so a crash can neither make two
+ * clusters nor leave half of one: the seeds hear from its new incarnation, and start again from the best log.
+ */
+final class Formation {
+    private static final int LEAST_SEEDS = 3;
+    private static final int DIRECTORY_MEMBERS = 5;
+
+    private record Seed(NodeEntry node, long incarnation, List<String> seeds) {}
+
+    private final List<String> seeds;
+    private final String address;
+    private final Map<String, Seed> unformed = new HashMap<>();
+
+    Formation(NodeEntry self, long incarnation, List<String> seeds) {
+        this.seeds = seeds;
+        address = self.address();
+        heard(self, incarnation, seeds);
+    }
+
+    /** Takes a node's word that it has no map. Returns whether that is news. */
+    boolean heard(NodeEntry node, long incarnation, List<String> itsSeeds) {
+        if (!seeds.contains(node.address())) return false;
+        Seed seed = new Seed(node, incarnation, itsSeeds);
+        return !seed.equals(unformed.put(node.address(), seed));
+    }
+
+    /** This node's id in a cluster that forms now, or 0 if it is not a seed. */
+    int id() {
+        return seeds.indexOf(address) + 1;
+    }
+
+    @Nullable String addressOf(int node) {
+        return node >= 1 && node <= seeds.size() ? seeds.get(node - 1) : null;
+    }
+
+    private boolean agrees(String seed) {
+        Seed heard = unformed.get(seed);
+        return heard != null && heard.seeds.equals(seeds);
+    }
+
+    /** Where the directory starts, or null if a cluster may not form (yet). */
+    @Nullable Placement directory() {
+        if (id() == 0 || seeds.size() < LEAST_SEEDS || !seeds.stream().allMatch(this::agrees)) return null;
+        List<Identity> founders = new ArrayList<>();
+        for (int node : founders()) founders.add(new Identity(node, seed(node).incarnation));
+        return Placement.of(founders(), 0, founders);
+    }
+
+    private int[] founders() {
+        return seeds.size() >= DIRECTORY_MEMBERS ? new int[] {1, 2, 3, 4, 5} : new int[] {1, 2, 3};
+    }
+
+    private Seed seed(int node) {
+        return Objects.requireNonNull(unformed.get(seeds.get(node - 1)));
+    }
+
+    Charter draft(RandomGenerator random) {
+        List<NodeEntry> nodes = new ArrayList<>();
+        for (int id = 1; id <= seeds.size(); id++) {
+            NodeEntry node = seed(id).node;
+            nodes.add(new NodeEntry(id, node.address(), node.host(), node.memoryLimitBytes(), false));
+        }
+        byte[] secret = new byte[Charter.SECRET_BYTES];
+        random.nextBytes(secret);
+        // 53 bits, so that it is still the same number after a trip through JSON.
+        long cluster = random.nextLong(1, 1L << 53);
+        return new Charter(secret, new ClusterMap(cluster, 1, List.copyOf(nodes), founders(), List.of(), 0));
+    }
+
+    /** Why this node is in no cluster yet. */
+    String obstacle() {
+        for (String seed : seeds) {
+            Seed heard = unformed.get(seed);
+            if (id() != 0 && heard != null && !agrees(seed))
+                return "No cluster can form: seed " + seed + " lists the seeds " + heard.seeds + ", not " + seeds + ".";
+        }
+        List<String> silent = seeds.stream().filter(seed -> !unformed.containsKey(seed)).toList();
+        String start = "This node has not found a cluster. ";
+        if (!silent.isEmpty())
+            return start + "It has no answer from the seeds " + silent + ", which must advertise just those addresses.";
+        if (id() != 0 && seeds.size() < LEAST_SEEDS) return start + "Forming one takes at least three seeds.";
+        return start + "The seeds are forming one.";
+    }
+}

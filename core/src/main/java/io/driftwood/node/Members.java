@@ -1,0 +1,206 @@
+package io.driftwood.node;
+
+import io.driftwood.cycle.Coordinator;
+import io.driftwood.cycle.Registry;
+import io.driftwood.cycle.Relay;
+import io.driftwood.directory.Charter;
+import io.driftwood.directory.Directory;
+import io.driftwood.directory.DirectorySettings;
+import io.driftwood.directory.Leadership;
+import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.Seat;
+import io.driftwood.platform.Loop;
+import io.driftwood.replication.Group;
+import io.driftwood.replication.Identity;
+import io.driftwood.replication.MemberStatus;
+import io.driftwood.replication.Placement;
+import io.driftwood.replication.Replication;
+import io.driftwood.replication.StateMachine;
+import io.driftwood.shard.Shard;
+import io.driftwood.shard.ShardContext;
+import io.driftwood.shard.Witness;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The members that a node holds, and the placing of them as the map says. It exists once the node has an id. */
+final class Members {
+    final Replication replication;
+    final Relay relay;
+    private final Self self;
+    private ClusterMap placed = ClusterMap.EMPTY;
+
+    /** @param announce tells every node of the latest map, given this node's term as the coordinator */
+    Members(Self self, Witness witness, LongConsumer announce) {
+        this.self = self;
+        NodeSettings settings = self.settings;
+        ShardContext context = new ShardContext(self.loop, self.routes, settings.collector(), witness);
+        Seat seat = new OwnSeat(announce);
+        relay = new Relay(self.id(), self.loop, self.routes, settings.collector(), id -> {
+            Shard shard = shard(id);
+            return shard == null ? null : shard.participant();
+        });
+        replication = new Replication(
+                new Identity(self.id(), self.incarnation),
+                self.loop,
+                self::linkTo,
+                self.storage,
+                group -> group.id() == Refs.DIRECTORY ? new Directory(group, seat) : new Shard(group, context),
+                settings.replication());
+    }
+
+    @Nullable Shard shard(int id) {
+        return replication.machine(id) instanceof Shard shard ? shard : null;
+    }
+
+    @Nullable Shard ledShard(int id) {
+        Group group = replication.group(id);
+        return group != null && group.isLeading() ? shard(id) : null;
+    }
+
+    @Nullable Directory directory() {
+        return replication.machine(Refs.DIRECTORY) instanceof Directory directory ? directory : null;
+    }
+
+    @Nullable Leadership leadership() {
+        Directory directory = directory();
+        return directory == null ? null : directory.leadership();
+    }
+
+    /** Returns whether there is more to do. */
+    boolean endTurn() {
+        // Not at the moment that a map is learned: that may be in the middle of applying the directory's log.
+        if (placed != self.map()) place(self.map());
+        boolean busy = false;
+        List<StateMachine> machines = replication.machines();
+        for (int i = 0; i < machines.size(); i++) {
+            if (machines.get(i) instanceof Shard shard) busy |= shard.endTurn();
+            else if (machines.get(i) instanceof Directory directory) directory.endTurn();
+        }
+        busy |= replication.endTurn();
+        Directory directory = directory();
+        return busy || placed != self.map() || (directory != null && directory.canPropose());
+    }
+
+    private void place(ClusterMap map) {
+        placed = map;
+        placeDirectory(placement(map.directoryGroup()));
+        for (ShardEntry shard : map.shards()) replication.place(shard.id(), placement(shard));
+        for (MemberStatus member : replication.status()) {
+            int id = member.group();
+            // Given up before it opened. A higher id than the map has seen only means that this map is old.
+            if (id != Refs.DIRECTORY && id <= map.highestShard() && map.shard(id) == null)
+                replication.place(id, new Placement(List.of(), member.epoch(), List.of()));
+        }
+    }
+
+    /** Each member is told that it should lead, so no leader hands over: a new coordinator costs a cycle (G7). */
+    void placeDirectory(Placement placement) {
+        List<Integer> nodes = new ArrayList<>(placement.nodes());
+        Collections.rotate(nodes, -Math.max(0, nodes.indexOf(self.id())));
+        replication.place(Refs.DIRECTORY, new Placement(nodes, placement.epoch(), placement.founders()));
+    }
+
+    private static Placement placement(ShardEntry group) {
+        List<Identity> founders = new ArrayList<>();
+        for (int i = 0; i < group.founders().length; i++)
+            founders.add(new Identity(group.nodes()[i], group.founders()[i]));
+        return Placement.of(group.nodes(), group.epoch(), founders);
+    }
+
+    List<NodeReport.Member> report() {
+        List<NodeReport.Member> members = new ArrayList<>();
+        for (MemberStatus status : replication.status()) {
+            Shard shard = shard(status.group());
+            members.add(new NodeReport.Member(self.id(), status, shard == null ? ClusterStatus.Member.NO_STATS : shard.stats()));
+        }
+        return members;
+    }
+
+    /** Changes when something has that the coordinator should hear of without waiting for the next heartbeat. */
+    long fingerprint() {
+        long print = 1;
+        for (MemberStatus status : replication.status()) {
+            print = 31 * print + status.group();
+            print = 31 * print + status.term();
+            print = 31 * print + 2L * status.role().ordinal() + (status.settled() ? 1 : 0);
+            print = 31 * print + status.voters().hashCode();
+        }
+        return print;
+    }
+
+    /** The groups that the map puts here and whose members are not yet up to date. */
+    List<Integer> behind() {
+        List<Integer> behind = new ArrayList<>();
+        if (isBehind(self.map().directoryGroup())) behind.add(Refs.DIRECTORY);
+        for (ShardEntry shard : self.map().shards()) {
+            if (isBehind(shard)) behind.add(shard.id());
+        }
+        return behind;
+    }
+
+    private boolean isBehind(ShardEntry group) {
+        if (!group.isOn(self.id())) return false;
+        MemberStatus status = replication.status(group.id());
+        return status == null || !status.caughtUp();
+    }
+
+    private final class OwnSeat implements Seat {
+        private final LongConsumer announce;
+
+        OwnSeat(LongConsumer announce) {
+            this.announce = announce;
+        }
+
+        @Override
+        public int node() {
+            return self.id();
+        }
+
+        @Override
+        public Loop loop() {
+            return self.loop;
+        }
+
+        @Override
+        public DirectorySettings settings() {
+            return self.settings.directory();
+        }
+
+        @Override
+        public Charter charter() {
+            return self.charter();
+        }
+
+        @Override
+        public Charter draftCharter() {
+            return self.formation.draft(self.loop.random());
+        }
+
+        @Override
+        public void learn(Charter charter) {
+            self.learn(charter);
+        }
+
+        @Override
+        public void announce(long term) {
+            announce.accept(term);
+        }
+
+        @Override
+        public long keyOf(int program) {
+            return self.keyOf(program);
+        }
+
+        @Override
+        public Coordinator startCycles(Registry registry) {
+            return new Coordinator(registry, relay, self.loop, self.settings.collector());
+        }
+    }
+}

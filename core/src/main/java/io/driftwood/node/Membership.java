@@ -1,0 +1,269 @@
+package io.driftwood.node;
+
+import io.driftwood.directory.Charter;
+import io.driftwood.directory.Leadership;
+import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.Note;
+import io.driftwood.platform.Link;
+import io.driftwood.replication.Group;
+import io.driftwood.replication.Placement;
+import io.driftwood.shard.Witness;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the cluster and keeps up with its map: every {@link Note} is sent and taken here. Maps pass between any two
+ * nodes, so the directory's own members can find each other, and recover (R4), with no directory to ask.
+ */
+final class Membership {
+    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+    private static final int FAN_OUT = 8;
+
+    final Heartbeats heartbeats;
+    final Survey survey;
+    private final Self self;
+    private final Host host;
+    private final Witness witness;
+    private final long startedAtNs;
+    private @Nullable Members members;
+    private @Nullable String refusal;
+    private long nextHelloNs;
+    private long nextStrayNs;
+    private int hellos;
+    private long passedOnTerm;
+    private long passedOnVersion;
+
+    Membership(Self self, Host host, Witness witness) {
+        this.self = self;
+        this.host = host;
+        this.witness = witness;
+        heartbeats = new Heartbeats(self);
+        survey = new Survey(self, this::report);
+        startedAtNs = self.loop.nanoTime();
+        nextHelloNs = startedAtNs;
+        nextStrayNs = startedAtNs;
+    }
+
+    /** Null until this node has an id. */
+    @Nullable Members members() {
+        return members;
+    }
+
+    @Nullable Leadership leadership() {
+        return members == null ? null : members.leadership();
+    }
+
+    /** Why a node of another cluster turned this one away, if this one has found no coordinator of its own since. */
+    @Nullable String refusal() {
+        return refusal;
+    }
+
+    void takeSeat() {
+        if (members != null || self.id() == 0) return;
+        LOG.info("{} is node {}", self.settings.address(), self.id());
+        members = new Members(self, witness, term -> passOn(term, self.id(), -1));
+    }
+
+    NodeReport report() {
+        return new NodeReport(
+                self.entry(),
+                self.incarnation,
+                self.loop.nanoTime() - startedAtNs,
+                self.map().version(),
+                host.stats(),
+                Objects.requireNonNullElse(self.storage.trouble(), ""),
+                members == null ? List.of() : members.report());
+    }
+
+    void tick() {
+        long now = self.loop.nanoTime();
+        if (!self.charter().isNone()) beat();
+        if (heartbeats.isInTouch() || now - nextHelloNs < 0) return;
+        nextHelloNs = now + self.settings.directory().intervalNs(self.map().nodes().size());
+        List<String> seeds = self.settings.seeds();
+        if (self.charter().isNone() && self.formation.id() != 0) {
+            seeds.forEach(this::hello);
+            return;
+        }
+        hello(seeds.get((int) ((self.incarnation + hellos++) % seeds.size())));
+        // The seeds may all be gone, and the directory on nodes that this one's map doesn't put it on.
+        List<NodeEntry> peers = self.map().nodes();
+        if (!peers.isEmpty()) hello(peers.get(self.loop.random().nextInt(peers.size())).address());
+    }
+
+    private void beat() {
+        Group directory = members == null ? null : members.replication.group(Refs.DIRECTORY);
+        if (directory != null && directory.leaderNode() != self.id())
+            heartbeats.pointTo(directory.term(), directory.leaderNode());
+        long fingerprint = members == null ? 0 : members.fingerprint();
+        if (!heartbeats.isDue(fingerprint)) return;
+        heartbeats.sending(fingerprint);
+        Leadership leadership = leadership();
+        if (leadership == null) {
+            heartbeats.send(this::report);
+        } else {
+            leadership.heartbeat(report());
+            heard(leadership.term(), self.id());
+        }
+    }
+
+    private void heard(long term, int coordinator) {
+        heartbeats.heard(term, coordinator);
+        refusal = null;
+    }
+
+    private void hello(String address) {
+        if (!address.equals(self.settings.address())) hello(self.stamps.link(address));
+    }
+
+    private void hello(Link to) {
+        Writer out = Note.HELLO.begin();
+        self.entry().write(out);
+        to.send(out.i64(self.incarnation).i64(self.map().version()));
+    }
+
+    /** Takes a frame from a node whose cluster is not this one's. One of the two may just not know its cluster yet. */
+    void receiveStray(Message type, long cluster, Link from, Reader body) {
+        Note note = type == Message.MEMBERSHIP ? Note.read(body) : null;
+        if (cluster == 0) {
+            if (note == Note.HELLO) receive(note, from, body);
+        } else if (self.charter().isNone()) {
+            if (note == Note.WELCOME || note == Note.NEWS) receive(note, from, body);
+            else if (mayAnswerStray()) hello(from); // It knows this address, so this node has lost its disk.
+        } else if (note == Note.REFUSED) {
+            refused(body.string(), cluster);
+        } else if (note == Note.HELLO || note == Note.HEARTBEAT) {
+            LOG.debug("Refusing a node of cluster {}", cluster);
+            from.send(Note.REFUSED.begin().string(self.settings.address()));
+        }
+    }
+
+    private boolean mayAnswerStray() {
+        long now = self.loop.nanoTime();
+        if (now - nextStrayNs < 0) return false;
+        nextStrayNs = now + self.settings.directory().tickNs();
+        return true;
+    }
+
+    private void refused(String by, long cluster) {
+        if (refusal != null || heartbeats.isInTouch()) return;
+        refusal = "This node's data belongs to cluster " + self.map().cluster() + ", but the node at " + by
+                + " belongs to cluster " + cluster + " and refuses it. Check its seeds and its data directory.";
+        LOG.error("{}", refusal);
+    }
+
+    void receive(Note note, Link from, Reader body) {
+        switch (note) {
+            case HELLO -> greeted(from, NodeEntry.read(body), body.i64(), body.i64());
+            case UNFORMED -> {
+                // An answer to an earlier incarnation may be from before the cluster formed.
+                if (body.i64() == self.incarnation) unformed(NodeEntry.read(body), body.i64(), body.list(Reader::string));
+            }
+            case WELCOME -> learn(Charter.read(body));
+            case REFUSED -> {}
+            case HEARTBEAT -> heartbeat(from, NodeReport.read(body));
+            case HEARD -> heard(body.i64(), body.i32());
+            case NEWS -> news(body.i64(), body.i32(), Charter.read(body));
+            case SURVEY -> {
+                offerMap(from, body.i64());
+                Writer out = Note.REPORT.begin();
+                report().write(out);
+                from.send(out);
+            }
+            case REPORT -> survey.reported(NodeReport.read(body));
+        }
+    }
+
+    private void learn(Charter charter) {
+        self.learn(charter);
+        takeSeat();
+    }
+
+    private void greeted(Link from, NodeEntry node, long incarnation, long mapVersion) {
+        if (self.charter().isNone()) {
+            Writer out = Note.UNFORMED.begin().i64(incarnation);
+            self.entry().write(out);
+            from.send(out.i64(self.incarnation).list(self.settings.seeds(), (seed, to) -> to.string(seed)));
+        } else if (mapVersion > self.map().version()) {
+            hello(from);
+        } else {
+            offerMap(from, mapVersion);
+            if (node.id() == 0) survey.noteApplicant(node, incarnation);
+        }
+    }
+
+    private void unformed(NodeEntry seed, long incarnation, List<String> itsSeeds) {
+        if (!self.charter().isNone() || !self.formation.heard(seed, incarnation, itsSeeds)) return;
+        Placement directory = self.formation.directory();
+        if (directory == null) return;
+        self.takeSeedsId();
+        takeSeat();
+        Objects.requireNonNull(members).placeDirectory(directory);
+    }
+
+    private void offerMap(Link to, long itsVersion) {
+        if (itsVersion >= self.map().version()) return;
+        Writer out = Note.WELCOME.begin();
+        self.charter().write(out);
+        to.send(out);
+    }
+
+    private void heartbeat(Link from, NodeReport report) {
+        offerMap(from, report.mapVersion());
+        Leadership leadership = leadership();
+        if (leadership == null) {
+            redirect(from, Refs.DIRECTORY);
+        } else {
+            leadership.heartbeat(report);
+            from.send(Note.HEARD.begin().i64(leadership.term()).i32(self.id()));
+        }
+    }
+
+    /** R7: says who leads the group, as far as this node knows. A member knows best; for the rest, the routes do. */
+    void redirect(Link to, int id) {
+        Group group = members == null ? null : members.replication.group(id);
+        long term = group == null ? self.routes.term(id) : group.term();
+        int leader = group == null ? self.routes.leader(id) : group.leaderNode();
+        to.send(new Writer().begin(Message.REDIRECT, id).i64(term).i32(leader == self.id() ? 0 : leader));
+    }
+
+    private void news(long term, int coordinator, Charter charter) {
+        learn(charter);
+        heartbeats.pointTo(term, coordinator);
+        List<NodeEntry> nodes = self.map().nodes();
+        for (int place = 0; place < nodes.size(); place++) {
+            if (nodes.get(place).id() == self.id()) passOnOnce(term, coordinator, place);
+        }
+    }
+
+    private void passOnOnce(long term, int coordinator, int place) {
+        if (term <= passedOnTerm && self.map().version() <= passedOnVersion) return;
+        passedOnTerm = term;
+        passedOnVersion = self.map().version();
+        passOn(term, coordinator, place);
+    }
+
+    /**
+     * Sends the map to this place's children in a tree over the map's nodes, whose root, at -1, is the coordinator. A
+     * node that the tree fails to reach gets the map in answer to its next heartbeat.
+     */
+    private void passOn(long term, int coordinator, int place) {
+        List<NodeEntry> nodes = self.map().nodes();
+        int first = (place + 1) * FAN_OUT;
+        if (first >= nodes.size()) return;
+        Writer out = Note.NEWS.begin().i64(term).i32(coordinator);
+        self.charter().write(out);
+        for (int child = first; child < Math.min(first + FAN_OUT, nodes.size()); child++) {
+            if (nodes.get(child).id() == self.id()) passOnOnce(term, coordinator, child);
+            else self.stamps.link(nodes.get(child).address()).send(out);
+        }
+    }
+}

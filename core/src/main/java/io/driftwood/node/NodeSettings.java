@@ -1,0 +1,65 @@
+package io.driftwood.node;
+
+import io.driftwood.collector.CollectorSettings;
+import io.driftwood.directory.DirectorySettings;
+import io.driftwood.replication.ReplicationSettings;
+import io.driftwood.storage.StorageSettings;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * @param address where other nodes and programs reach this node. It is also its name: see journal/cluster-formation.md
+ * @param host a label shared by nodes that may fail together, such as those of one machine
+ * @param seeds nodes to ask for the cluster, spelt as they advertise themselves. A new cluster forms only when at least
+ *     three are listed, all are up, all list the same ones, and none has ever belonged to a cluster
+ * @param memoryLimitBytes how much the objects of all its members may take
+ */
+public record NodeSettings(
+        String address,
+        String host,
+        List<String> seeds,
+        long memoryLimitBytes,
+        DirectorySettings directory,
+        CollectorSettings collector,
+        ReplicationSettings replication,
+        StorageSettings storage) {
+
+    public NodeSettings {
+        if (address.isBlank() || host.isBlank()) throw new IllegalArgumentException("a node needs an address and a host");
+        if (seeds.isEmpty()) throw new IllegalArgumentException("a node needs the address of at least one seed");
+        if (memoryLimitBytes <= 0) throw new IllegalArgumentException("the memory limit must be positive");
+        // Seeds take their ids from this order, so it must not depend on how each was told. Shorter first puts 9 before 10.
+        seeds = seeds.stream()
+                .distinct()
+                .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+                .toList();
+    }
+
+    public static NodeSettings of(String address, String host, List<String> seeds, long memoryLimitBytes) {
+        return new NodeSettings(
+                address,
+                host,
+                seeds,
+                memoryLimitBytes,
+                DirectorySettings.DEFAULT,
+                CollectorSettings.DEFAULT,
+                ReplicationSettings.DEFAULT,
+                StorageSettings.DEFAULT);
+    }
+
+    public NodeSettings with(DirectorySettings next) {
+        return new NodeSettings(address, host, seeds, memoryLimitBytes, next, collector, replication, storage);
+    }
+
+    public NodeSettings with(CollectorSettings next) {
+        return new NodeSettings(address, host, seeds, memoryLimitBytes, directory, next, replication, storage);
+    }
+
+    public NodeSettings with(ReplicationSettings next) {
+        return new NodeSettings(address, host, seeds, memoryLimitBytes, directory, collector, next, storage);
+    }
+
+    public NodeSettings with(StorageSettings next) {
+        return new NodeSettings(address, host, seeds, memoryLimitBytes, directory, collector, replication, next);
+    }
+}
