@@ -5,6 +5,8 @@ import io.driftwood.replication.Identity;
 import io.driftwood.replication.Placement;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,23 +24,34 @@ final class Formation {
     private static final int LEAST_SEEDS = 3;
     private static final int DIRECTORY_MEMBERS = 5;
 
-    private record Seed(NodeEntry node, long incarnation, List<String> seeds) {}
+    /**
+     * A node's word that it has no map.
+     *
+     * @param blank whether it has none of the directory's log either
+     */
+    record Seed(NodeEntry node, long incarnation, boolean blank, List<String> seeds) {
+        void write(Writer out) {
+            node.write(out);
+            out.i64(incarnation).bool(blank).list(seeds, (seed, to) -> to.string(seed));
+        }
+
+        static Seed read(Reader in) {
+            return new Seed(NodeEntry.read(in), in.i64(), in.bool(), in.list(Reader::string));
+        }
+    }
 
     private final List<String> seeds;
     private final String address;
     private final Map<String, Seed> unformed = new HashMap<>();
 
-    Formation(NodeEntry self, long incarnation, List<String> seeds) {
-        this.seeds = seeds;
-        address = self.address();
-        heard(self, incarnation, seeds);
+    Formation(Seed self) {
+        seeds = self.seeds;
+        address = self.node.address();
+        heard(self);
     }
 
-    /** Takes a node's word that it has no map. Returns whether that is news. */
-    boolean heard(NodeEntry node, long incarnation, List<String> itsSeeds) {
-        if (!seeds.contains(node.address())) return false;
-        Seed seed = new Seed(node, incarnation, itsSeeds);
-        return !seed.equals(unformed.put(node.address(), seed));
+    void heard(Seed seed) {
+        if (seeds.contains(seed.node.address())) unformed.put(seed.node.address(), seed);
     }
 
     /** This node's id in a cluster that forms now, or 0 if it is not a seed. */
@@ -60,7 +73,11 @@ final class Formation {
         if (id() == 0 || seeds.size() < LEAST_SEEDS || !seeds.stream().allMatch(this::agrees)) return null;
         List<Identity> founders = new ArrayList<>();
         for (int node : founders()) founders.add(new Identity(node, seed(node).incarnation));
-        return Placement.of(founders(), 0, founders);
+        // Only the first seed writes the first entry, and only if nobody has one. Seeds that each wrote their own could
+        // name different incarnations, and so count different majorities. The others name just one founder, too few to
+        // start on, which tells replication that their empty disks are new and not lost.
+        boolean founds = id() == 1 && seeds.stream().map(unformed::get).allMatch(Seed::blank);
+        return Placement.of(founders(), 0, founds ? founders : founders.subList(0, 1));
     }
 
     private int[] founders() {

@@ -90,7 +90,7 @@ final class Members {
 
     private void place(ClusterMap map) {
         placed = map;
-        placeDirectory(placement(map.directoryGroup()));
+        replication.place(Refs.DIRECTORY, placement(map.directoryGroup()));
         for (ShardEntry shard : map.shards()) replication.place(shard.id(), placement(shard));
         for (MemberStatus member : replication.status()) {
             int id = member.group();
@@ -98,13 +98,6 @@ final class Members {
             if (id != Refs.DIRECTORY && id <= map.highestShard() && map.shard(id) == null)
                 replication.place(id, new Placement(List.of(), member.epoch(), List.of()));
         }
-    }
-
-    /** Each member is told that it should lead, so no leader hands over: a new coordinator costs a cycle (G7). */
-    void placeDirectory(Placement placement) {
-        List<Integer> nodes = new ArrayList<>(placement.nodes());
-        Collections.rotate(nodes, -Math.max(0, nodes.indexOf(self.id())));
-        replication.place(Refs.DIRECTORY, new Placement(nodes, placement.epoch(), placement.founders()));
     }
 
     private static Placement placement(ShardEntry group) {

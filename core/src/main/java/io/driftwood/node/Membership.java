@@ -165,7 +165,7 @@ final class Membership {
             case HELLO -> greeted(from, NodeEntry.read(body), body.i64(), body.i64());
             case UNFORMED -> {
                 // An answer to an earlier incarnation may be from before the cluster formed.
-                if (body.i64() == self.incarnation) unformed(NodeEntry.read(body), body.i64(), body.list(Reader::string));
+                if (body.i64() == self.incarnation) unformed(Formation.Seed.read(body));
             }
             case WELCOME -> learn(Charter.read(body));
             case REFUSED -> {}
@@ -190,8 +190,8 @@ final class Membership {
     private void greeted(Link from, NodeEntry node, long incarnation, long mapVersion) {
         if (self.charter().isNone()) {
             Writer out = Note.UNFORMED.begin().i64(incarnation);
-            self.entry().write(out);
-            from.send(out.i64(self.incarnation).list(self.settings.seeds(), (seed, to) -> to.string(seed)));
+            self.asSeed().write(out);
+            from.send(out);
         } else if (mapVersion > self.map().version()) {
             hello(from);
         } else {
@@ -200,13 +200,14 @@ final class Membership {
         }
     }
 
-    private void unformed(NodeEntry seed, long incarnation, List<String> itsSeeds) {
-        if (!self.charter().isNone() || !self.formation.heard(seed, incarnation, itsSeeds)) return;
+    private void unformed(Formation.Seed seed) {
+        if (!self.charter().isNone()) return;
+        self.formation.heard(seed);
         Placement directory = self.formation.directory();
         if (directory == null) return;
         self.takeSeedsId();
         takeSeat();
-        Objects.requireNonNull(members).placeDirectory(directory);
+        Objects.requireNonNull(members).replication.place(Refs.DIRECTORY, directory);
     }
 
     private void offerMap(Link to, long itsVersion) {

@@ -42,7 +42,7 @@ final class Self {
         stamps = new Stamps(network);
         routes = new Routes(stamps);
         incarnation = loop.random().nextLong(1, 1L << 53);
-        formation = new Formation(entry(), incarnation, settings.seeds());
+        formation = new Formation(asSeed());
         byte[] saved = storage.record(RECORD);
         if (saved != null) restore(Reader.of(saved));
     }
@@ -67,6 +67,11 @@ final class Self {
 
     NodeEntry entry() {
         return new NodeEntry(id, settings.address(), settings.host(), settings.memoryLimitBytes(), false);
+    }
+
+    Formation.Seed asSeed() {
+        boolean blank = storage.groups().stream().allMatch(log -> log.lastIndex() == 0);
+        return new Formation.Seed(entry(), incarnation, blank, settings.seeds());
     }
 
     Charter charter() {
