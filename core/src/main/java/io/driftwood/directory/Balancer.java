@@ -25,7 +25,8 @@ final class Balancer {
     }
 
     void balance() {
-        long hosts = layout.usable.stream().map(site -> site.entry.host()).distinct().count();
+        long hosts =
+                layout.usable.stream().map(site -> site.entry.host()).distinct().count();
         separate(layout.directory, hosts);
         for (Placed shard : layout.shards) separate(shard, hosts);
         evenMembers();
@@ -105,7 +106,8 @@ final class Balancer {
             for (Placed shard : site.shards) {
                 if (shard.home() != site || !shard.isAtRest()) continue;
                 for (Site member : shard.members) {
-                    if (member == site || member == start || reachedBy.putIfAbsent(member.id(), shard) != null) continue;
+                    if (member == site || member == start || reachedBy.putIfAbsent(member.id(), shard) != null)
+                        continue;
                     if (member.homes + 2 <= start.homes) return member;
                     queue.add(member);
                 }

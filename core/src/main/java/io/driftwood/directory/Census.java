@@ -27,7 +27,9 @@ public final class Census implements Observations {
     private boolean massSilence;
 
     private static final class Heard {
-        @Nullable NodeReport report;
+        @Nullable
+        NodeReport report;
+
         long atNs;
         long writableAtNs;
     }
@@ -73,7 +75,8 @@ public final class Census implements Observations {
         heard.atNs = clockNs.getAsLong();
         if (report.diskProblem().isEmpty()) heard.writableAtNs = heard.atNs;
         for (Member member : report.members())
-            groups.computeIfAbsent(member.status().group(), group -> new ArrayList<>()).add(member);
+            groups.computeIfAbsent(member.status().group(), group -> new ArrayList<>())
+                    .add(member);
     }
 
     private void unlist(Heard heard) {
@@ -90,7 +93,8 @@ public final class Census implements Observations {
         for (ShardEntry shard : map.shards()) {
             for (int node : shard.nodes()) holders.set(node);
         }
-        long silent = holders.stream().filter(node -> silentNs(node) >= silentAfterNs).count();
+        long silent =
+                holders.stream().filter(node -> silentNs(node) >= silentAfterNs).count();
         massSilence = silent > Math.max(2, holders.cardinality() / 4);
     }
 
@@ -102,7 +106,8 @@ public final class Census implements Observations {
         return settings.graceNs() * (massSilence ? MASS_PATIENCE : 1);
     }
 
-    @Nullable NodeReport report(int node) {
+    @Nullable
+    NodeReport report(int node) {
         Heard heard = nodes.get(node);
         return heard == null ? null : heard.report;
     }
@@ -129,7 +134,8 @@ public final class Census implements Observations {
     }
 
     /** The member that leads, unless its node is silent or another member has seen a later term's leader. */
-    @Nullable Member leader(ShardEntry group) {
+    @Nullable
+    Member leader(ShardEntry group) {
         Member leader = null;
         for (Member member : members(group.id())) {
             if (member.status().role() != Role.LEADER || member.status().epoch() < group.epoch()) continue;
@@ -180,12 +186,14 @@ public final class Census implements Observations {
     public int[] voters(ShardEntry group) {
         Member leader = leader(group);
         int[] voters = new int[leader == null ? 0 : leader.status().voters().size()];
-        for (int i = 0; leader != null && i < voters.length; i++) voters[i] = leader.status().voters().get(i);
+        for (int i = 0; leader != null && i < voters.length; i++)
+            voters[i] = leader.status().voters().get(i);
         return voters;
     }
 
     /** The member whose counts to believe: the one that has applied the most. */
-    @Nullable Member furthest(int group) {
+    @Nullable
+    Member furthest(int group) {
         Member furthest = null;
         for (Member member : members(group)) {
             if (furthest == null || isFurther(member, furthest)) furthest = member;
@@ -194,7 +202,8 @@ public final class Census implements Observations {
     }
 
     private static boolean isFurther(Member one, Member other) {
-        if (one.status().epoch() != other.status().epoch()) return one.status().epoch() > other.status().epoch();
+        if (one.status().epoch() != other.status().epoch())
+            return one.status().epoch() > other.status().epoch();
         return one.status().appliedIndex() > other.status().appliedIndex();
     }
 

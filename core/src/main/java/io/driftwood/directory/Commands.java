@@ -47,7 +47,8 @@ final class Commands {
                 .filter(other -> census.liveness(other.id()) != Liveness.DEAD)
                 .count();
         if (draining && others < Layout.MEMBERS) {
-            ask.refuse("Draining node " + node.id() + " would leave " + others + " nodes for three copies. Add one first.");
+            ask.refuse("Draining node " + node.id() + " would leave " + others
+                    + " nodes for three copies. Add one first.");
             return;
         }
         String answer = draining
@@ -76,7 +77,8 @@ final class Commands {
         // Checked within the edit, because the map that it is applied to may be newer than the one here.
         UnaryOperator<ClusterMap> forget = map -> census.isNeeded(id, map)
                 ? map
-                : map.withNodes(map.nodes().stream().filter(other -> other.id() != id).toList(), map.highestNode());
+                : map.withNodes(
+                        map.nodes().stream().filter(other -> other.id() != id).toList(), map.highestNode());
         edit(ask, forget, () -> {
             if (ledger.map().node(id) == null) ask.say("Node " + id + " is forgotten.");
             else ask.refuse("Node " + id + " still has members. Drain it, or wait until they have been replaced.");

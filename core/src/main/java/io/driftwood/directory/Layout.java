@@ -130,7 +130,8 @@ final class Layout {
         ShardEntry toEntry() {
             int[] nodes = new int[members.size()];
             for (int i = 0; i < nodes.length; i++) nodes[i] = members.get(i).id();
-            if (fresh) founders = members.stream().mapToLong(site -> site.incarnation).toArray();
+            if (fresh)
+                founders = members.stream().mapToLong(site -> site.incarnation).toArray();
             return new ShardEntry(id, nodes, open, limitBytes, epoch, founders);
         }
     }

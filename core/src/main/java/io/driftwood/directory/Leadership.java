@@ -81,10 +81,14 @@ public final class Leadership {
         Charter known = seat.charter();
         // A forced recovery has reached this member and not yet this node's map, or the other way round.
         if (known.map().directoryGroup().epoch() != group.epoch()) return;
-        if (known.isNone()) adopt(seat.draftCharter());
-        else if (known.map().version() > ledger.map().version())
+        if (known.isNone()) {
+            Charter first = seat.draftCharter();
+            if (first != null) adopt(first);
+        } else if (known.map().version() > ledger.map().version()) {
             adopt(new Charter(known.secret(), Recovery.resume(known.map())));
-        else serve();
+        } else {
+            serve();
+        }
     }
 
     private void adopt(Charter charter) {
@@ -131,7 +135,8 @@ public final class Leadership {
             case PROGRAMS -> ask.answer(out -> out.list(leases.list(), ClusterStatus.Program::write));
             case COLLECT -> {
                 coordinator().hurry();
-                ask.say("A cycle will start soon. The latest to begin was number " + ledger.cycles().begun() + ".");
+                ask.say("A cycle will start soon. The latest to begin was number "
+                        + ledger.cycles().begun() + ".");
             }
             case EVICT -> commands.evict(ask);
             case DRAIN -> commands.drain(ask, true);
@@ -196,7 +201,9 @@ public final class Leadership {
 
         @Override
         public void beginCycle(Horizon horizon, LongConsumer begun) {
-            proposals.commit(new Change.BeginCycle(horizon), () -> begun.accept(ledger.cycles().begun()));
+            proposals.commit(
+                    new Change.BeginCycle(horizon),
+                    () -> begun.accept(ledger.cycles().begun()));
         }
 
         @Override

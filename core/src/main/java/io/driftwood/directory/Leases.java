@@ -38,7 +38,9 @@ final class Leases {
         long handles;
         boolean ending;
         Runnable evicted = () -> {};
-        @Nullable Link link;
+
+        @Nullable
+        Link link;
     }
 
     /** @param clockNs 0 when the term began */
@@ -58,10 +60,11 @@ final class Leases {
             welcome(from, nonce);
         } else if (joining.size() < MAX_JOINING && joining.add(nonce)) {
             name = name.substring(0, Math.min(name.length(), Programs.MAX_NAME_CHARS));
-            proposals.commit(new Change.Join(nonce, name, leaseMs == 0 ? seat.settings().leaseMs() : leaseMs), () -> {
-                joining.remove(nonce);
-                welcome(from, nonce);
-            });
+            proposals.commit(
+                    new Change.Join(nonce, name, leaseMs == 0 ? seat.settings().leaseMs() : leaseMs), () -> {
+                        joining.remove(nonce);
+                        welcome(from, nonce);
+                    });
         }
     }
 

@@ -156,7 +156,8 @@ final class MapEditor {
         return id > 0 && id <= highest && nodes.stream().noneMatch(node -> node.id() == id) ? id : 0;
     }
 
-    @Nullable NodeEntry find(String idOrAddress) {
+    @Nullable
+    NodeEntry find(String idOrAddress) {
         return idOrAddress.matches("\\d{1,9}")
                 ? ledger.map().node(Integer.parseInt(idOrAddress))
                 : byAddress.get(idOrAddress);

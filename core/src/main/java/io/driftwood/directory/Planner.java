@@ -112,8 +112,7 @@ final class Planner {
         Site stuck = repair(directory);
         // After a power cut a group waits for all its members (R4), so a dead one is worse than none.
         boolean nobodyElse = directory.members.containsAll(layout.usable);
-        if (stuck != null && nobodyElse && directory.members.size() > Layout.MEMBERS)
-            layout.remove(directory, stuck);
+        if (stuck != null && nobodyElse && directory.members.size() > Layout.MEMBERS) layout.remove(directory, stuck);
     }
 
     private void growDirectory() {

@@ -49,7 +49,9 @@ final class Problems {
     void ofCycle(CycleStatus cycle, List<ClusterStatus.Program> programs) {
         String waiting = parties(cycle.waitingForShards(), cycle.waitingForPrograms());
         // Marking a large heap takes a while with nothing wrong.
-        if (cycle.phaseMs() >= SLOW_PHASE_MS && !waiting.isEmpty() && !cycle.phase().matches("IDLE|MARK|SWEEP")) {
+        if (cycle.phaseMs() >= SLOW_PHASE_MS
+                && !waiting.isEmpty()
+                && !cycle.phase().matches("IDLE|MARK|SWEEP")) {
             add("Cycle " + cycle.cycle() + " has waited " + Words.duration(cycle.phaseMs()) + " in " + cycle.phase()
                     + " for " + waiting + ".");
         }
@@ -111,7 +113,9 @@ final class Problems {
                     ? " has not been heard from."
                     : " has been silent for " + Words.duration(node.silentMs()) + ".";
             boolean replaced = node.state() == NodeState.DEAD && !census.isNeeded(node.id(), map);
-            add(name + since + (replaced ? " It holds nothing now: 'driftwood forget " + node.id() + "' unlists it." : ""));
+            add(name
+                    + since
+                    + (replaced ? " It holds nothing now: 'driftwood forget " + node.id() + "' unlists it." : ""));
         } else if (report != null && !report.diskProblem().isEmpty()) {
             add(name + " acknowledges nothing, because it can't write: " + report.diskProblem());
         }
@@ -130,7 +134,9 @@ final class Problems {
         for (Member member : census.members(group.id())) {
             NodeReport report = census.report(member.node());
             boolean told = report == null || !report.diskProblem().isEmpty();
-            if (!told && census.isHeard(member.node()) && !member.status().problem().isEmpty())
+            if (!told
+                    && census.isHeard(member.node())
+                    && !member.status().problem().isEmpty())
                 add(name + " on node " + member.node() + ": " + member.status().problem());
         }
     }
@@ -148,11 +154,19 @@ final class Problems {
         for (ClusterStatus.Node node : nodes) hostOf.put(node.id(), node.host());
         int[] sharing = groups.stream()
                 .filter(group -> group.id() != 0)
-                .filter(group -> Arrays.stream(group.nodes()).mapToObj(hostOf::get).distinct().count() < group.nodes().length)
+                .filter(group -> Arrays.stream(group.nodes())
+                                .mapToObj(hostOf::get)
+                                .distinct()
+                                .count()
+                        < group.nodes().length)
                 .mapToInt(ClusterStatus.Group::id)
                 .toArray();
         if (sharing.length == 0) return;
-        long hosts = nodes.stream().filter(node -> node.state() == NodeState.UP).map(ClusterStatus.Node::host).distinct().count();
+        long hosts = nodes.stream()
+                .filter(node -> node.state() == NodeState.UP)
+                .map(ClusterStatus.Node::host)
+                .distinct()
+                .count();
         add("Members share a host in " + Words.list("shard", sharing) + ", so losing that host could lose data."
                 + (hosts < Layout.MEMBERS ? " Three hosts are needed, and the cluster has " + hosts + "." : ""));
     }

@@ -64,7 +64,8 @@ final class Programs {
         return highest;
     }
 
-    @Nullable Entry live(int id) {
+    @Nullable
+    Entry live(int id) {
         return live.get(id);
     }
 
@@ -74,12 +75,14 @@ final class Programs {
     }
 
     /** The program that joined with this nonce, which may have expired since. */
-    @Nullable Entry joinedWith(long nonce) {
+    @Nullable
+    Entry joinedWith(long nonce) {
         return byNonce.get(nonce);
     }
 
     Fence fence() {
-        if (fence == null) fence = new Fence(highest, live.keySet().stream().mapToInt(id -> id).toArray());
+        if (fence == null)
+            fence = new Fence(highest, live.keySet().stream().mapToInt(id -> id).toArray());
         return fence;
     }
 

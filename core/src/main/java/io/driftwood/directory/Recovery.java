@@ -52,11 +52,13 @@ public final class Recovery {
 
     /** The members that are up and have some of the group's log, the best first. */
     private static List<Member> survivors(ShardEntry group, Census census) {
-        Comparator<Member> best = Comparator.<Member>comparingLong(member -> member.status().term())
+        Comparator<Member> best = Comparator.<Member>comparingLong(
+                        member -> member.status().term())
                 .thenComparingLong(member -> member.status().lastIndex())
                 .thenComparingInt(member -> -member.node());
         return census.members(group.id()).stream()
-                .filter(member -> census.liveness(member.node()) == Liveness.UP && member.status().lastIndex() > 0)
+                .filter(member -> census.liveness(member.node()) == Liveness.UP
+                        && member.status().lastIndex() > 0)
                 .sorted(best.reversed())
                 .toList();
     }
@@ -71,7 +73,10 @@ public final class Recovery {
                         site -> chosen.stream().anyMatch(other -> other.host == site.host))
                 .thenComparingInt(Site::load);
         while (chosen.size() < Layout.MEMBERS) {
-            Site next = layout.usable.stream().filter(site -> !chosen.contains(site)).min(best).orElse(null);
+            Site next = layout.usable.stream()
+                    .filter(site -> !chosen.contains(site))
+                    .min(best)
+                    .orElse(null);
             if (next == null) break;
             chosen.add(next);
         }
@@ -81,8 +86,10 @@ public final class Recovery {
     private static @Nullable String objection(ShardEntry group, Census census, List<Member> survivors, int[] nodes) {
         if (!census.isComplete()) return "can't be judged until every node has had time to report. Try again.";
         if (census.leader(group) != null) return "has a leader, so it needs no recovery.";
-        if (isComingBack(group, census, survivors)) return "has all the nodes that it needs, and is recovering by itself.";
-        if (group.epoch() >= Placement.MAX_EPOCH) return "has been forced " + group.epoch() + " times, which is the limit.";
+        if (isComingBack(group, census, survivors))
+            return "has all the nodes that it needs, and is recovering by itself.";
+        if (group.epoch() >= Placement.MAX_EPOCH)
+            return "has been forced " + group.epoch() + " times, which is the limit.";
         if (nodes.length < 2) return "needs at least two nodes that are up. Start another.";
         return null;
     }
@@ -146,7 +153,8 @@ public final class Recovery {
     static ClusterMap resume(ClusterMap map) {
         // A lost map may have opened a shard that this one shows as opening. Giving it up would lose its objects.
         List<ShardEntry> shards = map.shards().stream()
-                .map(shard -> shard.open() ? shard : new ShardEntry(shard.id(), shard.nodes(), true, shard.limitBytes()))
+                .map(shard ->
+                        shard.open() ? shard : new ShardEntry(shard.id(), shard.nodes(), true, shard.limitBytes()))
                 .toList();
         return map.withShards(shards, Math.min(Refs.MAX_SHARD, map.highestShard() + LOST_SHARD_IDS))
                 .withVersion(map.version() + 1);

@@ -3,6 +3,7 @@ package io.driftwood.directory;
 import io.driftwood.cycle.Coordinator;
 import io.driftwood.cycle.Registry;
 import io.driftwood.platform.Loop;
+import org.jspecify.annotations.Nullable;
 
 /** The node that a member of the directory sits on, as that member sees it. */
 public interface Seat {
@@ -15,8 +16,8 @@ public interface Seat {
     /** The latest that this node has learned, from anyone. */
     Charter charter();
 
-    /** A charter for a new cluster of the seeds, with an id and a secret drawn now. */
-    Charter draftCharter();
+    /** A charter for a new cluster of the seeds, with an id and a secret drawn now. Null if it is too soon for one. */
+    @Nullable Charter draftCharter();
 
     /** Tells the node of a committed map. */
     void learn(Charter charter);

@@ -38,7 +38,8 @@ public final class StatusWriter {
             List<ClusterStatus.Program> programs,
             BooleanSupplier plannerIsDone) {
         List<ClusterStatus.Node> nodes = map.nodes().stream().map(this::node).toList();
-        List<ClusterStatus.Group> shards = map.shards().stream().map(this::group).toList();
+        List<ClusterStatus.Group> shards =
+                map.shards().stream().map(this::group).toList();
         ClusterStatus.Group directory = group(map.directoryGroup());
         boolean ready = map.rootShard() != 0 && shards.stream().allMatch(shard -> shard.open() && shard.leader() != 0);
         boolean settled = ready
@@ -70,7 +71,8 @@ public final class StatusWriter {
     /** What a node has found by asking the others itself. */
     public ClusterStatus bySurvey(List<String> ownProblems) {
         List<ClusterStatus.Node> nodes = map.nodes().stream().map(this::node).toList();
-        List<ClusterStatus.Group> shards = map.shards().stream().map(this::group).toList();
+        List<ClusterStatus.Group> shards =
+                map.shards().stream().map(this::group).toList();
         Problems problems = new Problems(map, census);
         ownProblems.forEach(problems::add);
         problems.ofPlacement(nodes, group(map.directoryGroup()), shards);
@@ -113,7 +115,8 @@ public final class StatusWriter {
     private boolean isEveryShardAtRest(List<ClusterStatus.Group> shards) {
         for (int i = 0; i < shards.size(); i++) {
             ClusterStatus.Group shard = shards.get(i);
-            if (shard.leader() != shard.nodes()[0] || !isAtRest(shard, map.shards().get(i))) return false;
+            if (shard.leader() != shard.nodes()[0]
+                    || !isAtRest(shard, map.shards().get(i))) return false;
         }
         return true;
     }
@@ -131,7 +134,8 @@ public final class StatusWriter {
         else if (census.isHeard(id)) state = node.draining() ? NodeState.DRAINING : NodeState.UP;
         else state = census.liveness(id) == Liveness.DEAD ? NodeState.DEAD : NodeState.SILENT;
         NodeReport report = census.report(id);
-        return node(node, state, report != null ? report : new NodeReport(node, 0, 0, 0, ProcessStats.NONE, "", List.of()));
+        return node(
+                node, state, report != null ? report : new NodeReport(node, 0, 0, 0, ProcessStats.NONE, "", List.of()));
     }
 
     private ClusterStatus.Node node(NodeEntry node, NodeState state, NodeReport report) {

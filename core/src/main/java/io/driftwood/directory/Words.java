@@ -29,8 +29,13 @@ public final class Words {
 
     /** As "shard 4", "shards 4, 7" or "shards 1, 2, ... and 12 more". */
     static String list(String noun, int[] ids) {
-        String listed = Arrays.stream(ids).limit(MOST_LISTED).mapToObj(Integer::toString).collect(Collectors.joining(", "));
-        return noun + (ids.length == 1 ? " " : "s ") + listed
+        String listed = Arrays.stream(ids)
+                .limit(MOST_LISTED)
+                .mapToObj(Integer::toString)
+                .collect(Collectors.joining(", "));
+        return noun
+                + (ids.length == 1 ? " " : "s ")
+                + listed
                 + (ids.length > MOST_LISTED ? " and " + (ids.length - MOST_LISTED) + " more" : "");
     }
 

@@ -59,7 +59,8 @@ final class Formation {
         return seeds.indexOf(address) + 1;
     }
 
-    @Nullable String addressOf(int node) {
+    @Nullable
+    String addressOf(int node) {
         return node >= 1 && node <= seeds.size() ? seeds.get(node - 1) : null;
     }
 
@@ -69,7 +70,8 @@ final class Formation {
     }
 
     /** Where the directory starts, or null if a cluster may not form (yet). */
-    @Nullable Placement directory() {
+    @Nullable
+    Placement directory() {
         if (id() == 0 || seeds.size() < LEAST_SEEDS || !seeds.stream().allMatch(this::agrees)) return null;
         List<Identity> founders = new ArrayList<>();
         for (int node : founders()) founders.add(new Identity(node, seed(node).incarnation));
@@ -108,7 +110,8 @@ final class Formation {
             if (id() != 0 && heard != null && !agrees(seed))
                 return "No cluster can form: seed " + seed + " lists the seeds " + heard.seeds + ", not " + seeds + ".";
         }
-        List<String> silent = seeds.stream().filter(seed -> !unformed.containsKey(seed)).toList();
+        List<String> silent =
+                seeds.stream().filter(seed -> !unformed.containsKey(seed)).toList();
         String start = "This node has not found a cluster. ";
         if (!silent.isEmpty())
             return start + "It has no answer from the seeds " + silent + ", which must advertise just those addresses.";

@@ -24,7 +24,6 @@ import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -55,20 +54,24 @@ final class Members {
                 settings.replication());
     }
 
-    @Nullable Shard shard(int id) {
+    @Nullable
+    Shard shard(int id) {
         return replication.machine(id) instanceof Shard shard ? shard : null;
     }
 
-    @Nullable Shard ledShard(int id) {
+    @Nullable
+    Shard ledShard(int id) {
         Group group = replication.group(id);
         return group != null && group.isLeading() ? shard(id) : null;
     }
 
-    @Nullable Directory directory() {
+    @Nullable
+    Directory directory() {
         return replication.machine(Refs.DIRECTORY) instanceof Directory directory ? directory : null;
     }
 
-    @Nullable Leadership leadership() {
+    @Nullable
+    Leadership leadership() {
         Directory directory = directory();
         return directory == null ? null : directory.leadership();
     }
@@ -111,7 +114,8 @@ final class Members {
         List<NodeReport.Member> members = new ArrayList<>();
         for (MemberStatus status : replication.status()) {
             Shard shard = shard(status.group());
-            members.add(new NodeReport.Member(self.id(), status, shard == null ? ClusterStatus.Member.NO_STATS : shard.stats()));
+            members.add(new NodeReport.Member(
+                    self.id(), status, shard == null ? ClusterStatus.Member.NO_STATS : shard.stats()));
         }
         return members;
     }
@@ -172,8 +176,10 @@ final class Members {
         }
 
         @Override
-        public Charter draftCharter() {
-            return self.formation.draft(self.loop.random());
+        public @Nullable Charter draftCharter() {
+            // Once there is a map, a founder with no log counts as one that has lost it (R4). So all must have it first.
+            MemberStatus status = replication.status(Refs.DIRECTORY);
+            return status != null && status.settled() ? self.formation.draft(self.loop.random()) : null;
         }
 
         @Override

@@ -53,16 +53,19 @@ final class Membership {
     }
 
     /** Null until this node has an id. */
-    @Nullable Members members() {
+    @Nullable
+    Members members() {
         return members;
     }
 
-    @Nullable Leadership leadership() {
+    @Nullable
+    Leadership leadership() {
         return members == null ? null : members.leadership();
     }
 
     /** Why a node of another cluster turned this one away, if this one has found no coordinator of its own since. */
-    @Nullable String refusal() {
+    @Nullable
+    String refusal() {
         return refusal;
     }
 
@@ -87,7 +90,8 @@ final class Membership {
         long now = self.loop.nanoTime();
         if (!self.charter().isNone()) beat();
         if (heartbeats.isInTouch() || now - nextHelloNs < 0) return;
-        nextHelloNs = now + self.settings.directory().intervalNs(self.map().nodes().size());
+        nextHelloNs =
+                now + self.settings.directory().intervalNs(self.map().nodes().size());
         List<String> seeds = self.settings.seeds();
         if (self.charter().isNone() && self.formation.id() != 0) {
             seeds.forEach(this::hello);
@@ -96,7 +100,8 @@ final class Membership {
         hello(seeds.get((int) ((self.incarnation + hellos++) % seeds.size())));
         // The seeds may all be gone, and the directory on nodes that this one's map doesn't put it on.
         List<NodeEntry> peers = self.map().nodes();
-        if (!peers.isEmpty()) hello(peers.get(self.loop.random().nextInt(peers.size())).address());
+        if (!peers.isEmpty())
+            hello(peers.get(self.loop.random().nextInt(peers.size())).address());
     }
 
     private void beat() {

@@ -119,8 +119,8 @@ public final class Node implements Actor {
     private void ask(Ask ask, @Nullable Leadership leadership) {
         boolean needsNoCoordinator =
                 ask.verb() == Verb.STATUS || (ask.verb() == Verb.RECOVER && ask.number() == Refs.DIRECTORY);
-        if (ask.verb() == Verb.NODE_STATUS || (ask.verb() == Verb.STATUS && self.charter().isNone()))
-            ask.answer(localStatus()::write);
+        if (ask.verb() == Verb.NODE_STATUS
+                || (ask.verb() == Verb.STATUS && self.charter().isNone())) ask.answer(localStatus()::write);
         else if (leadership != null) leadership.ask(ask);
         else if (needsNoCoordinator && !self.charter().isNone() && !membership.heartbeats.isInTouch())
             membership.survey.ask(ask);

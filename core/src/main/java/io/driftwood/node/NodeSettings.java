@@ -25,10 +25,12 @@ public record NodeSettings(
         StorageSettings storage) {
 
     public NodeSettings {
-        if (address.isBlank() || host.isBlank()) throw new IllegalArgumentException("a node needs an address and a host");
+        if (address.isBlank() || host.isBlank())
+            throw new IllegalArgumentException("a node needs an address and a host");
         if (seeds.isEmpty()) throw new IllegalArgumentException("a node needs the address of at least one seed");
         if (memoryLimitBytes <= 0) throw new IllegalArgumentException("the memory limit must be positive");
-        // Seeds take their ids from this order, so it must not depend on how each was told. Shorter first puts 9 before 10.
+        // Seeds take their ids from this order, so it must not depend on how each was told. Shorter first puts 9 before
+        // 10.
         seeds = seeds.stream()
                 .distinct()
                 .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))

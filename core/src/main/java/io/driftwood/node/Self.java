@@ -83,12 +83,14 @@ final class Self {
     }
 
     /** Null until it has a charter. */
-    @Nullable ProgramKeys keys() {
+    @Nullable
+    ProgramKeys keys() {
         return keys;
     }
 
     /** Why it has stopped following the map, or null. */
-    @Nullable String fault() {
+    @Nullable
+    String fault() {
         return fault;
     }
 
@@ -105,7 +107,8 @@ final class Self {
             take(next);
         } else {
             // It was forgotten, lost its disk, and then took its old id from a seed whose map was out of date.
-            fault = "This node runs as node " + id + ", but the cluster now lists it as node " + listed.id() + ". Restart it.";
+            fault = "This node runs as node " + id + ", but the cluster now lists it as node " + listed.id()
+                    + ". Restart it.";
             LOG.error("{}", fault);
         }
     }
@@ -128,7 +131,8 @@ final class Self {
         to.send(mapFrame);
     }
 
-    @Nullable Link linkTo(int node) {
+    @Nullable
+    Link linkTo(int node) {
         if (!charter.isNone()) return routes.toNode(node);
         String seed = formation.addressOf(node);
         return seed == null ? null : stamps.link(seed);

@@ -16,8 +16,8 @@ final class Stamps implements Network {
     private static final int BYTES = Long.BYTES;
 
     private final Network network;
-    private final Map<Link, Stamped> incoming = new IdentityHashMap<>();
-    private final Map<Link, Stamped> outgoing = new IdentityHashMap<>();
+    private final IdentityHashMap<Link, Stamped> incoming = new IdentityHashMap<>();
+    private final IdentityHashMap<Link, Stamped> outgoing = new IdentityHashMap<>();
     private long cluster;
 
     Stamps(Network network) {

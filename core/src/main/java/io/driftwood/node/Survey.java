@@ -60,7 +60,8 @@ final class Survey {
     }
 
     void reported(NodeReport report) {
-        if (!waiting.isEmpty() && report.node().id() != 0) reports.put(report.node().id(), report);
+        if (!waiting.isEmpty() && report.node().id() != 0)
+            reports.put(report.node().id(), report);
     }
 
     private void tick(int ticks) {
@@ -74,7 +75,8 @@ final class Survey {
         for (int i = 0; i < Math.min(nodes.size(), ASKED_EACH_TICK); i++) {
             nextToAsk = (nextToAsk + 1) % nodes.size();
             NodeEntry node = nodes.get(nextToAsk);
-            if (!reports.containsKey(node.id())) self.stamps.link(node.address()).send(out);
+            if (!reports.containsKey(node.id()))
+                self.stamps.link(node.address()).send(out);
         }
         self.loop.schedule(self.settings.directory().tickNs(), () -> tick(ticks + 1));
     }
@@ -107,7 +109,8 @@ final class Survey {
         self.charter().write(out);
         for (int node : plan.group().nodes()) {
             NodeEntry entry = map.node(node);
-            if (entry != null && node != self.id()) self.stamps.link(entry.address()).send(out);
+            if (entry != null && node != self.id())
+                self.stamps.link(entry.address()).send(out);
         }
         ask.say(plan.account());
     }
@@ -115,7 +118,8 @@ final class Survey {
     private ClusterMap withApplicants(ClusterMap map) {
         List<NodeEntry> nodes = new ArrayList<>(map.nodes());
         int highest = map.highestNode();
-        long freshNs = self.settings.directory().silenceNs(nodes.size()) * self.settings.seeds().size();
+        long freshNs = self.settings.directory().silenceNs(nodes.size())
+                * self.settings.seeds().size();
         for (Applicant applicant : applicants.values()) {
             NodeEntry node = applicant.node;
             if (self.loop.nanoTime() - applicant.heardAtNs > freshNs || map.nodeAt(node.address()) != null) continue;

@@ -28,7 +28,15 @@ public record ClusterMap(
     /** The map of a cluster that has never lost a node or a shard. */
     public ClusterMap(
             long cluster, long version, List<NodeEntry> nodes, int[] directory, List<ShardEntry> shards, int root) {
-        this(cluster, version, nodes, new ShardEntry(Refs.DIRECTORY, directory, true, 0), shards, root, nodes.size(), shards.size());
+        this(
+                cluster,
+                version,
+                nodes,
+                new ShardEntry(Refs.DIRECTORY, directory, true, 0),
+                shards,
+                root,
+                nodes.size(),
+                shards.size());
     }
 
     /**
@@ -88,7 +96,10 @@ public record ClusterMap(
     }
 
     public @Nullable NodeEntry nodeAt(String address) {
-        return nodes.stream().filter(node -> node.address.equals(address)).findFirst().orElse(null);
+        return nodes.stream()
+                .filter(node -> node.address.equals(address))
+                .findFirst()
+                .orElse(null);
     }
 
     public @Nullable ShardEntry shard(int id) {
@@ -112,7 +123,11 @@ public record ClusterMap(
     public ClusterMap withShards(List<ShardEntry> next, int highest) {
         int root = rootShard != 0
                 ? rootShard
-                : next.stream().filter(ShardEntry::open).mapToInt(ShardEntry::id).findFirst().orElse(0);
+                : next.stream()
+                        .filter(ShardEntry::open)
+                        .mapToInt(ShardEntry::id)
+                        .findFirst()
+                        .orElse(0);
         return new ClusterMap(cluster, version, nodes, directoryGroup, List.copyOf(next), root, highestNode, highest);
     }
 

@@ -1,0 +1,107 @@
+package io.driftwood.node;
+
+import static io.driftwood.node.TestCluster.MS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.platform.Link.Role;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Verb;
+import io.driftwood.wire.Writer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ProgramsTest {
+    record Joined(int id, long key) {
+        Writer frame(Message type) {
+            return new Writer().begin(type, 0).i32(id).i64(key).i64(0);
+        }
+    }
+
+    static Joined join(TestCluster cluster, long nonce, long leaseMs) {
+        Writer frame = new Writer().begin(Message.JOIN, 0).i64(nonce).string("test").i64(leaseMs);
+        Reader joined = cluster.call(cluster.coordinator(), Role.PROGRAM, frame, Message.JOINED);
+        assertEquals(nonce, joined.i64());
+        return new Joined(joined.i32(), joined.i64());
+    }
+
+    private static void expect(TestCluster cluster, Writer frame, Message reply) {
+        cluster.call(cluster.coordinator(), Role.PROGRAM, frame, reply);
+    }
+
+    @Test
+    void aRepeatedJoinIsTheSameProgramEvenAfterItHasLeft() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            Joined first = join(cluster, 77, 0);
+            assertEquals(1, first.id);
+            assertEquals(2, join(cluster, 78, 0).id);
+            cluster.kill(cluster.coordinator());
+            assertEquals(first, join(cluster, 77, 0));
+            expect(cluster, first.frame(Message.LEAVE), Message.EXPIRED);
+            assertEquals(first, join(cluster, 77, 0));
+            assertEquals(List.of(2), cluster.status().programs().stream().map(ClusterStatus.Program::id).toList());
+        }
+    }
+
+    @Test
+    void aSilentProgramExpiresUnlessItsLeaseIsNever() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            Joined brief = join(cluster, 1, 2000);
+            Joined lasting = join(cluster, 2, -1);
+            cluster.run(1500 * MS);
+            expect(cluster, brief.frame(Message.RENEW), Message.RENEWED);
+            cluster.run(2200 * MS);
+            expect(cluster, brief.frame(Message.RENEW), Message.EXPIRED);
+            expect(cluster, lasting.frame(Message.RENEW), Message.RENEWED);
+            assertTrue(cluster.command(Verb.EVICT, "2").ok());
+            expect(cluster, lasting.frame(Message.RENEW), Message.EXPIRED);
+        }
+    }
+
+    @Test
+    void nobodyExpiresForTheClustersOwnPause() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            Joined program = join(cluster, 1, 3000);
+            TestCluster.SEEDS.forEach(address -> cluster.pause(address, 60_000 * MS));
+            cluster.run(61_000 * MS);
+            expect(cluster, program.frame(Message.RENEW), Message.RENEWED);
+        }
+    }
+
+    @Test
+    void aProgramCannotSpeakAsAnotherOrAsANode() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            Joined program = join(cluster, 1, 0);
+            Joined forged = new Joined(join(cluster, 2, 0).id, program.key);
+            for (Writer frame : List.of(forged.frame(Message.LEAVE), program.frame(Message.MEMBERSHIP))) {
+                cluster.send("n2", Role.PROGRAM, frame);
+                assertThrows(MalformedException.class, () -> cluster.run(10 * MS));
+            }
+        }
+    }
+
+    @Test
+    void randomFramesHarmNoNode() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            Joined program = join(cluster, 1, 0);
+            for (int i = 0; i < 20_000; i++) {
+                Writer frame = new Writer().u8(cluster.random.nextInt(Message.values().length + 1));
+                frame.u16(cluster.random.nextBoolean() ? cluster.random.nextInt(5) : cluster.random.nextInt());
+                if (cluster.random.nextBoolean()) frame.i32(program.id).i64(program.key);
+                for (int left = cluster.random.nextInt(40); left > 0; left--)
+                    frame.u8(cluster.random.nextBoolean() ? 0 : cluster.random.nextInt());
+                cluster.send("n" + cluster.random.nextInt(1, 4), Role.values()[cluster.random.nextInt(3)], frame);
+                try {
+                    cluster.run(MS);
+                } catch (MalformedException _) {
+                    // The loop would close the link.
+                }
+            }
+            cluster.awaitSettled(3);
+        }
+    }
+}

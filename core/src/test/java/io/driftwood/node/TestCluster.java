@@ -1,0 +1,258 @@
+package io.driftwood.node;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.directory.DirectorySettings;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.shard.Witness;
+import io.driftwood.storage.MemoryDisk;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Verb;
+import io.driftwood.wire.Writer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Real nodes on one thread and a made-up clock, for scripted stories. Random faults are the simulator's job. */
+final class TestCluster implements AutoCloseable {
+    static final long MS = 1_000_000;
+    static final List<String> SEEDS = List.of("n1", "n2", "n3");
+    static final DirectorySettings SETTINGS = DirectorySettings.DEFAULT.withGraceNs(3000 * MS);
+
+    private record Event(long atNs, long order, Runnable task) {}
+
+    final SplittableRandom random;
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::atNs).thenComparingLong(Event::order));
+    private final TreeMap<String, Process> running = new TreeMap<>();
+    private final Map<String, MemoryDisk> disks = new HashMap<>();
+    private long nowNs;
+    private long order;
+    long mostDelayNs = MS;
+
+    TestCluster(long seed) {
+        random = new SplittableRandom(seed);
+    }
+
+    /** Nodes n1 to nN, settled. */
+    static TestCluster of(int nodes) {
+        TestCluster cluster = new TestCluster(nodes);
+        for (int n = 1; n <= nodes; n++) cluster.start("n" + n);
+        cluster.awaitSettled(nodes);
+        return cluster;
+    }
+
+    final class Process implements Loop {
+        final String address;
+        final Node node;
+        private final Map<String, Link> links = new HashMap<>();
+        private boolean alive = true;
+        long pausedUntilNs;
+        long framesSent;
+
+        private Process(NodeSettings settings) {
+            address = settings.address();
+            MemoryDisk disk = disks.compute(address, (_, old) -> old == null ? new MemoryDisk(this) : old.copy(this));
+            node = new Node(settings, this, this::link, disk, Host.NONE, Witness.NONE);
+        }
+
+        private Link link(String to) {
+            return links.computeIfAbsent(to, _ -> new Pipe(Link.Role.NODE, frame -> {
+                framesSent++;
+                Process peer = running.get(to);
+                if (peer != null) peer.deliver(peer.link(address), frame);
+            }));
+        }
+
+        void deliver(Link from, byte[] frame) {
+            schedule(random.nextLong(mostDelayNs), () -> node.receive(from, Reader.of(frame)));
+        }
+
+        @Override
+        public long nanoTime() {
+            return nowNs;
+        }
+
+        @Override
+        public void schedule(long delayNs, Runnable task) {
+            events.add(new Event(nowNs + delayNs, order++, () -> {
+                if (!alive) return;
+                if (nowNs < pausedUntilNs) {
+                    schedule(pausedUntilNs - nowNs, task);
+                    return;
+                }
+                task.run();
+                if (node.endTurn()) schedule(MS / 100, () -> {});
+            }));
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return random;
+        }
+    }
+
+    private record Pipe(Role role, Consumer<byte[]> sink) implements Link {
+        @Override
+        public boolean send(byte[] frame, int offset, int length) {
+            sink.accept(Arrays.copyOfRange(frame, offset, offset + length));
+            return true;
+        }
+
+        @Override
+        public boolean isConnected() {
+            return true;
+        }
+
+        @Override
+        public int queuedBytes() {
+            return 0;
+        }
+    }
+
+    Node start(String address) {
+        return start(address, SEEDS);
+    }
+
+    Node start(String address, List<String> seeds) {
+        Process process = new Process(NodeSettings.of(address, "host-" + address, seeds, 300 << 20).with(SETTINGS));
+        running.put(address, process);
+        process.node.start();
+        return process.node;
+    }
+
+    Process process(String address) {
+        return Objects.requireNonNull(running.get(address));
+    }
+
+    Node node(String address) {
+        return process(address).node;
+    }
+
+    List<Node> nodes() {
+        return running.values().stream().map(process -> process.node).toList();
+    }
+
+    String addressOf(int node) {
+        return running.values().stream().filter(process -> process.node.id() == node).findFirst().orElseThrow().address;
+    }
+
+    void kill(String address) {
+        Process process = Objects.requireNonNull(running.remove(address));
+        process.alive = false;
+        process.node.close();
+    }
+
+    void destroy(String address) {
+        kill(address);
+        disks.remove(address);
+    }
+
+    void pause(String address, long forNs) {
+        process(address).pausedUntilNs = nowNs + forNs;
+    }
+
+    long nowMs() {
+        return nowNs / MS;
+    }
+
+    void run(long forNs) {
+        long endNs = nowNs + forNs;
+        while (!events.isEmpty() && events.element().atNs <= endNs) {
+            Event event = events.remove();
+            nowNs = event.atNs;
+            event.task.run();
+        }
+        nowNs = endNs;
+    }
+
+    void await(String what, BooleanSupplier done) {
+        for (int tenths = 0; tenths < 1200 && !done.getAsBoolean(); tenths++) run(100 * MS);
+        assertTrue(done.getAsBoolean(), () -> what + ": " + describe());
+    }
+
+    private String describe() {
+        ClusterStatus status = statusOrNull();
+        return (status == null ? "no coordinator" : status.problems().toString())
+                + nodes().stream().map(node -> "\n" + node.health() + " " + node.members()).toList();
+    }
+
+    private @Nullable ClusterStatus statusOrNull() {
+        return nodes().stream().map(Node::status).filter(Objects::nonNull).findFirst().orElse(null);
+    }
+
+    ClusterStatus status() {
+        await("a coordinator", () -> statusOrNull() != null);
+        return Objects.requireNonNull(statusOrNull());
+    }
+
+    ClusterStatus awaitSettled(int nodesUp) {
+        run(1500 * MS); // Until reports from before the last fault have gone stale.
+        await("settled", () -> {
+            ClusterStatus status = statusOrNull();
+            return status != null
+                    && status.settled()
+                    && status.nodes().stream().filter(node -> node.state() == ClusterStatus.NodeState.UP).count() == nodesUp;
+        });
+        return status();
+    }
+
+    String coordinator() {
+        return addressOf(status().coordinator());
+    }
+
+    /** Sends a frame as an outsider would, and returns a list that fills with what comes back. */
+    List<Reader> send(String to, Link.Role role, Writer frame) {
+        List<Reader> replies = new ArrayList<>();
+        process(to).deliver(new Pipe(role, reply -> replies.add(Reader.of(reply))), frame.toArray());
+        return replies;
+    }
+
+    /** Returns the body of the first reply, which must be of that type. */
+    Reader call(String to, Link.Role role, Writer frame, Message expected) {
+        List<Reader> replies = send(to, role, frame);
+        await("a reply", () -> !replies.isEmpty());
+        Reader reply = replies.getFirst();
+        Message type = Message.read(reply);
+        assertTrue(type == expected, () -> "got " + type + " for " + expected);
+        reply.u16();
+        return reply;
+    }
+
+    record Answer(boolean ok, byte[] bytes) {
+        String text() {
+            return new String(bytes, StandardCharsets.UTF_8);
+        }
+    }
+
+    Answer ask(String to, Link.Role role, Verb verb, String arguments) {
+        Writer frame = new Writer().begin(Message.ASK, 0).i64(1).string(verb.word()).string(arguments);
+        Reader reply = call(to, role, frame, Message.ANSWER);
+        reply.i64();
+        return new Answer(reply.bool(), reply.bytes());
+    }
+
+    Answer command(Verb verb, String arguments) {
+        return ask(coordinator(), Link.Role.OPERATOR, verb, arguments);
+    }
+
+    @Override
+    public void close() {
+        List.copyOf(running.keySet()).forEach(this::kill);
+    }
+}
