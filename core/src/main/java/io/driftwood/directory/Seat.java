@@ -17,7 +17,8 @@ public interface Seat {
     Charter charter();
 
     /** A charter for a new cluster of the seeds, with an id and a secret drawn now. Null if it is too soon for one. */
-    @Nullable Charter draftCharter();
+    @Nullable
+    Charter draftCharter();
 
     /** Tells the node of a committed map. */
     void learn(Charter charter);

@@ -177,7 +177,8 @@ final class Members {
 
         @Override
         public @Nullable Charter draftCharter() {
-            // Once there is a map, a founder with no log counts as one that has lost it (R4). So all must have it first.
+            // Once there is a map, a founder with no log counts as one that has lost it (R4). So all must have it
+            // first.
             MemberStatus status = replication.status(Refs.DIRECTORY);
             return status != null && status.settled() ? self.formation.draft(self.loop.random()) : null;
         }

@@ -6,7 +6,6 @@ import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.IdentityHashMap;
-import java.util.Map;
 
 /**
  * Ends every frame between nodes with the sender's cluster id, or 0 if it has none yet. Addresses get reused: without

@@ -114,7 +114,12 @@ class FormationTest {
     void aHundredNodesThatStartTogetherEachLeadOneShard() {
         try (TestCluster cluster = TestCluster.of(100)) {
             ClusterStatus status = cluster.status();
-            assertEquals(100, status.shards().stream().map(ClusterStatus.Group::leader).distinct().count());
+            assertEquals(
+                    100,
+                    status.shards().stream()
+                            .map(ClusterStatus.Group::leader)
+                            .distinct()
+                            .count());
             assertEquals(5, status.directory().nodes().length);
             assertEquals(List.of(), status.problems());
         }

@@ -44,7 +44,8 @@ class OperationsTest {
     @Test
     void aNodeIsDrainedStoppedAndForgotten() {
         try (TestCluster cluster = TestCluster.of(4)) {
-            assertFalse(cluster.ask(cluster.coordinator(), Role.PROGRAM, Verb.DRAIN, "n1").ok());
+            assertFalse(cluster.ask(cluster.coordinator(), Role.PROGRAM, Verb.DRAIN, "n1")
+                    .ok());
             assertTrue(cluster.command(Verb.DRAIN, "n1").ok());
             assertFalse(cluster.command(Verb.DRAIN, "2").ok(), "that would leave two nodes");
             cluster.await("drained", () -> cluster.status().nodes().getFirst().state() == NodeState.DRAINED);
@@ -74,7 +75,10 @@ class OperationsTest {
                 ClusterStatus before = cluster.status();
                 int[] directory = before.directory().nodes();
                 ClusterStatus.Group shard = before.shards().stream()
-                        .filter(group -> Arrays.stream(group.nodes()).filter(node -> Arrays.stream(directory).anyMatch(other -> other == node)).count() <= 2)
+                        .filter(group -> Arrays.stream(group.nodes())
+                                        .filter(node -> Arrays.stream(directory).anyMatch(other -> other == node))
+                                        .count()
+                                <= 2)
                         .findFirst()
                         .orElseThrow();
                 assertFalse(cluster.command(Verb.RECOVER, shard.id() + " force").ok(), "it has a leader");
@@ -82,14 +86,23 @@ class OperationsTest {
                 cluster.run(40_000 * MS);
                 assertTrue(cluster.status().problems().toString().contains("driftwood recover " + shard.id()));
                 String dryRun = cluster.command(Verb.RECOVER, "" + shard.id()).text();
-                assertTrue(dryRun.contains(lost == 3 ? "EMPTY" : "are lost") && dryRun.contains("Nothing has been done"), dryRun);
+                assertTrue(
+                        dryRun.contains(lost == 3 ? "EMPTY" : "are lost") && dryRun.contains("Nothing has been done"),
+                        dryRun);
 
                 for (ClusterStatus.Group group : cluster.status().shards()) {
                     if (group.leader() != 0) continue;
-                    assertTrue(cluster.command(Verb.RECOVER, group.id() + " force").ok());
-                    assertFalse(cluster.command(Verb.RECOVER, group.id() + " force").ok(), "a repeat forces nothing");
+                    assertTrue(
+                            cluster.command(Verb.RECOVER, group.id() + " force").ok());
+                    assertFalse(
+                            cluster.command(Verb.RECOVER, group.id() + " force").ok(), "a repeat forces nothing");
                 }
-                assertEquals(1, cluster.awaitSettled(12 - lost).shards().get(shard.id() - 1).epoch());
+                assertEquals(
+                        1,
+                        cluster.awaitSettled(12 - lost)
+                                .shards()
+                                .get(shard.id() - 1)
+                                .epoch());
             }
         }
     }
@@ -101,17 +114,23 @@ class OperationsTest {
             cluster.destroy("n1");
             cluster.destroy("n2");
             cluster.run(5000 * MS);
-            ClusterStatus status = ClusterStatus.read(Reader.of(cluster.ask("n3", Role.PROGRAM, Verb.STATUS, "").bytes()));
+            ClusterStatus status = ClusterStatus.read(
+                    Reader.of(cluster.ask("n3", Role.PROGRAM, Verb.STATUS, "").bytes()));
             assertEquals(0, status.coordinator());
-            assertTrue(status.problems().toString().contains("The directory has no leader, and is waiting for nodes 1, 2"));
-            assertTrue(cluster.ask("n3", Role.OPERATOR, Verb.RECOVER, "0 force").text().contains("Start another"));
+            assertTrue(status.problems()
+                    .toString()
+                    .contains("The directory has no leader, and is waiting for nodes 1, 2"));
+            assertTrue(cluster.ask("n3", Role.OPERATOR, Verb.RECOVER, "0 force")
+                    .text()
+                    .contains("Start another"));
 
             cluster.start("n4");
             cluster.start("n5");
             cluster.run(3000 * MS);
             assertTrue(cluster.ask("n3", Role.OPERATOR, Verb.RECOVER, "0 force").ok());
             cluster.run(5000 * MS);
-            for (int shard = 1; shard <= 3; shard++) assertTrue(cluster.command(Verb.RECOVER, shard + " force").ok());
+            for (int shard = 1; shard <= 3; shard++)
+                assertTrue(cluster.command(Verb.RECOVER, shard + " force").ok());
             assertEquals(1, cluster.awaitSettled(3).directory().epoch());
             assertTrue(ProgramsTest.join(cluster, 2, 0).id() > oldProgram + 1000);
         }
@@ -121,7 +140,9 @@ class OperationsTest {
     void aDirectoryWithNoDataLeftIsRebuiltFromTheNodesMaps() {
         try (TestCluster cluster = TestCluster.of(9)) {
             ClusterStatus before = cluster.status();
-            List<String> members = Arrays.stream(before.directory().nodes()).mapToObj(cluster::addressOf).toList();
+            List<String> members = Arrays.stream(before.directory().nodes())
+                    .mapToObj(cluster::addressOf)
+                    .toList();
             members.forEach(cluster::destroy);
             cluster.run(5000 * MS);
             String asked = cluster.addressOf(cluster.nodes().getFirst().id());

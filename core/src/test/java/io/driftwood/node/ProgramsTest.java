@@ -23,7 +23,8 @@ class ProgramsTest {
     }
 
     static Joined join(TestCluster cluster, long nonce, long leaseMs) {
-        Writer frame = new Writer().begin(Message.JOIN, 0).i64(nonce).string("test").i64(leaseMs);
+        Writer frame =
+                new Writer().begin(Message.JOIN, 0).i64(nonce).string("test").i64(leaseMs);
         Reader joined = cluster.call(cluster.coordinator(), Role.PROGRAM, frame, Message.JOINED);
         assertEquals(nonce, joined.i64());
         return new Joined(joined.i32(), joined.i64());
@@ -43,7 +44,11 @@ class ProgramsTest {
             assertEquals(first, join(cluster, 77, 0));
             expect(cluster, first.frame(Message.LEAVE), Message.EXPIRED);
             assertEquals(first, join(cluster, 77, 0));
-            assertEquals(List.of(2), cluster.status().programs().stream().map(ClusterStatus.Program::id).toList());
+            assertEquals(
+                    List.of(2),
+                    cluster.status().programs().stream()
+                            .map(ClusterStatus.Program::id)
+                            .toList());
         }
     }
 

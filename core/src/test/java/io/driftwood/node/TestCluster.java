@@ -39,7 +39,7 @@ final class TestCluster implements AutoCloseable {
     final SplittableRandom random;
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atNs).thenComparingLong(Event::order));
-    private final TreeMap<String, Process> running = new TreeMap<>();
+    private final TreeMap<String, Running> running = new TreeMap<>();
     private final Map<String, MemoryDisk> disks = new HashMap<>();
     private long nowNs;
     private long order;
@@ -57,7 +57,7 @@ final class TestCluster implements AutoCloseable {
         return cluster;
     }
 
-    final class Process implements Loop {
+    final class Running implements Loop {
         final String address;
         final Node node;
         private final Map<String, Link> links = new HashMap<>();
@@ -65,18 +65,20 @@ final class TestCluster implements AutoCloseable {
         long pausedUntilNs;
         long framesSent;
 
-        private Process(NodeSettings settings) {
+        private Running(NodeSettings settings) {
             address = settings.address();
             MemoryDisk disk = disks.compute(address, (_, old) -> old == null ? new MemoryDisk(this) : old.copy(this));
             node = new Node(settings, this, this::link, disk, Host.NONE, Witness.NONE);
         }
 
         private Link link(String to) {
-            return links.computeIfAbsent(to, _ -> new Pipe(Link.Role.NODE, frame -> {
-                framesSent++;
-                Process peer = running.get(to);
-                if (peer != null) peer.deliver(peer.link(address), frame);
-            }));
+            return links.computeIfAbsent(
+                    to,
+                    _ -> new Pipe(Link.Role.NODE, frame -> {
+                        framesSent++;
+                        Running peer = running.get(to);
+                        if (peer != null) peer.deliver(peer.link(address), frame);
+                    }));
         }
 
         void deliver(Link from, byte[] frame) {
@@ -130,13 +132,14 @@ final class TestCluster implements AutoCloseable {
     }
 
     Node start(String address, List<String> seeds) {
-        Process process = new Process(NodeSettings.of(address, "host-" + address, seeds, 300 << 20).with(SETTINGS));
+        Running process = new Running(
+                NodeSettings.of(address, "host-" + address, seeds, 300 << 20).with(SETTINGS));
         running.put(address, process);
         process.node.start();
         return process.node;
     }
 
-    Process process(String address) {
+    Running process(String address) {
         return Objects.requireNonNull(running.get(address));
     }
 
@@ -149,11 +152,15 @@ final class TestCluster implements AutoCloseable {
     }
 
     String addressOf(int node) {
-        return running.values().stream().filter(process -> process.node.id() == node).findFirst().orElseThrow().address;
+        return running.values().stream()
+                .filter(process -> process.node.id() == node)
+                .findFirst()
+                .orElseThrow()
+                .address;
     }
 
     void kill(String address) {
-        Process process = Objects.requireNonNull(running.remove(address));
+        Running process = Objects.requireNonNull(running.remove(address));
         process.alive = false;
         process.node.close();
     }
@@ -189,11 +196,17 @@ final class TestCluster implements AutoCloseable {
     private String describe() {
         ClusterStatus status = statusOrNull();
         return (status == null ? "no coordinator" : status.problems().toString())
-                + nodes().stream().map(node -> "\n" + node.health() + " " + node.members()).toList();
+                + nodes().stream()
+                        .map(node -> "\n" + node.health() + " " + node.members())
+                        .toList();
     }
 
     private @Nullable ClusterStatus statusOrNull() {
-        return nodes().stream().map(Node::status).filter(Objects::nonNull).findFirst().orElse(null);
+        return nodes().stream()
+                .map(Node::status)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     ClusterStatus status() {
@@ -207,7 +220,10 @@ final class TestCluster implements AutoCloseable {
             ClusterStatus status = statusOrNull();
             return status != null
                     && status.settled()
-                    && status.nodes().stream().filter(node -> node.state() == ClusterStatus.NodeState.UP).count() == nodesUp;
+                    && status.nodes().stream()
+                                    .filter(node -> node.state() == ClusterStatus.NodeState.UP)
+                                    .count()
+                            == nodesUp;
         });
         return status();
     }
@@ -241,7 +257,8 @@ final class TestCluster implements AutoCloseable {
     }
 
     Answer ask(String to, Link.Role role, Verb verb, String arguments) {
-        Writer frame = new Writer().begin(Message.ASK, 0).i64(1).string(verb.word()).string(arguments);
+        Writer frame =
+                new Writer().begin(Message.ASK, 0).i64(1).string(verb.word()).string(arguments);
         Reader reply = call(to, role, frame, Message.ANSWER);
         reply.i64();
         return new Answer(reply.bool(), reply.bytes());
