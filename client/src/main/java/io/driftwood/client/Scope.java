@@ -41,7 +41,7 @@ public final class Scope implements AutoCloseable {
         return async.batch(Place.anywhere());
     }
 
-    /** Begins an atomic batch that runs at a place, unless the objects that it works on say otherwise. */
+    /** Begins an atomic batch that allocates at a place. If it works on existing objects, it runs where they are. */
     public Batch batch(Place place) {
         return async.batch(place);
     }

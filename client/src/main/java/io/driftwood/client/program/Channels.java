@@ -15,20 +15,20 @@ final class Channels {
     }
 
     void send(Request request) {
-        outboxes.computeIfAbsent(request.channel, channel -> new Outbox(program))
+        outboxes.computeIfAbsent(request.sendsTo, channel -> new Outbox(program))
                 .send(request);
     }
 
     void sendAgain(Request request, long delayNs, Failure why) {
-        Outbox outbox = outboxes.get(request.channel);
+        Outbox outbox = outboxes.get(request.sendsTo);
         if (outbox != null) outbox.sendAgain(request, delayNs, why);
     }
 
     void sent(Request request, boolean ran) {
-        Outbox outbox = outboxes.get(request.channel);
+        Outbox outbox = outboxes.get(request.sendsTo);
         if (outbox == null) return;
         outbox.ended(request, ran);
-        if (outbox.isIdle()) outboxes.remove(request.channel, outbox);
+        if (outbox.isIdle()) outboxes.remove(request.sendsTo, outbox);
     }
 
     void receive(long channel, Hand hand, long waitNs, long timeoutNs, Caller<byte[]> caller) {

@@ -37,7 +37,7 @@ final class Dispatcher {
         request.startNs = program.now();
         request.deadlineNs = deadlineNs;
         program.roots.add(request);
-        if (request.channel != Refs.NULL) program.channels.send(request);
+        if (request.sendsTo != Refs.NULL) program.channels.send(request);
         else if (delayNs == 0) dispatch(request);
         else program.after(delayNs, () -> dispatch(request));
     }
@@ -162,6 +162,13 @@ final class Dispatcher {
         }
     }
 
+    /** Others filled the reply before its turn came. That is progress, so it does not back off. */
+    void crowdedOut(Request request, Lane lane) {
+        request.sent = false;
+        if (request.sendsTo == Refs.NULL && program.now() - request.deadlineNs < 0) dispatch(request);
+        else retry(request, lane, Failure.refused("shard " + lane.shard + " is busy"));
+    }
+
     private void redirect(Request request, Lane lane) {
         if (request.retries < 4 && program.now() - request.deadlineNs < 0) {
             request.retries++;
@@ -177,7 +184,7 @@ final class Dispatcher {
         long marginNs = Math.min(200 * MS, (request.deadlineNs - request.startNs) / 4);
         if (program.now() + backoffNs + marginNs - request.deadlineNs >= 0) {
             fail(request, ifTooLate);
-        } else if (request.channel != Refs.NULL) {
+        } else if (request.sendsTo != Refs.NULL) {
             program.channels.sendAgain(request, backoffNs, ifTooLate);
         } else {
             if (lane != null) lane.parked++;
@@ -197,6 +204,6 @@ final class Dispatcher {
     private void end(Request request, boolean ran) {
         program.roots.release(request);
         program.notices.pollSoon();
-        if (request.channel != Refs.NULL) program.channels.sent(request, ran);
+        if (request.sendsTo != Refs.NULL) program.channels.sent(request, ran);
     }
 }

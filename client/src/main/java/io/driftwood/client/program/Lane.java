@@ -58,6 +58,7 @@ final class Lane {
     private long lastNumber;
     private long lastWrite;
     private long nextDeadlineNs;
+    private int requestsPerFrame = FRAME_REQUESTS;
     private int redirects;
     private boolean gaveAway;
 
@@ -138,7 +139,7 @@ final class Lane {
             frame.requests.add(request);
             bytes += request.ops.length();
         } while (!queue.isEmpty()
-                && frame.requests.size() < FRAME_REQUESTS
+                && frame.requests.size() < requestsPerFrame
                 && bytes + queue.element().ops.length() <= FRAME_BYTES);
         queuedBytes -= bytes;
         frames.add(frame);
@@ -211,13 +212,20 @@ final class Lane {
 
     private void settle(Frame frame, Reader in) {
         program.report.beginReply(shard, frame);
+        int served = 0;
         for (int i = 0; i < frame.requests.size(); i++) {
             Request request = frame.requests.get(i);
             Outcome outcome = Outcome.read(in);
             Reader result = program.result.slice(in, in.i32());
+            if (outcome != Outcome.BUSY) served++;
             // A read that was refused at its deadline has let go, and its late answer gives the program nothing.
-            if (!request.released) program.dispatcher.settle(request, this, outcome, result);
+            if (request.released) continue;
+            if (outcome == Outcome.BUSY && served > 0) program.dispatcher.crowdedOut(request, this);
+            else program.dispatcher.settle(request, this, outcome, result);
         }
+        // Large objects fill a reply early, so send about as many requests at a time as fit.
+        boolean crowded = served > 0 && served < frame.requests.size();
+        requestsPerFrame = crowded ? served : Math.min(FRAME_REQUESTS, requestsPerFrame + served);
         program.report.resolved(frame);
     }
 

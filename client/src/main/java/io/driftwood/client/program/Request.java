@@ -40,7 +40,7 @@ public abstract class Request extends Holding {
     boolean located;
 
     /** The channel that it sends to, or NULL, and its place among this program's sends. */
-    long channel;
+    long sendsTo;
 
     long sequence;
     boolean launched;
@@ -95,7 +95,7 @@ public abstract class Request extends Holding {
 
     /** It must not overtake, or be overtaken by, this program's other sends to the channel (T2). */
     public final void inOrderOn(long channel) {
-        this.channel = channel;
+        sendsTo = channel;
     }
 
     @Override

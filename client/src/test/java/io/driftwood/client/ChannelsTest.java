@@ -1,0 +1,131 @@
+package io.driftwood.client;
+
+import static io.driftwood.client.Stage.absent;
+import static io.driftwood.client.Stage.failure;
+import static io.driftwood.client.Stage.found;
+import static io.driftwood.client.Stage.frame;
+import static io.driftwood.client.Stage.id;
+import static io.driftwood.client.Stage.image;
+import static io.driftwood.client.Stage.ok;
+import static io.driftwood.client.Stage.outcome;
+import static io.driftwood.client.Stage.result;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.client.Stage.Sent;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Writer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** T2: order, and that no message is lost. */
+class ChannelsTest {
+    private static final Writer MESSAGE = ok(found(id(1, 2), image(id(2, 9))));
+    private static final Writer EMPTY = ok(absent(0));
+
+    private final Stage stage = new Stage();
+    private final Scope scope = stage.heap.scope();
+    private final Ref channel = stage.lend(scope, id(1, 1));
+
+    @Test
+    void sendsThatAreTurnedDownGoAgainInOrderAheadOfLaterOnes() {
+        List<CompletableFuture<Void>> sends = new ArrayList<>(List.of(send(0), send(1)));
+        Sent first = stage.one(Message.WRITE);
+        sends.add(send(2));
+        Sent second = stage.one(Message.WRITE);
+        stage.reply(second, outcome(Outcome.CHANNEL_FULL));
+        sends.add(send(3));
+        stage.pass(20);
+        stage.none(Message.WRITE);
+        stage.reply(first, outcome(Outcome.BUSY), outcome(Outcome.BUSY));
+        List<Integer> delivered = new ArrayList<>();
+        for (int ms = 0; ms < 20; ms++, stage.pass(1)) {
+            for (Sent write : stage.take(Message.WRITE)) {
+                for (byte[] request : write.requests()) delivered.add((int) request[13]);
+                stage.reply(
+                        write, write.requests().stream().map(request -> ok()).toArray(Writer[]::new));
+            }
+        }
+        assertEquals(List.of(0, 1, 2, 3), delivered);
+        sends.forEach(Stage::result);
+    }
+
+    @Test
+    void aSendThatHasBeenOvertakenIsRefused() {
+        var overtaken = send(0);
+        var later = send(1);
+        stage.reply(stage.one(Message.WRITE), outcome(Outcome.HEAP_FULL), ok());
+        stage.pass(100);
+        stage.none(Message.WRITE);
+        failure(RefusedException.class, overtaken);
+        assertNull(result(later));
+    }
+
+    @Test
+    void aReceiveWaitsToBeWoken() {
+        var receive = scope.async().receive(channel, Duration.ofMinutes(1));
+        stage.reply(stage.one(Message.WRITE), EMPTY);
+        stage.one(Message.WATCH);
+        stage.pass(10_000);
+        stage.none(Message.WRITE);
+        stage.deliver(1, frame(Message.WAKE, 1).i64(channel.id()));
+        stage.reply(stage.one(Message.WRITE), MESSAGE);
+        assertEquals(
+                id(2, 9), requireNonNull(result(receive).orElseThrow().ref(0)).id());
+    }
+
+    @Test
+    void aReceiveDoesNotTimeOutUnderItsTake() {
+        var receive = scope.async().receive(channel, Duration.ofMillis(10));
+        stage.pass(1000);
+        assertFalse(receive.isDone());
+        stage.pass(4100);
+        var unknown = failure(OutcomeUnknownException.class, receive);
+        stage.reply(stage.last(Message.WRITE), MESSAGE);
+        assertTrue(result(unknown.outcome(Optional.class)).isPresent());
+    }
+
+    @Test
+    void aPollLooksForItselfEvenWhileOthersWait() {
+        var waiting = scope.async().receive(channel, Duration.ofMinutes(1));
+        stage.reply(stage.one(Message.WRITE), EMPTY);
+        var poll = scope.async().receive(channel, Duration.ZERO);
+        stage.pass(1);
+        assertFalse(poll.isDone());
+        stage.reply(stage.one(Message.WRITE), EMPTY);
+        assertTrue(result(poll).isEmpty());
+        assertFalse(waiting.isDone());
+    }
+
+    @Test
+    void aMessageForAClosedScopeOrACancelledCallGoesToTheNextReceive() {
+        Scope brief = stage.heap.scope();
+        var closed = brief.async().receive(channel, Duration.ofMinutes(1));
+        var cancelled = scope.async().receive(channel, Duration.ofMinutes(1));
+        Sent takes = stage.one(Message.WRITE);
+        assertEquals(channel.id(), Bytes.i64(takes.requests().get(0), 1));
+        brief.close();
+        cancelled.cancel(false);
+        stage.turn();
+        stage.reply(takes, MESSAGE, MESSAGE);
+        failure(ClosedException.class, closed);
+        for (int i = 0; i < 2; i++) {
+            var next = scope.async().receive(channel, Duration.ZERO);
+            stage.none(Message.WRITE);
+            assertTrue(result(next).isPresent());
+        }
+    }
+
+    private CompletableFuture<Void> send(int number) {
+        return scope.async().send(channel, new byte[] {(byte) number});
+    }
+}

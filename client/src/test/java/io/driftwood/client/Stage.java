@@ -1,0 +1,263 @@
+package io.driftwood.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.platform.Actor;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.random.RandomGenerator;
+
+/**
+ * The real client against a cluster that the test plays by hand. There are three nodes, and node N leads shard N. The
+ * stage itself answers only renewals, and pings unless the node is down.
+ */
+final class Stage implements Loop {
+    static final long MS = 1_000_000;
+    static final int PROGRAM = 7;
+
+    final Driftwood heap;
+    final Set<Integer> down = new HashSet<>();
+    final int[] leaders = {1, 1, 2, 3};
+    private final Actor actor;
+    private final List<Wire> nodes = List.of(new Wire(1), new Wire(2), new Wire(3));
+    private final List<Sent> sent = new ArrayList<>();
+    private final PriorityQueue<Timer> timers =
+            new PriorityQueue<>(Comparator.comparingLong(Timer::atNs).thenComparingLong(Timer::order));
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long nowNs;
+    private long timersMade;
+
+    private record Timer(long atNs, long order, Runnable task) {}
+
+    /** A frame from the client. The body is past the program and its key. */
+    record Sent(int node, Message type, int group, byte[] body) {
+        Reader in() {
+            return Reader.of(body);
+        }
+
+        long number() {
+            return in().i64();
+        }
+
+        List<byte[]> requests() {
+            Reader in = in();
+            in.skip(type == Message.WRITE ? 24 : 16);
+            List<byte[]> requests = new ArrayList<>();
+            while (in.hasMore()) requests.add(in.bytes());
+            return requests;
+        }
+    }
+
+    Stage() {
+        var embedded =
+                Driftwood.embed(Options.seeds("n:1"), this, address -> nodes.get(address.charAt(2) - '1'), () -> {});
+        actor = embedded.actor();
+        turn();
+        one(Message.GET_MAP);
+        List<ClusterMap.NodeEntry> entries = new ArrayList<>();
+        List<ClusterMap.ShardEntry> shards = new ArrayList<>();
+        for (int n = 1; n <= 3; n++) {
+            entries.add(new ClusterMap.NodeEntry(n, "n:" + n, "host" + n));
+            shards.add(new ClusterMap.ShardEntry(n, new int[] {n, n % 3 + 1, (n + 1) % 3 + 1}, true, 1 << 20));
+        }
+        Writer map = frame(Message.MAP, 0);
+        new ClusterMap(99, 1, entries, new int[] {1, 2, 3}, shards, 1).write(map);
+        deliver(1, map);
+        Writer joined = frame(Message.JOINED, 0).i64(one(Message.JOIN).number());
+        Horizon.NONE.write(joined.i32(PROGRAM).i64(1234).i64(600_000));
+        deliver(1, joined);
+        heap = result(embedded.connected());
+    }
+
+    static long id(int shard, int slot) {
+        return Refs.of(shard, slot, 1);
+    }
+
+    static Writer frame(Message type, int group) {
+        return new Writer().begin(type, group);
+    }
+
+    static Writer image(long... refs) {
+        Writer image = new Writer().i64(Image.header(0, refs.length, 0, 1));
+        for (long ref : refs) image.i64(ref);
+        return image.i32(0);
+    }
+
+    /** The result of FOLLOW or TAKE. */
+    static Writer found(long ref, Writer image) {
+        return new Writer().i64(ref).bool(true).raw(image.array(), 0, image.length());
+    }
+
+    static Writer absent(long ref) {
+        return new Writer().i64(ref).bool(false);
+    }
+
+    static Writer ok(Writer... results) {
+        Writer all = new Writer();
+        for (Writer result : results) all.raw(result.array(), 0, result.length());
+        return new Writer().code(Outcome.OK).bytes(all.toArray());
+    }
+
+    static Writer outcome(Outcome outcome, long... detail) {
+        Writer out = new Writer().code(outcome).i32(8 * detail.length);
+        for (long value : detail) out.i64(value);
+        return out;
+    }
+
+    static <T> T result(CompletableFuture<T> future) {
+        assertTrue(future.isDone(), "the call has ended");
+        return future.join();
+    }
+
+    static <E extends Throwable> E failure(Class<E> type, CompletableFuture<?> future) {
+        return assertInstanceOf(
+                type,
+                assertThrows(CompletionException.class, () -> result(future)).getCause());
+    }
+
+    /** Has the object's own shard lend it to the scope. */
+    Ref lend(Scope scope, long id) {
+        var future = scope.async().allocate(Place.onShard(Refs.shard(id)), Draft.of());
+        turn();
+        reply(one(Message.WRITE), outcome(Outcome.OK, id));
+        return result(future);
+    }
+
+    void reply(Sent request, Writer... outcomes) {
+        Writer reply = frame(Message.REPLY, request.group).i64(request.number());
+        for (Writer outcome : outcomes) reply.raw(outcome.array(), 0, outcome.length());
+        deliver(request.node, reply);
+    }
+
+    void deliver(int node, Writer frame) {
+        receive(node, frame);
+        turn();
+    }
+
+    void receive(int node, Writer frame) {
+        actor.receive(nodes.get(node - 1), Reader.of(frame.toArray()));
+    }
+
+    /** True if the client wants another. */
+    boolean oneTurn() {
+        return actor.endTurn();
+    }
+
+    void turn() {
+        for (boolean more = true; more; ) more = oneTurn();
+    }
+
+    void pass(long ms) {
+        long endNs = nowNs + ms * MS;
+        turn();
+        while (!timers.isEmpty() && timers.element().atNs <= endNs) {
+            Timer timer = timers.remove();
+            nowNs = timer.atNs;
+            timer.task.run();
+            turn();
+        }
+        nowNs = endNs;
+    }
+
+    /** Removes and returns the frames of this type that the client has sent. */
+    List<Sent> take(Message type) {
+        turn();
+        List<Sent> found = sent.stream().filter(frame -> frame.type == type).toList();
+        sent.removeIf(frame -> frame.type == type);
+        return found;
+    }
+
+    Sent one(Message type) {
+        List<Sent> found = take(type);
+        assertEquals(1, found.size(), "frames of type " + type);
+        return found.get(0);
+    }
+
+    Sent last(Message type) {
+        List<Sent> found = take(type);
+        return found.get(found.size() - 1);
+    }
+
+    void none(Message type) {
+        assertEquals(0, take(type).size(), "frames of type " + type);
+    }
+
+    @Override
+    public long nanoTime() {
+        return nowNs;
+    }
+
+    @Override
+    public void schedule(long delayNs, Runnable task) {
+        timers.add(new Timer(nowNs + Math.max(0, delayNs), timersMade++, task));
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    private final class Wire implements Link {
+        final int node;
+
+        Wire(int node) {
+            this.node = node;
+        }
+
+        @Override
+        public boolean send(byte[] bytes, int offset, int length) {
+            Reader in = new Reader().wrap(bytes, offset, length);
+            Message type = Message.read(in);
+            int group = in.u16();
+            if (type.sender() == Message.Sender.PROGRAM) in.skip(12);
+            Sent frame = new Sent(node, type, group, Arrays.copyOfRange(bytes, in.position(), offset + length));
+            boolean isPing = type == Message.READ && frame.requests().isEmpty();
+            if (!isPing && type != Message.RENEW) return sent.add(frame);
+            if (down.contains(node)) return true;
+            Writer answer = leaders[group] != node
+                    ? frame(Message.REDIRECT, group)
+                            .i64(leaders[group] == group ? 1 : 2)
+                            .i32(leaders[group])
+                    : frame(isPing ? Message.REPLY : Message.RENEWED, group).i64(isPing ? frame.number() : 1);
+            schedule(MS, () -> Objects.requireNonNull(actor).receive(this, Reader.of(answer.toArray())));
+            return true;
+        }
+
+        @Override
+        public Role role() {
+            return Role.NODE;
+        }
+
+        @Override
+        public boolean isConnected() {
+            return true;
+        }
+
+        @Override
+        public int queuedBytes() {
+            return 0;
+        }
+    }
+}
