@@ -5,6 +5,7 @@ import io.driftwood.cli.admin.Units;
 import io.driftwood.storage.StorageException;
 import io.driftwood.transport.Address;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Option;
         },
         subcommands = {
             ClusterCommand.class,
+            NodeCommand.class,
             CertsCommand.class,
             StatusCommand.class,
             OperatorCommands.Programs.class,
@@ -40,6 +42,11 @@ public final class Main {
     boolean version;
 
     public static void main(String[] args) {
+        // A node lives long, so it does not load the other commands.
+        if (args.length > 0 && args[0].equals("node"))
+            System.exit(commandLine(new NodeCommand())
+                    .setCommandName("driftwood node")
+                    .execute(Arrays.copyOfRange(args, 1, args.length)));
         System.exit(commandLine(new Main()).execute(args));
     }
 

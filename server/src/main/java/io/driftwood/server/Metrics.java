@@ -11,6 +11,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One observation of a node, in Prometheus's format. The registry lasts for one scrape: shards come and go, and a node
@@ -20,7 +21,9 @@ final class Metrics {
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private Tags tags = Tags.empty();
 
-    record Observation(Health health, ClusterStatus status, Traffic traffic) {}
+    /** @param cluster null unless this node is the coordinator */
+    record Observation(
+            Health health, ClusterStatus status, @Nullable ClusterStatus cluster, Traffic traffic) {}
 
     private Metrics() {}
 
@@ -33,7 +36,7 @@ final class Metrics {
         for (var node : status.nodes()) {
             if (node.id() == self) metrics.process(node.process(), node.memoryLimitBytes());
         }
-        if (self != 0 && status.coordinator() == self) metrics.cluster(status);
+        if (seen.cluster() != null) metrics.cluster(seen.cluster());
         metrics.group(status.directory(), self);
         for (var shard : status.shards()) metrics.group(shard, self);
         String text = metrics.registry.scrape();
@@ -66,7 +69,6 @@ final class Metrics {
         gauge("longest.jvm.pause.seconds", process.longestJvmPauseNs() / 1e9, "The JVM's longest collection pause");
     }
 
-    /** Only the coordinator knows these. */
     private void cluster(ClusterStatus status) {
         counter("cycles.full", status.fullCycles(), "Cycles that every shard has swept");
         counter("cycles.partial", status.partialCycles(), "Cycles completed without an absent shard or program");

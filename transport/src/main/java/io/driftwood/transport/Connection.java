@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.Locale;
 import javax.net.ssl.SSLException;
@@ -207,6 +208,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
         if (dialer == null) return LONG_PATIENCE_SWEEPS;
         if (link != null) return DIALED_PATIENCE_SWEEPS;
         return sockets.credentials.dialing == null ? HELLO_PATIENCE_SWEEPS : LONG_PATIENCE_SWEEPS;
+    }
+
+    /** A failed handshake is announced here, and closes the channel, before it is thrown. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslHandshakeCompletionEvent ended && !ended.isSuccess())
+            exceptionCaught(context, ended.cause());
     }
 
     @Override

@@ -1,0 +1,184 @@
+package io.driftwood.cli;
+
+import io.driftwood.cli.admin.CommandException;
+import io.driftwood.cli.admin.Units;
+import io.driftwood.cli.local.ClusterPlan;
+import io.driftwood.directory.DirectorySettings;
+import io.driftwood.node.NodeSettings;
+import io.driftwood.server.Server;
+import io.driftwood.server.ServerSettings;
+import io.driftwood.transport.Address;
+import io.driftwood.transport.Credentials;
+import java.io.IOException;
+import java.io.Reader;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "node", description = "Runs one node, until SIGTERM stops it gracefully.")
+final class NodeCommand implements Runnable {
+    private static final int EXIT_BROKEN = 70;
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "Lines of the form `listen = 10.0.0.1:7400`, for any option below. Flags override them.")
+    private @Nullable Path config;
+
+    @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Default: ${DEFAULT-VALUE}.")
+    private Address listen = new Address("127.0.0.1", ClusterPlan.DEFAULT_PORT);
+
+    @Option(names = "--advertise", paramLabel = "HOST:PORT", description = "Where others reach it. Default: --listen.")
+    private @Nullable Address advertise;
+
+    @Option(
+            names = "--seeds",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            description = "Three to five nodes, as they advertise themselves. Give every node the same list.")
+    private List<Address> seeds = new ArrayList<>();
+
+    @Option(
+            names = "--host",
+            paramLabel = "LABEL",
+            description = "Nodes with one label fail together, so they share no shard. Default: the machine's name.")
+    private @Nullable String host;
+
+    @Option(names = "--data", paramLabel = "DIR", description = "Its own directory, on a local disk.")
+    private @Nullable Path data;
+
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            description = "Such as 6g. Default: three quarters of the machine's.")
+    private @Nullable String memory;
+
+    @Option(names = "--credentials", paramLabel = "DIR", description = "The node directory from `certs`. Turns TLS on.")
+    private @Nullable Path credentials;
+
+    @Option(names = "--insecure", description = "Listens beyond loopback without credentials.")
+    private boolean insecure;
+
+    @Option(
+            names = "--http",
+            paramLabel = "HOST:PORT",
+            description = "Serves /metrics, /health and /ready, without TLS.")
+    private @Nullable Address http;
+
+    @Option(
+            names = "--shards-per-node",
+            paramLabel = "N",
+            description = "How many each node leads at first. Default: ${DEFAULT-VALUE}.")
+    private int shardsPerNode = DirectorySettings.DEFAULT.shardsPerNode();
+
+    @Option(
+            names = "--grace",
+            paramLabel = "TIME",
+            description = "How long a node is silent before it is replaced. Default: 30s.")
+    private Duration grace = Duration.ofNanos(DirectorySettings.DEFAULT.graceNs());
+
+    @Option(
+            names = "--lease",
+            paramLabel = "TIME",
+            description = "How long a program is silent before it expires, or `never`. Default: 10m.")
+    private String lease = DirectorySettings.DEFAULT.leaseMs() + "ms";
+
+    @Override
+    public void run() {
+        Server server = Server.start(withConfig().settings());
+        Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> die(thrown));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            server.close();
+            Runtime.getRuntime().halt(0); // a stop that was asked for is a success
+        }));
+        try {
+            server.stopped().join();
+        } catch (CompletionException e) {
+            die(Objects.requireNonNullElse(e.getCause(), e));
+        }
+    }
+
+    /** A node that has broken an invariant could give wrong answers. Dead, it only costs time. */
+    private static void die(Throwable thrown) {
+        try {
+            LoggerFactory.getLogger(Server.class).error("the node cannot go on, and stops at once", thrown);
+        } finally {
+            Runtime.getRuntime().halt(EXIT_BROKEN);
+        }
+    }
+
+    /** Parses the file's settings as flags, followed by the real flags. */
+    NodeCommand withConfig() {
+        if (config == null) return this;
+        var properties = new Properties();
+        try (Reader in = Files.newBufferedReader(config)) {
+            properties.load(in);
+        } catch (IOException e) {
+            throw new CommandException("cannot read " + config);
+        }
+        var parsed = Objects.requireNonNull(spec).commandLine().getParseResult();
+        List<String> args = new ArrayList<>();
+        for (String key : properties.stringPropertyNames()) {
+            if (spec.findOption("--" + key) == null || key.equals("config"))
+                throw new CommandException(config + " has a setting named '" + key + "', and there is none");
+            if (!parsed.hasMatchedOption("--" + key))
+                args.add("--" + key + "=" + properties.getProperty(key).strip());
+        }
+        for (var option : parsed.matchedOptionsSet()) {
+            for (String value : option.stringValues()) args.add(option.longestName() + "=" + value);
+        }
+        var merged = new NodeCommand();
+        Main.commandLine(merged).parseArgs(args.toArray(String[]::new));
+        return merged;
+    }
+
+    ServerSettings settings() {
+        if (data == null) throw new CommandException("a node needs --data, a directory of its own");
+        if (seeds.isEmpty())
+            throw new CommandException(
+                    "a node needs --seeds. For a cluster on this machine, try `driftwood cluster up`");
+        NodeSettings node = NodeSettings.of(
+                        Objects.requireNonNullElse(advertise, listen).toString(),
+                        host == null ? machineName() : host,
+                        seeds.stream().map(Address::toString).toList(),
+                        memory == null ? ClusterPlan.machineBytes() * 3 / 4 : Units.parseBytes(memory))
+                .with(DirectorySettings.DEFAULT
+                        .withShardsPerNode(shardsPerNode)
+                        .withGraceNs(grace.toNanos())
+                        .withLeaseMs(
+                                lease.equals("never")
+                                        ? DirectorySettings.NEVER
+                                        : Units.parseTime(lease).toMillis()));
+        return new ServerSettings(
+                listen,
+                data,
+                credentials == null ? Credentials.NONE : Credentials.ofNode(credentials),
+                insecure,
+                http,
+                node);
+    }
+
+    private static String machineName() {
+        try {
+            return InetAddress.getLocalHost().getHostName();
+        } catch (UnknownHostException e) {
+            throw new CommandException("this machine's name is unknown, so give --host");
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.driftwood.server;
+
+import io.driftwood.node.Node;
+import io.driftwood.server.disk.FileDisk;
+import io.driftwood.shard.Witness;
+import io.driftwood.transport.EventLoop;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node. */
+public final class Server implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+    private static final int HAND_OVER_SECONDS = 10;
+
+    private final EventLoop loop;
+    private final FileDisk disk;
+    private @Nullable Node node;
+    private @Nullable Endpoints endpoints;
+
+    private Server(ServerSettings settings) {
+        loop = EventLoop.forNode(settings.listen(), settings.node().address(), settings.credentials());
+        disk = FileDisk.open(settings.data(), loop);
+    }
+
+    /** Returns once the node has recovered what is on its disk, and is listening. It may not have joined yet. */
+    public static Server start(ServerSettings settings) {
+        var server = new Server(settings);
+        try {
+            server.serve(settings);
+        } catch (RuntimeException e) {
+            server.release();
+            throw e;
+        }
+        return server;
+    }
+
+    private void serve(ServerSettings settings) {
+        var meter = new ProcessMeter(loop);
+        loop.start(() -> {
+            var made = new Node(settings.node(), loop, loop, disk, meter, Witness.NONE);
+            made.start();
+            node = made;
+            return made;
+        });
+        if (settings.http() != null)
+            endpoints = new Endpoints(settings.http(), () -> ask(Node::health), () -> ask(this::observe));
+        LOG.info("listening on {}, with data in {}", settings.listen(), settings.data());
+    }
+
+    private Metrics.Observation observe(Node running) {
+        return new Metrics.Observation(running.health(), running.localStatus(), running.status(), loop.traffic());
+    }
+
+    private <T> CompletableFuture<T> ask(Function<Node, T> question) {
+        return CompletableFuture.supplyAsync(() -> question.apply(Objects.requireNonNull(node)), loop);
+    }
+
+    /** Fails if the node has met something that it cannot go on from. It is then silent, and the process should end. */
+    public CompletableFuture<Void> stopped() {
+        return loop.stopped();
+    }
+
+    /** Hands over the groups that it leads, so that no call has to wait for an election, and then stops. */
+    @Override
+    public void close() {
+        var handedOver = new CompletableFuture<Boolean>();
+        loop.execute(() -> Objects.requireNonNull(node).stopGracefully(() -> handedOver.complete(true)));
+        if (!handedOver
+                .completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS)
+                .join()) LOG.warn("stopping without having handed over every group");
+        release();
+        LOG.info("stopped");
+    }
+
+    private void release() {
+        if (endpoints != null) endpoints.close();
+        loop.close();
+        disk.close();
+        if (node != null) node.close();
+    }
+}
