@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An {@link Message#ASK} that its sender is allowed to ask, and the means to answer it now or later. */
 public record Ask(Link from, long id, Verb verb, List<String> arguments) {
-    private static final int MAX_ARGUMENT_CHARS = 1024;
+    private static final int MAX_ARGUMENT_CHARS = 32 << 10;
 
     /** Returns null if it has answered with an error instead. */
     public static @Nullable Ask read(Link from, Reader body) {

@@ -1,4 +1,5 @@
 package io.driftwood.node;
+import io.driftwood.wire.Referrer;
 
 import io.driftwood.directory.Ask;
 import io.driftwood.directory.Census;
@@ -110,7 +111,8 @@ public final class Node implements Actor {
             }
             case ASK -> {
                 Ask ask = Ask.read(from, body);
-                if (ask != null) ask(ask, leadership);
+                if (ask != null && ask.verb() == Verb.REFERRERS) findReferrers(ask);
+ else if (ask != null) ask(ask, leadership);
             }
             default -> throw new MalformedException("a node does not take " + type);
         }
@@ -127,7 +129,17 @@ public final class Node implements Actor {
         else membership.redirect(ask.from(), Refs.DIRECTORY);
     }
 
-    private void fromNode(Message type, int group, Link from, Reader body) {
+    private void findReferrers(Ask ask) {
+ Members members = membership.members();
+ Shard shard = members == null ? null : members.ledShard(ask.number());
+ if (shard == null) { ask.refuse("This node does not lead shard " + ask.argument(0) + "."); return; }
+ try {
+  long[] targets = ask.arguments().stream().skip(1).mapToLong(Refs::parse).toArray();
+  shard.findReferrers(targets, found -> ask.answer(out -> out.list(found, Referrer::write)));
+ } catch (IllegalArgumentException e) { ask.refuse(String.valueOf(e.getMessage())); }
+}
+
+private void fromNode(Message type, int group, Link from, Reader body) {
         Members members = membership.members();
         switch (type) {
             case MEMBERSHIP -> membership.receive(Note.read(body), from, body);

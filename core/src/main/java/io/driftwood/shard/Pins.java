@@ -1,4 +1,6 @@
 package io.driftwood.shard;
+import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -67,10 +69,9 @@ final class Pins {
         return byEnd.isEmpty() ? null : byEnd.first();
     }
 
-    void forEach(LongConsumer pin) {
-        for (long ref : roots.values()) pin.accept(ref);
-        for (Ticket ticket : byEnd) pin.accept(ticket.ref());
-    }
+    void forEachRoot(BiConsumer<String, Long> root) { roots.forEach(root); }
+
+void forEachTicket(Consumer<Ticket> ticket) { byEnd.forEach(ticket); }
 
     void write(Writer out) {
         out.list(roots.entrySet(), (root, to) -> to.string(root.getKey()).i64(root.getValue()));

@@ -29,7 +29,8 @@ final class Service {
     private final Reader peek = new Reader();
     private Writer out = new Writer();
     private int guestsAfterTidying;
-    long requests;
+    final Referrers referrers;
+long requests;
 
     /** What this leader knows of a program beyond its {@link Session}. */
     static final class Guest {
@@ -48,7 +49,8 @@ final class Service {
         this.log = log;
         this.collector = collector;
         this.reads = new Reads(log, this::read);
-        this.watches = new Watches(shard, state.channels);
+        this.referrers = new Referrers(state);
+this.watches = new Watches(shard, state.channels);
     }
 
     void receive(Message type, int program, Link from, Reader body) {
@@ -63,6 +65,7 @@ final class Service {
             case MARK -> {
                 long cycle = body.i64();
                 long token = body.i64();
+referrers.reported(program, cycle, peekPast(body, 0).longs());
                 collector.receiveMarks(
                         cycle,
                         body,

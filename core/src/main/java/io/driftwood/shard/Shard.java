@@ -1,4 +1,8 @@
 package io.driftwood.shard;
+import java.util.stream.LongStream;
+import io.driftwood.wire.Referrer;
+import java.util.List;
+import java.util.function.Consumer;
 
 import io.driftwood.collector.Loans;
 import io.driftwood.collector.Participant;
@@ -46,7 +50,12 @@ public final class Shard implements StateMachine {
         if (leadership != null) leadership.receive(type, from, body);
     }
 
-    public Participant participant() {
+    /** Looks for what points to these objects, and answers later. A member that does not lead never answers. */
+public void findReferrers(long[] targets, Consumer<List<Referrer>> answer) {
+ if (leadership != null) leadership.service.referrers.find(LongStream.of(targets).sorted().toArray(), answer);
+}
+
+public Participant participant() {
         return leadership == null ? (_, _, _) -> {} : leadership.collector;
     }
 

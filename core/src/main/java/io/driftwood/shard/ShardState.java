@@ -67,7 +67,7 @@ final class ShardState implements Owner {
 
     @Override
     public void forEachPin(LongConsumer pin) {
-        pins.forEach(pin);
+        pins.forEachRoot((_, ref) -> pin.accept(ref)); pins.forEachTicket(ticket -> pin.accept(ticket.ref()));
         departures.forEachPin(pin);
         arrivals.forEachPin(pin);
     }

@@ -28,7 +28,9 @@ public enum Verb {
      * {@code SHARD [force]}, where shard 0 is the directory: takes a group that has lost its majority for good on with
      * the members that are left (R4). Without {@code force} it only says what would be done, and what may be lost.
      */
-    RECOVER(true);
+    RECOVER(true),
+    /** {@code SHARD REF...}, asked of the shard's leader: answers a list of {@link Referrer}. It scans the shard. */
+    REFERRERS(true);
 
     private final boolean operatorsOnly;
 

@@ -1,0 +1,98 @@
+package io.driftwood.shard;
+
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Referrer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what on this shard points to some objects, for an operator. It scans in slices, and changes nothing. */
+final class Referrers {
+    private static final int SLICE_WORK = 4096;
+    private static final int MAX_REPORTED = 1 << 18;
+
+    private final ShardState state;
+
+    /** What each program marked here in the latest cycle. Nowhere else does a shard learn what programs hold. */
+    private final Map<Integer, LongArrayList> reports = new TreeMap<>();
+
+    private long reportsCycle;
+    private int reportedCount;
+
+    private @Nullable Consumer<List<Referrer>> asker;
+    private long[] targets = {};
+    private List<Referrer> found = new ArrayList<>();
+    private int slot;
+    private int field;
+
+    Referrers(ShardState state) {
+        this.state = state;
+    }
+
+    void reported(int program, long cycle, long[] refs) {
+        if (cycle > reportsCycle) {
+            reportsCycle = cycle;
+            reportedCount = 0;
+            reports.clear();
+        }
+        if (cycle < reportsCycle || reportedCount > MAX_REPORTED) return;
+        reportedCount += refs.length;
+        LongArrayList held = reports.computeIfAbsent(program, _ -> new LongArrayList());
+        for (long ref : refs) held.addLong(ref);
+    }
+
+    /** Replaces any other search, unless that is the same question again. */
+    void find(long[] sortedTargets, Consumer<List<Referrer>> answer) {
+        boolean isRepeat = asker != null && Arrays.equals(targets, sortedTargets);
+        asker = answer;
+        if (isRepeat) return;
+        targets = sortedTargets;
+        found = new ArrayList<>();
+        slot = 0;
+        field = 0;
+        state.pins.forEachRoot((name, ref) -> offer(ref, Referrer.Kind.ROOT, 0, name));
+        state.pins.forEachTicket(ticket -> offer(ticket.ref(), Referrer.Kind.TICKET, ticket.number(), ""));
+        state.departures.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
+        state.arrivals.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
+        reports.forEach((program, held) -> {
+            if (!state.collector.isFenced(program)) held.forEachOrderedLong(ref -> offer(ref, Referrer.Kind.PROGRAM, program, ""));
+        });
+    }
+
+    private void offer(long ref, Referrer.Kind kind, long holder, String name) {
+        if (isWanted(ref)) found.add(Referrer.root(ref, kind, holder, name));
+    }
+
+    private boolean isWanted(long ref) {
+        return Arrays.binarySearch(targets, ref) >= 0 && found.size() < Referrer.MAX_LISTED;
+    }
+
+    /** Returns whether it did anything. */
+    boolean slice() {
+        if (asker == null) return false;
+        Heap heap = state.heap;
+        for (int work = 0; work < SLICE_WORK; work++) {
+            if (slot == heap.slotCount() || found.size() == Referrer.MAX_LISTED) {
+                asker.accept(found);
+                asker = null;
+                break;
+            }
+            long header = heap.header(slot);
+            if (field >= Image.refs(header)) {
+                slot++;
+                field = 0;
+                continue;
+            }
+            long ref = heap.get(slot, Image.refOffset(field));
+            if (isWanted(ref)) found.add(new Referrer(ref, Referrer.Kind.OBJECT, heap.refAt(slot), field, Image.type(header), ""));
+            field++;
+        }
+        return true;
+    }
+}

@@ -1,0 +1,37 @@
+package io.driftwood.wire;
+
+
+
+/**
+ * Something on one shard that points to an object: a step in the answer to "why is this still alive?".
+ *
+ * @param holder the object, the ticket's number or the program's id
+ * @param field of an object
+ * @param type of an object
+ * @param name of a root
+ */
+public record Referrer(long target, Kind kind, long holder, int field, int type, String name) {
+    /** The most that one shard lists. If it lists so many, there may be more. */
+    public static final int MAX_LISTED = 1024;
+
+    public enum Kind {
+        OBJECT,
+        ROOT,
+        TICKET,
+        MIGRATION,
+        /** As of its latest report. */
+        PROGRAM
+    }
+
+    public static Referrer root(long target, Kind kind, long holder, String name) {
+        return new Referrer(target, kind, holder, 0, 0, name);
+    }
+
+    public void write(Writer out) {
+        out.i64(target).code(kind).i64(holder).i32(field).u16(type).string(name);
+    }
+
+    public static Referrer read(Reader in) {
+        return new Referrer(in.i64(), in.oneOf(Kind.values()), in.i64(), in.i32(), in.u16(), in.string());
+    }
+}
