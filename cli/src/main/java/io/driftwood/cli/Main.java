@@ -26,6 +26,7 @@ import picocli.CommandLine.Option;
             NodeCommand.class,
             CertsCommand.class,
             StatusCommand.class,
+            WhyCommand.class,
             OperatorCommands.Programs.class,
             OperatorCommands.Collect.class,
             OperatorCommands.Drain.class,

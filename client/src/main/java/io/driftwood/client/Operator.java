@@ -85,6 +85,11 @@ public final class Operator implements AutoCloseable {
         return ask(null, verb, String.join(" ", arguments), answer -> answer);
     }
 
+    /** A verb that is for one node rather than for the coordinator. */
+    public CompletableFuture<byte[]> askNodeAsync(String address, Verb verb, String... arguments) {
+        return ask(Options.checkAddress(address), verb, String.join(" ", arguments), answer -> answer);
+    }
+
     private <T> CompletableFuture<T> ask(@Nullable String address, Verb verb, String words, Function<byte[], T> read) {
         Promise<T> promise = new Promise<>();
         Caller<byte[]> caller = promise.after(read);

@@ -1,5 +1,4 @@
 package io.driftwood.node;
-import io.driftwood.wire.Referrer;
 
 import io.driftwood.directory.Ask;
 import io.driftwood.directory.Census;
@@ -25,6 +24,7 @@ import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Verb;
 import java.util.ArrayList;
@@ -112,7 +112,7 @@ public final class Node implements Actor {
             case ASK -> {
                 Ask ask = Ask.read(from, body);
                 if (ask != null && ask.verb() == Verb.REFERRERS) findReferrers(ask);
- else if (ask != null) ask(ask, leadership);
+                else if (ask != null) ask(ask, leadership);
             }
             default -> throw new MalformedException("a node does not take " + type);
         }
@@ -130,16 +130,22 @@ public final class Node implements Actor {
     }
 
     private void findReferrers(Ask ask) {
- Members members = membership.members();
- Shard shard = members == null ? null : members.ledShard(ask.number());
- if (shard == null) { ask.refuse("This node does not lead shard " + ask.argument(0) + "."); return; }
- try {
-  long[] targets = ask.arguments().stream().skip(1).mapToLong(Refs::parse).toArray();
-  shard.findReferrers(targets, found -> ask.answer(out -> out.list(found, Referrer::write)));
- } catch (IllegalArgumentException e) { ask.refuse(String.valueOf(e.getMessage())); }
-}
+        Members members = membership.members();
+        Shard shard = members == null ? null : members.ledShard(ask.number());
+        if (shard == null) {
+            ask.refuse("This node does not lead shard " + ask.argument(0) + ".");
+            return;
+        }
+        try {
+            long[] targets =
+                    ask.arguments().stream().skip(1).mapToLong(Refs::parse).toArray();
+            shard.findReferrers(targets, found -> ask.answer(out -> out.list(found, Referrer::write)));
+        } catch (IllegalArgumentException e) {
+            ask.refuse(String.valueOf(e.getMessage()));
+        }
+    }
 
-private void fromNode(Message type, int group, Link from, Reader body) {
+    private void fromNode(Message type, int group, Link from, Reader body) {
         Members members = membership.members();
         switch (type) {
             case MEMBERSHIP -> membership.receive(Note.read(body), from, body);

@@ -95,7 +95,7 @@ final class Leadership {
         if (worked) log.flush();
         if (!state.departures.all().isEmpty()) driveMoves(loop.nanoTime());
         keepTime();
-return service.referrers.slice() || worked;
+        return service.referrers.slice() || worked;
     }
 
     private void driveMoves(long nowNs) {

@@ -1,6 +1,4 @@
 package io.driftwood.shard;
-import java.util.function.Consumer;
-import java.util.function.BiConsumer;
 
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -11,7 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.LongConsumer;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Named roots and tickets: the roots that programs keep in a shard. */
@@ -69,9 +68,13 @@ final class Pins {
         return byEnd.isEmpty() ? null : byEnd.first();
     }
 
-    void forEachRoot(BiConsumer<String, Long> root) { roots.forEach(root); }
+    void forEachRoot(BiConsumer<String, Long> root) {
+        roots.forEach(root);
+    }
 
-void forEachTicket(Consumer<Ticket> ticket) { byEnd.forEach(ticket); }
+    void forEachTicket(Consumer<Ticket> ticket) {
+        byEnd.forEach(ticket);
+    }
 
     void write(Writer out) {
         out.list(roots.entrySet(), (root, to) -> to.string(root.getKey()).i64(root.getValue()));

@@ -61,7 +61,8 @@ final class Referrers {
         state.departures.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
         state.arrivals.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
         reports.forEach((program, held) -> {
-            if (!state.collector.isFenced(program)) held.forEachOrderedLong(ref -> offer(ref, Referrer.Kind.PROGRAM, program, ""));
+            if (!state.collector.isFenced(program))
+                held.forEachOrderedLong(ref -> offer(ref, Referrer.Kind.PROGRAM, program, ""));
         });
     }
 
@@ -90,7 +91,8 @@ final class Referrers {
                 continue;
             }
             long ref = heap.get(slot, Image.refOffset(field));
-            if (isWanted(ref)) found.add(new Referrer(ref, Referrer.Kind.OBJECT, heap.refAt(slot), field, Image.type(header), ""));
+            if (isWanted(ref))
+                found.add(new Referrer(ref, Referrer.Kind.OBJECT, heap.refAt(slot), field, Image.type(header), ""));
             field++;
         }
         return true;

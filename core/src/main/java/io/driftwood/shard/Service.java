@@ -30,7 +30,7 @@ final class Service {
     private Writer out = new Writer();
     private int guestsAfterTidying;
     final Referrers referrers;
-long requests;
+    long requests;
 
     /** What this leader knows of a program beyond its {@link Session}. */
     static final class Guest {
@@ -50,7 +50,7 @@ long requests;
         this.collector = collector;
         this.reads = new Reads(log, this::read);
         this.referrers = new Referrers(state);
-this.watches = new Watches(shard, state.channels);
+        this.watches = new Watches(shard, state.channels);
     }
 
     void receive(Message type, int program, Link from, Reader body) {
@@ -65,7 +65,7 @@ this.watches = new Watches(shard, state.channels);
             case MARK -> {
                 long cycle = body.i64();
                 long token = body.i64();
-referrers.reported(program, cycle, peekPast(body, 0).longs());
+                referrers.reported(program, cycle, peekPast(body, 0).longs());
                 collector.receiveMarks(
                         cycle,
                         body,

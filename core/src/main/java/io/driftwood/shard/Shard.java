@@ -1,8 +1,4 @@
 package io.driftwood.shard;
-import java.util.stream.LongStream;
-import io.driftwood.wire.Referrer;
-import java.util.List;
-import java.util.function.Consumer;
 
 import io.driftwood.collector.Loans;
 import io.driftwood.collector.Participant;
@@ -13,11 +9,15 @@ import io.driftwood.replication.StateMachine;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.ShardStats;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -51,11 +51,12 @@ public final class Shard implements StateMachine {
     }
 
     /** Looks for what points to these objects, and answers later. A member that does not lead never answers. */
-public void findReferrers(long[] targets, Consumer<List<Referrer>> answer) {
- if (leadership != null) leadership.service.referrers.find(LongStream.of(targets).sorted().toArray(), answer);
-}
+    public void findReferrers(long[] targets, Consumer<List<Referrer>> answer) {
+        if (leadership != null)
+            leadership.service.referrers.find(LongStream.of(targets).sorted().toArray(), answer);
+    }
 
-public Participant participant() {
+    public Participant participant() {
         return leadership == null ? (_, _, _) -> {} : leadership.collector;
     }
 

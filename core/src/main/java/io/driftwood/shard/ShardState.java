@@ -67,7 +67,8 @@ final class ShardState implements Owner {
 
     @Override
     public void forEachPin(LongConsumer pin) {
-        pins.forEachRoot((_, ref) -> pin.accept(ref)); pins.forEachTicket(ticket -> pin.accept(ticket.ref()));
+        pins.forEachRoot((_, ref) -> pin.accept(ref));
+        pins.forEachTicket(ticket -> pin.accept(ticket.ref()));
         departures.forEachPin(pin);
         arrivals.forEachPin(pin);
     }

@@ -1,7 +1,5 @@
 package io.driftwood.wire;
 
-
-
 /**
  * Something on one shard that points to an object: a step in the answer to "why is this still alive?".
  *

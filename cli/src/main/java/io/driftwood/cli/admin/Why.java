@@ -39,25 +39,36 @@ public final class Why {
         boolean sawAll = true;
         for (int step = 0; step < MAX_STEPS && !frontier.isEmpty(); step++) {
             List<String> targets = new ArrayList<>();
-            while (!frontier.isEmpty() && targets.size() < TARGETS_PER_STEP) targets.add(Refs.format(frontier.remove()));
-            for (var answer : status.shards().stream().filter(ClusterStatus.Group::open).map(shard -> ask(shard, targets)).toList()) {
+            while (!frontier.isEmpty() && targets.size() < TARGETS_PER_STEP)
+                targets.add(Refs.format(frontier.remove()));
+            for (var answer : status.shards().stream()
+                    .filter(ClusterStatus.Group::open)
+                    .map(shard -> ask(shard, targets))
+                    .toList()) {
                 List<Referrer> referrers = Reader.of(answer.join()).list(Referrer::read);
                 sawAll &= referrers.size() < Referrer.MAX_LISTED;
                 for (Referrer referrer : referrers) {
                     if (referrer.kind() != Referrer.Kind.OBJECT) return path(referrer, ref);
-                    if (referrer.holder() != ref && onward.putIfAbsent(referrer.holder(), referrer) == null) frontier.add(referrer.holder());
+                    if (referrer.holder() != ref && onward.putIfAbsent(referrer.holder(), referrer) == null)
+                        frontier.add(referrer.holder());
                 }
             }
         }
         String found = Units.count(onward.size()) + " other objects lead to it";
-        if (sawAll && frontier.isEmpty()) return Refs.format(ref) + " is garbage awaiting collection, or has been freed: no root leads to it. " + found + ".";
+        if (sawAll && frontier.isEmpty())
+            return Refs.format(ref) + " is garbage awaiting collection, or has been freed: no root leads to it. "
+                    + found + ".";
         return "The search gave up before it found a root for " + Refs.format(ref) + ". At least " + found + ".";
     }
 
     private CompletableFuture<byte[]> ask(ClusterStatus.Group shard, List<String> targets) {
-        ClusterStatus.Node leader = status.nodes().stream().filter(node -> node.id() == shard.leader()).findFirst()
-                .orElseThrow(() -> new CommandException("shard " + shard.id() + " has no leader, and may hold the answer"));
-        String[] arguments = Stream.concat(Stream.of(String.valueOf(shard.id())), targets.stream()).toArray(String[]::new);
+        ClusterStatus.Node leader = status.nodes().stream()
+                .filter(node -> node.id() == shard.leader())
+                .findFirst()
+                .orElseThrow(
+                        () -> new CommandException("shard " + shard.id() + " has no leader, and may hold the answer"));
+        String[] arguments = Stream.concat(Stream.of(String.valueOf(shard.id())), targets.stream())
+                .toArray(String[]::new);
         return operator.askNodeAsync(leader.address(), Verb.REFERRERS, arguments);
     }
 
@@ -65,7 +76,11 @@ public final class Why {
         StringBuilder text = new StringBuilder(Refs.format(end) + " is alive because of " + describe(root) + ":\n");
         long at = root.target();
         for (Referrer edge = onward.get(at); edge != null; edge = onward.get(at)) {
-            text.append("  ").append(Refs.format(at)).append(", ").append(describe(edge)).append('\n');
+            text.append("  ")
+                    .append(Refs.format(at))
+                    .append(", ")
+                    .append(describe(edge))
+                    .append('\n');
             at = edge.target();
         }
         return text.append("  ").append(Refs.format(at)).toString();
@@ -77,16 +92,22 @@ public final class Why {
             case TICKET -> "a ticket that has not been redeemed";
             case MIGRATION -> "a migration that is under way";
             case PROGRAM -> "program " + referrer.holder() + programName(referrer.holder()) + ", at its latest report";
-            case OBJECT -> switch (referrer.type()) {
-                case Image.FORWARDER -> "which has migrated to";
-                case Image.CHANNEL -> "a channel, whose queue has";
-                case Image.CELL -> "a place in a channel's queue, " + (referrer.field() == 0 ? "followed by" : "with the message");
-                default -> "of type " + referrer.type() + ", whose reference " + referrer.field() + " is";
-            };
+            case OBJECT ->
+                switch (referrer.type()) {
+                    case Image.FORWARDER -> "which has migrated to";
+                    case Image.CHANNEL -> "a channel, whose queue has";
+                    case Image.CELL ->
+                        "a place in a channel's queue, " + (referrer.field() == 0 ? "followed by" : "with the message");
+                    default -> "of type " + referrer.type() + ", whose reference " + referrer.field() + " is";
+                };
         };
     }
 
     private String programName(long id) {
-        return status.programs().stream().filter(program -> program.id() == id).map(program -> " (" + program.name() + ")").findFirst().orElse("");
+        return status.programs().stream()
+                .filter(program -> program.id() == id)
+                .map(program -> " (" + program.name() + ")")
+                .findFirst()
+                .orElse("");
     }
 }
