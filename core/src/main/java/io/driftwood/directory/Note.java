@@ -9,7 +9,7 @@ import io.driftwood.wire.Writer;
 public enum Note {
     /** {@code node incarnation:i64 mapVersion:i64}, to a seed or a peer: who I am, and how new my map is. */
     HELLO,
-    /** {@code asker:i64 node incarnation:i64 blank:bool seeds:string[]}: I have no map either. */
+    /** {@code asker:i64 node incarnation:i64 blank:bool term:i64 seeds:string[]}: I have no map either. */
     UNFORMED,
     /** {@code secret:bytes map}: to a node whose map is older. */
     WELCOME,

@@ -28,15 +28,16 @@ final class Formation {
      * A node's word that it has no map.
      *
      * @param blank whether it has none of the directory's log either
+     * @param term the latest of the directory that it has heard of
      */
-    record Seed(NodeEntry node, long incarnation, boolean blank, List<String> seeds) {
+    record Seed(NodeEntry node, long incarnation, boolean blank, long term, List<String> seeds) {
         void write(Writer out) {
             node.write(out);
-            out.i64(incarnation).bool(blank).list(seeds, (seed, to) -> to.string(seed));
+            out.i64(incarnation).bool(blank).i64(term).list(seeds, (seed, to) -> to.string(seed));
         }
 
         static Seed read(Reader in) {
-            return new Seed(NodeEntry.read(in), in.i64(), in.bool(), in.list(Reader::string));
+            return new Seed(NodeEntry.read(in), in.i64(), in.bool(), in.i64(), in.list(Reader::string));
         }
     }
 
@@ -80,6 +81,11 @@ final class Formation {
         // start on, which tells replication that their empty disks are new and not lost.
         boolean founds = id() == 1 && seeds.stream().map(unformed::get).allMatch(Seed::blank);
         return Placement.of(founders(), 0, founds ? founders : founders.subList(0, 1));
+    }
+
+    /** The first seed may have been elected once already, and lost its disk with its first entries still in flight. */
+    long latestTerm() {
+        return unformed.values().stream().mapToLong(Seed::term).max().orElse(0);
     }
 
     private int[] founders() {

@@ -6,7 +6,9 @@ import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.Note;
 import io.driftwood.platform.Link;
 import io.driftwood.replication.Group;
+import io.driftwood.replication.MemberStatus;
 import io.driftwood.replication.Placement;
+import io.driftwood.replication.Replication;
 import io.driftwood.shard.Witness;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.Message;
@@ -195,7 +197,8 @@ final class Membership {
     private void greeted(Link from, NodeEntry node, long incarnation, long mapVersion) {
         if (self.charter().isNone()) {
             Writer out = Note.UNFORMED.begin().i64(incarnation);
-            self.asSeed().write(out);
+            Group directory = members == null ? null : members.replication.group(Refs.DIRECTORY);
+            self.asSeed(directory == null ? 0 : directory.term()).write(out);
             from.send(out);
         } else if (mapVersion > self.map().version()) {
             hello(from);
@@ -212,7 +215,10 @@ final class Membership {
         if (directory == null) return;
         self.takeSeedsId();
         takeSeat();
-        Objects.requireNonNull(members).replication.place(Refs.DIRECTORY, directory);
+        Replication replication = Objects.requireNonNull(members).replication;
+        MemberStatus before = replication.status(Refs.DIRECTORY);
+        replication.place(Refs.DIRECTORY, directory);
+        if (before == null || before.lastIndex() == 0) replication.skipTo(Refs.DIRECTORY, self.formation.latestTerm());
     }
 
     private void offerMap(Link to, long itsVersion) {

@@ -42,7 +42,7 @@ final class Self {
         stamps = new Stamps(network);
         routes = new Routes(stamps);
         incarnation = loop.random().nextLong(1, 1L << 53);
-        formation = new Formation(asSeed());
+        formation = new Formation(asSeed(0));
         byte[] saved = storage.record(RECORD);
         if (saved != null) restore(Reader.of(saved));
     }
@@ -69,9 +69,9 @@ final class Self {
         return new NodeEntry(id, settings.address(), settings.host(), settings.memoryLimitBytes(), false);
     }
 
-    Formation.Seed asSeed() {
+    Formation.Seed asSeed(long term) {
         boolean blank = storage.groups().stream().allMatch(log -> log.lastIndex() == 0);
-        return new Formation.Seed(entry(), incarnation, blank, settings.seeds());
+        return new Formation.Seed(entry(), incarnation, blank, term, settings.seeds());
     }
 
     Charter charter() {

@@ -65,6 +65,12 @@ final class Member implements Group {
         follower = new Follower(this);
     }
 
+    void skipTo(long term) {
+        if (follower == null || term <= log.term()) return;
+        follower.consensus().follow(Terms.count(term));
+        matchRole();
+    }
+
     private void fence(int epoch) {
         if (epoch <= fenceEpoch) return;
         fenceEpoch = epoch;

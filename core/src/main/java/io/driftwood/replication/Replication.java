@@ -98,6 +98,12 @@ public final class Replication {
         }
     }
 
+    /** Has a member that has just founded its group stand only in later terms than this, which may have had a leader. */
+    public void skipTo(int group, long term) {
+        Member member = byGroup.get(group);
+        if (member != null) member.skipTo(term);
+    }
+
     /** The latest placement that was given, or one of a higher epoch that another member has passed on. */
     public @Nullable Placement placement(int group) {
         return placements.get(group);
