@@ -118,6 +118,11 @@ final class Feed {
             begin(answer);
             send();
         }
+        if (context.pacer().isTick() && silenceNs() > settings.electionNs()) {
+            // Its acknowledgements wait for its disk, and this does not. So slow disks don't look like a lost majority.
+            member.frame(Signal.PROBE, to).i64(probed);
+            context.post().send();
+        }
         return more;
     }
 

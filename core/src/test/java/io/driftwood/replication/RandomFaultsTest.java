@@ -56,7 +56,7 @@ class RandomFaultsTest {
         }
 
         private void fault(TestNode node) {
-            switch (cluster.random.nextInt(16)) {
+            switch (cluster.random.nextInt(18)) {
                 case 0 -> node.kill();
                 case 1, 2 -> node.restartWith(node.copyOfDisk());
                 case 3 -> node.pause(true);
@@ -71,6 +71,7 @@ class RandomFaultsTest {
                 case 9, 10 -> loseDisk(node);
                 case 11 -> move();
                 case 12 -> cluster.writing = !cluster.writing;
+                case 13, 14 -> node.diskDelayNs = 1L << cluster.random.nextInt(20, 30);
                 default -> heal();
             }
         }
@@ -100,6 +101,7 @@ class RandomFaultsTest {
             cluster.jitterNs = 1;
             cluster.writing = true;
             for (TestNode node : cluster.nodes) {
+                node.diskDelayNs = 0;
                 node.start();
                 node.pause(false);
             }

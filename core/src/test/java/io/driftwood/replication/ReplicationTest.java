@@ -64,6 +64,45 @@ class ReplicationTest {
     }
 
     @Test
+    void writesWaitForTwoDisksAndReadsForNone() {
+        for (int[] slow : new int[][] {{2, 3}, {1, 2}}) {
+            for (int node : slow) cluster.node(node).diskDelayNs = 6_000_000_000L;
+            long reads = cluster.history.reads;
+            assertNoWrites();
+            assertTrue(cluster.history.reads > reads + 1000);
+            for (int node : slow) cluster.node(node).diskDelayNs = 0;
+            cluster.run(8000);
+        }
+    }
+
+    @Test
+    void slowDisksStillElectAndLevelUp() {
+        for (TestNode node : cluster.nodes) node.diskDelayNs = 700_000_000;
+        cluster.node(1).crash();
+        cluster.run(2000);
+        cluster.awaitWrite();
+        for (TestNode node : cluster.nodes) node.restartWith(node.copyOfDisk());
+        cluster.awaitWrite();
+    }
+
+    @Test
+    void aRosterThatMayNotBeCommittedExcusesNobodyFromALevelUp() {
+        // Node 1 learns that node 3 has restarted, and drops it. But it is cut off from 2, so that is never committed.
+        cluster.cuts.addAll(List.of(List.of(1, 2), List.of(2, 1)));
+        cluster.place(0, 1, 2, 4);
+        cluster.isolate(4);
+        cluster.node(3).restartWith(cluster.node(3).copyOfDisk());
+        cluster.await("change", () -> status(1).members().equals(List.of(1, 2)));
+        cluster.run(10);
+        cluster.nodes.forEach(TestNode::crash);
+        cluster.cuts.clear();
+        cluster.node(1).start();
+        cluster.node(2).start();
+        assertNoWrites();
+        assertEquals(List.of(3), status(1).waitingFor());
+    }
+
+    @Test
     void aSilentLeaderIsReplacedAndThenGetsItsPlaceBack() {
         cluster.run(500);
         cluster.node(1).pause(true);

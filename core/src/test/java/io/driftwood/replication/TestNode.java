@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A machine of a {@link Cluster}: a disk, and the process that runs on it, if any. */
 final class TestNode {
     final int id;
+    long diskDelayNs;
     private final Cluster cluster;
     private MemoryDisk disk;
     private @Nullable Boot process;
@@ -54,8 +55,8 @@ final class TestNode {
         boolean turnDue;
 
         Boot() {
-            Loop loop = loop(this);
-            disk = disk.copy(loop);
+            Loop loop = loop(this, false);
+            disk = disk.copy(loop(this, true));
             storage = Storage.open(disk, loop, StorageSettings.SMALL);
             replication = new Replication(
                     identity,
@@ -91,12 +92,14 @@ final class TestNode {
         this.cluster = cluster;
         this.id = id;
         for (int to = 0; to < links.length; to++) links[to] = new Wire(cluster, id, to);
-        disk = new MemoryDisk(loop(null));
+        disk = new MemoryDisk(loop(null, true));
         process = new Boot();
     }
 
-    private Loop loop(@Nullable Boot owner) {
+    private Loop loop(@Nullable Boot owner, boolean forDisk) {
         return new Loop() {
+            private long lastDueNs;
+
             @Override
             public long nanoTime() {
                 return cluster.nowNs;
@@ -104,7 +107,10 @@ final class TestNode {
 
             @Override
             public void schedule(long delayNs, Runnable task) {
-                if (owner != null) cluster.after(delayNs, () -> owner.run(task));
+                if (owner == null) return;
+                // A disk finishes its work in order, however its speed changes.
+                lastDueNs = Math.max(lastDueNs, cluster.nowNs + delayNs + diskDelayNs);
+                cluster.after(forDisk ? lastDueNs - cluster.nowNs : delayNs, () -> owner.run(task));
             }
 
             @Override
@@ -189,7 +195,7 @@ final class TestNode {
     }
 
     MemoryDisk copyOfDisk() {
-        return disk.copy(loop(null));
+        return disk.copy(loop(null, true));
     }
 
     void restartWith(MemoryDisk other) {
@@ -199,6 +205,6 @@ final class TestNode {
     }
 
     MemoryDisk emptyDisk() {
-        return new MemoryDisk(loop(null));
+        return new MemoryDisk(loop(null, true));
     }
 }
