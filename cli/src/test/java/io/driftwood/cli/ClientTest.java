@@ -30,7 +30,6 @@ import io.driftwood.client.Result;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.wire.Verb;
-import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -161,7 +160,6 @@ class ClientTest {
         }
         cycles(3);
         assertEquals(7, automatic.getLong(inner, 0));
-        Reference.reachabilityFence(inner);
     }
 
     @Test
