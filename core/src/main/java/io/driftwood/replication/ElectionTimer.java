@@ -9,6 +9,8 @@ final class ElectionTimer {
     private final long electionNs;
     private @Nullable Identity leader;
     private long heardNs;
+    private @Nullable Identity broken;
+    private long brokenNs;
     private long standAtNs;
     private int campaigns;
     private int elections;
@@ -27,7 +29,9 @@ final class ElectionTimer {
 
     void heard(Identity from) {
         leader = from;
-        heardNs = context.nowNs();
+        // The last frames of a process that has died may come after the news of it, and win it only a moment.
+        boolean posthumous = from.equals(broken) && context.nowNs() - brokenNs < electionNs / 10;
+        heardNs = context.nowNs() - (posthumous ? electionNs * 9 / 10 : 0);
         campaigns = 0;
         elections = 0;
     }
@@ -37,8 +41,15 @@ final class ElectionTimer {
         return leader == null || context.pacer().silenceNs(heardNs) > electionNs * 2 / 3;
     }
 
+    /** The connection to the leader has broken, which usually means that its process has died. */
+    void disconnected() {
+        broken = leader;
+        brokenNs = context.nowNs();
+        giveUp();
+    }
+
     /** The leader is gone. The voters stand one after another, so that they seldom split the vote. */
-    void giveUp() {
+    private void giveUp() {
         int rank = 0;
         for (Identity voter : member.log().roster().voters()) {
             if (voter.equals(member.identity())) break;

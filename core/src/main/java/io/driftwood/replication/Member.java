@@ -117,7 +117,7 @@ final class Member implements Group {
     }
 
     void receive(Header header, Reader in) {
-        fence(header.epoch());
+        if (header.to() == identity.incarnation()) fence(header.epoch());
         Signal signal = header.signal();
         if (signal == Signal.SURVEY) {
             long sentNs = in.i64();
@@ -177,7 +177,7 @@ final class Member implements Group {
     void disconnected(Link link) {
         Identity followed = follower == null ? null : follower.timer().leader();
         if (follower != null && followed != null && context.post().leadsTo(link, followed.node()))
-            follower.timer().giveUp();
+            follower.timer().disconnected();
     }
 
     /** The part of a turn that others are waiting for. Says whether another turn is wanted at once. */

@@ -1,0 +1,84 @@
+# Restart safety
+
+**Decision.** An identity never outlives its process. A restarted member joins as a new one, and its disk is only a
+head start. If too few identities are left for an election, *all* the members agree a new term and roster.
+
+## The problem
+
+Raft assumes that a disk keeps what was synced. Ours may come back empty, or as last week's copy, and an old copy looks
+perfect. Say A and B have acknowledged a write while C lagged. B returns with an old disk while A is cut off, and B and
+C elect a leader without the write. Here that is worse than a lost write: a shard that goes back in time holds
+references to objects that other shards have since freed.
+
+## Options
+
+| option | verdict |
+|---|---|
+| trust the disk | Loses writes: 20 of 300 seeds of `RandomFaultsTest` when planted. |
+| keep the identity, but stay silent until caught up | It may still vote twice in a term, and a leader still counts what it acknowledged before. Not built. |
+| record each start in the directory | The directory has the same problem, and restarts would wait for it. Not built. |
+| **a new identity for each process** | Every promise is in memory. Votes need not even be stored. |
+
+A one-use token for clean stops, to skip the change of roster, was planned and not built. A restarted follower is a
+voter again in 50 ms (median; 103 at worst, over 300 seeds of the test cluster) plus the time to load its checkpoint,
+and it would have to load that anyway. What the token would add: a group stopped cleanly could start with one member
+missing. Today that takes an operator.
+
+## A minority restarts
+
+Incarnations are random, so they have no order, and a late "hello" from a dead process must not evict a live one. So
+the newcomer never announces itself. The leader's own heartbeat, addressed to the old identity, reaches the new one,
+which says so. That proves that the old one came first, and is dead. One roster entry drops it and adds the new one as a
+learner. With two voters left, both must sync each entry, just as with three of which one is dead.
+
+Its old log is some past state of a Raft log, so Raft's matching rule makes it safe to start from.
+
+## A majority restarts: the level-up
+
+A member is *frozen* until it first votes or acknowledges. Members without a leader survey each other.
+
+1. The latest log that is found says who is needed. Nothing happens until all of them have reported.
+2. If some member could still win an election, that is left to happen. Otherwise those that are not frozen *retire*:
+   they take new identities, as if they had restarted.
+3. The member with the latest log claims a term above all that were reported. Each of the others grants it, durably,
+   if it is still the frozen identity that reported and has granted no higher claim.
+4. With every grant it leads that term. Its first entry is a roster of the new identities, and Raft does the rest.
+
+**Why nothing is lost.** An identity is frozen only once, so the report and the grant show that all were frozen at the
+same instant, with the logs that they reported. Every committed entry was on two disks, at most one disk is lost, and
+all were asked. So the latest log has it. A grant is a vote, so a term has one claimant; and an identity that has
+granted a later claim refuses the earlier leader.
+
+Each detail below answers a way to lose data. They were found by argument, and then planted to see a test fail.
+
+| detail | without it | caught by |
+|---|---|---|
+| wait for all, not a majority | the only good copy is the absent one | 45 of 300 seeds, and five scripts |
+| ask the nodes of every roster that may be uncommitted | a stale leader's roster excuses the node that has the latest entries | a script; no seed |
+| an empty member's placement is asked too | two members that were replaced long ago revive the group with a third that has deleted its copy | a script; no seed |
+| ask learners too | one may have been promoted, in an entry that only it and the lost disk have | not planted |
+
+Two first drafts were wrong. In one, a member promised itself to whichever survey had asked last; two surveys that
+crossed could then both succeed. Terms order them. In the other, the new roster was written first and an election came
+after, so two rosters could have the same index and term.
+
+To know which rosters are committed after a power cut, each entry says how far behind it the commit index was, and a
+leader adds a blank entry after each roster commits. Otherwise an idle group would wait for a node that it had replaced.
+
+## Empty is not new
+
+A group starts empty only on the processes that its placement names as founders, and only once. A level-up goes on with
+one voter empty, but not with a majority empty, unless the placement still names founders (so nothing was ever stored).
+An *old* disk can't be told from a good one, so two at once can lose writes unnoticed. That is outside the promise.
+
+## Forced recovery
+
+An operator's command raises the placement's *epoch*, which is the high half of every term. A member that hears of it
+retires. Then comes a level-up among the placement's nodes. A member of an older epoch that returns later discards its
+copy, since it may have committed what the group went on without. Until they hear of the new epoch, two old members that
+were only cut off still serve each other: force only when they are really gone.
+
+## What it costs
+
+A power cut needs every member back, or an operator. So does one member gone for good and a second restarting before
+the first is replaced. And while a restarted member is a learner, the group needs both of the others.
