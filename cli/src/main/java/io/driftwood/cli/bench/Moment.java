@@ -1,0 +1,55 @@
+package io.driftwood.cli.bench;
+
+import io.driftwood.freight.fleet.Tally;
+import io.driftwood.freight.fleet.Tally.Count;
+import io.driftwood.wire.ClusterStatus;
+
+/**
+ * One second of a run. Its replans are those that ended in it.
+ *
+ * @param second from 1, counting the warm-up
+ * @param cycles full cycles since the warm-up ended
+ */
+record Moment(
+        int second,
+        boolean warmUp,
+        long replans,
+        long won,
+        long missed,
+        double p50Ms,
+        double p99Ms,
+        double maxMs,
+        long live,
+        long stored,
+        long cycles,
+        long nodesUp,
+        long nodeResidentMbMax) {
+
+    static Moment of(int second, boolean warmUp, Tally tally, long live, long cycles, ClusterStatus status) {
+        return new Moment(
+                second,
+                warmUp,
+                tally.acknowledged(),
+                tally.get(Count.WON),
+                tally.get(Count.MISSED),
+                tally.percentileMs(50),
+                tally.percentileMs(99),
+                tally.percentileMs(100),
+                live,
+                status.objects(),
+                cycles,
+                status.nodes().stream()
+                        .filter(node -> node.state() == ClusterStatus.NodeState.UP)
+                        .count(),
+                Usage.largestResidentBytes(status) / 1_000_000);
+    }
+
+    static String heading() {
+        return "  second   replans    p50 ms    p99 ms  missed         live       stored  cycles  nodes up";
+    }
+
+    String line() {
+        return "%8d %,9d %9.1f %9.1f %7d %,12d %,12d %7s %9d"
+                .formatted(second, replans, p50Ms, p99Ms, missed, live, stored, warmUp ? "warm-up" : cycles, nodesUp);
+    }
+}

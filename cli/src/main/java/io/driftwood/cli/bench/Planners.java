@@ -1,0 +1,118 @@
+package io.driftwood.cli.bench;
+
+import io.driftwood.cli.admin.CommandException;
+import io.driftwood.client.Options;
+import io.driftwood.freight.fleet.Desk;
+import io.driftwood.transport.Credentials;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** This machine's planner processes. */
+public final class Planners implements AutoCloseable {
+    private static final Duration EXIT_PATIENCE = Duration.ofSeconds(20);
+
+    private final List<Process> processes = new ArrayList<>();
+
+    Planners(JobOptions options, List<String> seeds, @Nullable Path credentials) {
+        int count = options.localPlanners();
+        // Children of one process read the same monotonic clock. Nothing else is taken as proof of that.
+        String clock = UUID.randomUUID().toString();
+        for (int index = 0; index < count; index++) {
+            List<String> command = new ArrayList<>();
+            String cores = Cores.parse(options.plannerCores).share(index, count);
+            if (!cores.isEmpty()) command.addAll(List.of("taskset", "-c", cores));
+            command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+            command.addAll(jvmOptions());
+            command.addAll(options.plannerJvm);
+            command.addAll(List.of("-cp", System.getProperty("java.class.path"), Planners.class.getName()));
+            command.addAll(List.of(String.join(",", seeds), Objects.toString(credentials, ""), options.name, clock));
+            start(command);
+        }
+    }
+
+    /** One planner. The arguments are the seeds, the credentials' directory or "", the fleet, and the clock's name. */
+    public static void main(String[] args) throws InterruptedException {
+        Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> {
+            thrown.printStackTrace();
+            System.exit(1);
+        });
+        Thread.ofPlatform().daemon().start(Planners::endWithParent);
+        Options options = connection(List.of(args[0].split(",", -1)), args[1].isEmpty() ? null : Path.of(args[1]));
+        Desk.serve(options.name("planner-" + ProcessHandle.current().pid()), args[2], args[3]);
+    }
+
+    /** The pipe closes however the parent ends. */
+    private static void endWithParent() {
+        try {
+            System.in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        System.exit(1);
+    }
+
+    static Options connection(List<String> seeds, @Nullable Path credentials) {
+        Options options = Options.seeds(seeds);
+        if (credentials == null) return options;
+        try {
+            return options.tls(credentials.resolve(Credentials.AUTHORITY_FILE))
+                    .token(Files.readString(credentials.resolve(Credentials.TOKEN_FILE)).strip());
+        } catch (IOException e) {
+            throw new CommandException("cannot read the token in " + credentials + ": " + e);
+        }
+    }
+
+    private static List<String> jvmOptions() {
+        try (InputStream in = Objects.requireNonNull(Planners.class.getResourceAsStream("/planner.options"))) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> line.startsWith("-")).toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void start(List<String> command) {
+        try {
+            processes.add(new ProcessBuilder(command)
+                    .redirectOutput(ProcessBuilder.Redirect.INHERIT)
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start());
+        } catch (IOException e) {
+            close();
+            throw new CommandException("cannot start a planner: " + e.getMessage());
+        }
+    }
+
+    void checkAlive() {
+        for (Process process : processes) {
+            if (!process.isAlive()) throw new CommandException("planner " + process.pid() + " has ended, with status " + process.exitValue());
+        }
+    }
+
+    /** Waits for as long as it takes, and says whether they all ended well. */
+    boolean join() throws InterruptedException {
+        boolean well = true;
+        for (Process process : processes) well &= process.waitFor() == 0;
+        return well;
+    }
+
+    /** Gives planners that have been told to leave some time to do it, and to write any profiles. */
+    void awaitExit() throws InterruptedException {
+        for (Process process : processes) process.waitFor(EXIT_PATIENCE);
+    }
+
+    @Override
+    public void close() {
+        processes.forEach(Process::destroyForcibly);
+    }
+}

@@ -1,0 +1,70 @@
+package io.driftwood.client.typed;
+
+import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * New objects on several shards that point to each other, cycles and all. Declare each, define each, and commit.
+ *
+ * <p>It takes two rounds, of one batch for each shard: the first allocates, and the second fills in the links between
+ * shards. That is not atomic, and need not be, since nobody else can reach the objects until you publish one. If it
+ * fails, whatever was made is garbage.
+ */
+public final class Graph {
+    private final Schema schema;
+    private final TypedScope scope;
+    private final Map<Integer, TypedBatch> allocations = new HashMap<>();
+    private final IdentityHashMap<Ref, TypedBatch> batchOf = new IdentityHashMap<>();
+    private final List<Link> links = new ArrayList<>();
+    private int undefined;
+
+    private record Link(Ref from, int field, Ref to) {}
+
+    Graph(Schema schema, TypedScope scope) {
+        this.schema = schema;
+        this.scope = scope;
+    }
+
+    /** A handle on an object that will be on this shard. Until the commit, only this graph's records can use it. */
+    public <T extends Record> Handle<T> declare(Class<T> type, int shard) {
+        TypedBatch batch = allocations.computeIfAbsent(shard, id -> scope.batch(Place.onShard(id)));
+        Handle<T> handle = batch.declare(type);
+        batchOf.put(handle.ref(), batch);
+        undefined++;
+        return handle;
+    }
+
+    public <T extends Record> void define(Handle<T> declared, T value) {
+        TypedBatch batch = batchOf.get(declared.ref());
+        if (batch == null) throw new BadArgumentException(declared + " was not declared in this graph");
+        Layout layout = Layout.of(value.getClass());
+        Layout.Rows rows = layout.encode(value);
+        for (int field = 0; field < rows.refs().length; field++) {
+            Ref to = rows.refs()[field];
+            if (to == null || batchOf.getOrDefault(to, batch) == batch) continue;
+            links.add(new Link(declared.ref(), field, to));
+            rows.refs()[field] = null;
+        }
+        batch.raw().allocate(declared.ref(), rows.draft(schema.number(layout)));
+        undefined--;
+    }
+
+    /** Makes the objects. Afterwards their handles are ordinary ones. */
+    public void commit() {
+        if (undefined > 0) throw new BadArgumentException(undefined + " objects were declared and never defined");
+        TypedBatch.commitAll(List.copyOf(allocations.values()));
+        Map<Integer, TypedBatch> linking = new HashMap<>();
+        for (Link link : links) {
+            linking.computeIfAbsent(link.from.homeShard(), shard -> scope.batch())
+                    .raw()
+                    .setRef(link.from, link.field, link.to);
+        }
+        TypedBatch.commitAll(List.copyOf(linking.values()));
+    }
+}

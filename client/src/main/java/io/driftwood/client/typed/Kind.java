@@ -1,0 +1,145 @@
+package io.driftwood.client.typed;
+
+import io.driftwood.client.Ref;
+import io.driftwood.client.View;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Java types that a field can have. Each has a pair of methods here, found by their names: {@code read...} takes it
+ * from a view, where an object older than the field gives null, zero or empty, and {@code store...} turns it into what
+ * its row holds.
+ */
+enum Kind {
+    HANDLE(Handle.class, Row.REFS),
+    REF(Ref.class, Row.REFS),
+    LONG(long.class, Row.LONGS),
+    INT(int.class, Row.LONGS),
+    BOOLEAN(boolean.class, Row.LONGS),
+    DOUBLE(double.class, Row.LONGS),
+    STRING(String.class, Row.BYTES),
+    BYTES(byte[].class, Row.BYTES);
+
+    /** An object's three rows of fields. */
+    enum Row {
+        REFS(Ref.class),
+        LONGS(long.class),
+        BYTES(byte[].class);
+
+        final Class<?> holds;
+
+        Row(Class<?> holds) {
+            this.holds = holds;
+        }
+    }
+
+    final Class<?> javaType;
+    final Row row;
+
+    Kind(Class<?> javaType, Row row) {
+        this.javaType = javaType;
+        this.row = row;
+    }
+
+    static @Nullable Kind of(Class<?> javaType) {
+        for (Kind kind : values()) {
+            if (kind.javaType == javaType) return kind;
+        }
+        return null;
+    }
+
+    /** {@code (View) -> javaType} */
+    MethodHandle reader(int slot, Class<?> target) throws ReflectiveOperationException {
+        MethodType type = MethodType.methodType(javaType, View.class, int.class);
+        if (this != HANDLE) return MethodHandles.insertArguments(find("read", type), 1, slot);
+        return MethodHandles.insertArguments(find("read", type.appendParameterTypes(Class.class)), 1, slot, target);
+    }
+
+    /** {@code (javaType) -> row.holds} */
+    MethodHandle storer() throws ReflectiveOperationException {
+        if (javaType == row.holds) return MethodHandles.identity(javaType);
+        return find("store", MethodType.methodType(row.holds, javaType));
+    }
+
+    private MethodHandle find(String verb, MethodType type) throws ReflectiveOperationException {
+        String method = verb + name().charAt(0) + name().substring(1).toLowerCase(Locale.ROOT);
+        return MethodHandles.lookup().findStatic(Kind.class, method, type);
+    }
+
+    static @Nullable Handle<?> readHandle(View view, int slot, Class<?> target) {
+        return Handle.ofNullable(target, readRef(view, slot));
+    }
+
+    static @Nullable Ref readRef(View view, int slot) {
+        return slot < view.refCount() ? view.getRef(slot) : null;
+    }
+
+    static long readLong(View view, int slot) {
+        return slot < view.longCount() ? view.getLong(slot) : 0;
+    }
+
+    static int readInt(View view, int slot) {
+        return (int) readLong(view, slot);
+    }
+
+    static boolean readBoolean(View view, int slot) {
+        return readLong(view, slot) != 0;
+    }
+
+    static double readDouble(View view, int slot) {
+        return Double.longBitsToDouble(readLong(view, slot));
+    }
+
+    static String readString(View view, int slot) {
+        return slot < view.bytesCount() ? view.getString(slot) : "";
+    }
+
+    static byte[] readBytes(View view, int slot) {
+        return slot < view.bytesCount() ? view.getBytes(slot) : new byte[0];
+    }
+
+    static @Nullable Ref storeHandle(@Nullable Handle<?> value) {
+        return Handle.refOf(value);
+    }
+
+    static long storeInt(int value) {
+        return value;
+    }
+
+    static long storeBoolean(boolean value) {
+        return value ? 1 : 0;
+    }
+
+    static long storeDouble(double value) {
+        return Double.doubleToLongBits(value);
+    }
+
+    static byte[] storeString(String value) {
+        return value.getBytes(StandardCharsets.UTF_8);
+    }
+
+    // The same for one boxed value, when a single field is written.
+
+    static @Nullable Ref toRef(@Nullable Object value) {
+        return value instanceof Handle<?> handle ? handle.ref() : (Ref) value;
+    }
+
+    static long toLong(@Nullable Object value) {
+        if (value instanceof Boolean flag) return storeBoolean(flag);
+        if (value instanceof Double real) return storeDouble(real);
+        return ((Number) present(value)).longValue();
+    }
+
+    static byte[] toBytes(@Nullable Object value) {
+        return value instanceof String text ? storeString(text) : (byte[]) present(value);
+    }
+
+    private static Object present(@Nullable Object value) {
+        if (value == null) throw new NullPointerException("only a reference field can be null");
+        return value;
+    }
+}

@@ -1,0 +1,112 @@
+package io.driftwood.client.typed;
+
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Scope;
+import io.driftwood.client.View;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The types that a program has declared to its heap. It never changes, and all threads share it.
+ *
+ * <pre>{@code
+ * record Port(String name) {}
+ * record Leg(Handle<Port> from, Handle<Port> to, long hours) {}
+ *
+ * Schema schema = Schema.declare(heap, Leg.class);
+ * try (TypedScope scope = schema.scope()) {
+ *     Leg leg = scope.get(scope.getRoot("next-leg", Leg.class));
+ *     System.out.println(scope.get(leg.to()).name());
+ * }
+ * }</pre>
+ *
+ * A later version of a program may add components at the end of a record. Older objects give null, zero or empty for
+ * them, and older programs don't see them. Any other change is a {@link DeclarationException}.
+ */
+public final class Schema {
+    private final Driftwood heap;
+    private final List<Registry.Entry> entries;
+
+    /** By {@link Layout#index}. Zero for what is not declared. */
+    private final int[] numberOfLayout;
+
+    /** By line of the registry. */
+    private final @Nullable Layout[] layouts;
+
+    private Schema(Driftwood heap, List<Layout> declared, List<Registry.Entry> entries) {
+        this.heap = heap;
+        this.entries = entries;
+        numberOfLayout = new int[1 + declared.stream().mapToInt(layout -> layout.index).max().orElse(0)];
+        layouts = new Layout[entries.size()];
+        for (Layout layout : declared) {
+            int line = Registry.indexOf(entries, layout);
+            numberOfLayout[layout.index] = Registry.FIRST_NUMBER + line;
+            layouts[line] = layout;
+        }
+    }
+
+    /** Declares these records or sealed interfaces, and every type that their handles lead to. */
+    public static Schema declare(Driftwood heap, Class<?>... types) {
+        Set<Class<?>> closure = new LinkedHashSet<>();
+        for (Class<?> type : types) gather(type, closure);
+        List<Layout> declared = closure.stream().filter(Class::isRecord).map(Layout::of).toList();
+        Set<String> names = new LinkedHashSet<>();
+        for (Layout layout : declared) {
+            String name = Layout.nameOf(layout.type);
+            if (!names.add(name)) throw new DeclarationException("two classes are both called " + name);
+        }
+        try (Scope scope = heap.scope()) {
+            return new Schema(heap, declared, Registry.declare(scope, declared));
+        }
+    }
+
+    private static void gather(Class<?> type, Set<Class<?>> closure) {
+        if (type == Object.class || !closure.add(type)) return;
+        if (type.isSealed()) for (Class<?> permitted : type.getPermittedSubclasses()) gather(permitted, closure);
+        else for (Layout.Slot slot : Layout.of(type).slots) gather(slot.target(), closure);
+    }
+
+    public Driftwood heap() {
+        return heap;
+    }
+
+    /** Opens a scope. */
+    public TypedScope scope() {
+        return in(heap.scope());
+    }
+
+    /** The typed calls of a scope that is already open, such as the automatic one. Closing either closes both. */
+    public TypedScope in(Scope scope) {
+        return new TypedScope(this, scope);
+    }
+
+    /** A record as the untyped calls take it. */
+    public Draft encode(Object value) {
+        Layout layout = Layout.of(value.getClass());
+        return layout.encode(value).draft(number(layout));
+    }
+
+    /** A record from what an untyped call read. */
+    public <T> T decode(View view, Class<T> expected) {
+        int line = view.type() - Registry.FIRST_NUMBER;
+        Layout layout = line >= 0 && line < layouts.length ? layouts[line] : null;
+        if (layout != null && expected.isAssignableFrom(layout.type)) return expected.cast(layout.decode(view));
+        String found = line >= 0 && line < layouts.length ? "a " + entries.get(line).name() : "of an undeclared type";
+        throw new WrongTypeException("expected a " + Layout.nameOf(expected) + ", but " + view + " is "
+                + (view.isBlank() ? "reserved and not yet filled" : found));
+    }
+
+    int number(Layout layout) {
+        int number = layout.index < numberOfLayout.length ? numberOfLayout[layout.index] : 0;
+        if (number == 0) throw new DeclarationException(layout.type.getName() + " is not declared in this schema");
+        return number;
+    }
+
+    /** Whether some objects of the field's type may have been made without it. */
+    boolean wasAddedLater(Field<?, ?> field) {
+        return field.position >= entries.get(number(field.layout) - Registry.FIRST_NUMBER).original();
+    }
+}

@@ -1,0 +1,114 @@
+package io.driftwood.client.typed;
+
+import io.driftwood.client.Batch;
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Result;
+import io.driftwood.client.typed.Kind.Row;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Batch} over records: operations on one shard that happen in order, wholly or not at all. */
+public final class TypedBatch {
+    private final Schema schema;
+    private final Batch batch;
+
+    TypedBatch(Schema schema, Batch batch) {
+        this.schema = schema;
+        this.batch = batch;
+    }
+
+    /** The same batch, for untyped operations. */
+    public Batch raw() {
+        return batch;
+    }
+
+    /** A handle on an object that this batch will {@link #allocate} later, so that earlier ones can point to it. */
+    public <T extends Record> Handle<T> declare(Class<T> type) {
+        return Handle.of(type, batch.declare());
+    }
+
+    public <T extends Record> TypedBatch allocate(Handle<T> declared, T value) {
+        batch.allocate(declared.ref(), schema.encode(value));
+        return this;
+    }
+
+    public <T extends Record> Handle<T> allocate(Class<T> type, T value) {
+        return Handle.of(type, batch.allocate(schema.encode(value)));
+    }
+
+    /** Gives a {@link io.driftwood.client.Scope#reserve reserved} object its fields. */
+    public <T extends Record> TypedBatch fill(Handle<T> blank, T value) {
+        batch.fill(blank.ref(), schema.encode(value));
+        return this;
+    }
+
+    public <T, V> TypedBatch set(Handle<T> object, Field<T, V> field, @Nullable V value) {
+        Ref ref = having(object, field);
+        int slot = field.slot.number();
+        switch (field.slot.kind().row) {
+            case REFS -> batch.setRef(ref, slot, Kind.toRef(value));
+            case LONGS -> batch.setLong(ref, slot, Kind.toLong(value));
+            case BYTES -> batch.setBytes(ref, slot, Kind.toBytes(value));
+        }
+        return this;
+    }
+
+    /** The batch goes on whether or not it matched. To stop it, use {@link #expect}. */
+    public <T, V> Result<Boolean> compareAndSet(
+            Handle<T> object, Field<T, V> field, @Nullable V expected, @Nullable V value) {
+        Ref ref = having(object, field);
+        int slot = field.slot.number();
+        return switch (field.slot.kind().row) {
+            case REFS -> batch.compareAndSetRef(ref, slot, Kind.toRef(expected), Kind.toRef(value));
+            case LONGS -> batch.compareAndSetLong(ref, slot, Kind.toLong(expected), Kind.toLong(value));
+            case BYTES -> batch.compareAndSetBytes(ref, slot, Kind.toBytes(expected), Kind.toBytes(value));
+        };
+    }
+
+    /** Unless a reference or a number has this value, the batch does nothing and fails with a conflict. */
+    public <T, V> TypedBatch expect(Handle<T> object, Field<T, V> field, @Nullable V value) {
+        int slot = field.slot.number();
+        switch (field.slot.kind().row) {
+            case REFS -> batch.expectRef(having(object, field), slot, Kind.toRef(value));
+            case LONGS -> batch.expectLong(having(object, field), slot, Kind.toLong(value));
+            case BYTES -> throw new DeclarationException(field + " is text or bytes, which a batch cannot expect");
+        }
+        return this;
+    }
+
+    public <T> Result<Long> getAndAdd(Handle<T> object, Field<T, Long> field, long delta) {
+        return batch.getAndAdd(having(object, field), field.slot.number(), delta);
+    }
+
+    /** An object that is older than a field gains it when the field is first used. */
+    private Ref having(Handle<?> object, Field<?, ?> field) {
+        Layout layout = field.layout;
+        if (schema.wasAddedLater(field))
+            batch.grow(object.ref(), layout.length(Row.REFS), layout.length(Row.LONGS), layout.length(Row.BYTES));
+        return object.ref();
+    }
+
+    public void commit() {
+        batch.commit();
+    }
+
+    public CompletableFuture<Void> commitAsync() {
+        return batch.commitAsync();
+    }
+
+    /** Sends some batches at once and waits for them all. Each is atomic by itself: if one fails, others may be done. */
+    public static void commitAll(List<TypedBatch> batches) {
+        if (batches.isEmpty()) return;
+        CompletableFuture<?>[] others = new CompletableFuture<?>[batches.size() - 1];
+        for (int i = 0; i < others.length; i++) others[i] = batches.get(i + 1).commitAsync();
+        batches.get(0).commit();
+        try {
+            CompletableFuture.allOf(others).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof DriftwoodException failure ? failure : e;
+        }
+    }
+}

@@ -1,0 +1,12 @@
+package io.driftwood.client.typed;
+
+import io.driftwood.client.DriftwoodException;
+
+/** An object is not of the type that its handle promised. */
+public final class WrongTypeException extends DriftwoodException {
+    private static final long serialVersionUID = 1;
+
+    public WrongTypeException(String message) {
+        super(message);
+    }
+}

@@ -1,0 +1,61 @@
+package io.driftwood.freight;
+
+import io.driftwood.client.typed.Graph;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.TypedScope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+
+/** Writes a book's orders and their first plans. Any number of processes can each load a share at once. */
+public final class Loader {
+    /** Small enough that no request keeps a node busy for long. */
+    private static final int ORDERS_PER_GRAPH = 128;
+
+    private static final int PAGES_AT_ONCE = 16;
+
+    private Loader() {}
+
+    public static void load(OrderBook book) {
+        load(book, Share.ALL, _ -> {});
+    }
+
+    /** @param loaded is told, from any thread, of each number of orders that are done */
+    public static void load(OrderBook book, Share share, LongConsumer loaded) {
+        long orders = book.workload().orders();
+        int pageSize = book.orders().pageSize();
+        long pages = Math.ceilDiv(orders, pageSize);
+        Parallel.forEach(share.count(pages), PAGES_AT_ONCE, nth -> {
+            long page = share.piece(nth, pages);
+            Sites sites = new Sites(book.heap().nodes(), Seal.mix(0, page) >>> 1, book.workload().scatter());
+            long end = Math.min(orders, (page + 1) * pageSize);
+            for (long first = page * pageSize; first < end; first += ORDERS_PER_GRAPH) {
+                long from = first;
+                long to = Math.min(end, first + ORDERS_PER_GRAPH);
+                Patience.run(() -> load(book, sites, from, to));
+                loaded.accept(to - from);
+            }
+        });
+    }
+
+    private static void load(OrderBook book, Sites sites, long from, long to) {
+        int shard = book.orders().pageNear(from).homeShard();
+        RandomGenerator random = new SplittableRandom(Seal.mix(book.workload().seed(), ~from));
+        try (TypedScope scope = book.scope()) {
+            Graph graph = scope.graph();
+            List<Handle<Order>> orders = new ArrayList<>();
+            for (long number = from; number < to; number++) {
+                Handle<Order> order = graph.declare(Order.class, shard);
+                Blueprint.Parts parts = Blueprint.Parts.declare(graph, sites.choose(shard, random));
+                Blueprint blueprint = Blueprint.first(book, number, random);
+                graph.define(order, blueprint.order(parts.shipment()));
+                blueprint.draw(graph::define, order, parts);
+                orders.add(order);
+            }
+            graph.commit();
+            book.orders().setAll(from, orders);
+        }
+    }
+}

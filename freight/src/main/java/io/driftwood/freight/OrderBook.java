@@ -1,0 +1,150 @@
+package io.driftwood.freight;
+
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.FreedException;
+import io.driftwood.client.Place;
+import io.driftwood.client.typed.WrongTypeException;
+import io.driftwood.client.Ref;
+import io.driftwood.client.collections.HeapList;
+import io.driftwood.client.typed.Graph;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.Snapshot;
+import io.driftwood.client.typed.TypedScope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.random.RandomGenerator;
+
+/**
+ * All the orders and terminals, under one named root. A program that has it open keeps the pages of the index and the
+ * terminals, which never change. It keeps no order and no plan.
+ */
+public final class OrderBook implements AutoCloseable {
+    /** Enough that pages of unequal popularity even out over the shards. */
+    private static final int PAGES_PER_SHARD = 32;
+
+    private static final int LARGEST_PAGE = 4096;
+
+    private final String name;
+    private final Schema schema;
+    private final Workload workload;
+    private final TypedScope kept;
+    private final HeapList<Order> orders;
+    private final List<Handle<Terminal>> terminals = new ArrayList<>();
+    private final Zipf terminalZipf = new Zipf(Workload.TERMINALS, Workload.TERMINAL_ZIPF);
+
+    /** What the root points to. */
+    record Cover(Ref orders, Ref terminals, long seed, long size, double zipf, boolean plain, boolean scatter) {}
+
+    private OrderBook(String name, Schema schema, Cover cover) {
+        this.name = name;
+        this.schema = schema;
+        workload = new Workload(cover.seed, cover.size, cover.zipf, cover.plain, cover.scatter);
+        kept = schema.scope();
+        orders = HeapList.open(schema.heap(), Order.class, cover.orders);
+        try (HeapList<Terminal> list = HeapList.open(schema.heap(), Terminal.class, cover.terminals)) {
+            list.forEach((_, terminal) -> terminals.add(kept.keep(terminal)));
+            orders.findPages();
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** Puts a book under a named root, in place of whatever was there. Its orders are for a {@link Loader} to write. */
+    public static OrderBook create(Driftwood heap, String name, Workload workload) {
+        Patience.run(() -> {
+            int[] shards = heap.nodes().stream().flatMap(node -> node.shards().stream()).mapToInt(id -> id).toArray();
+            int pageSize = Math.clamp(workload.orders() / PAGES_PER_SHARD / shards.length, 1, LARGEST_PAGE);
+            try (TypedScope scope = declare(heap).scope();
+                    HeapList<Order> orders = HeapList.create(heap, Order.class, workload.orders(), pageSize);
+                    HeapList<Terminal> terminals = HeapList.create(heap, Terminal.class, Workload.TERMINALS, Workload.TERMINALS)) {
+                terminals.setAll(0, makeTerminals(scope.graph(), shards));
+                Cover cover = new Cover(orders.ref(), terminals.ref(), workload.seed(), workload.orders(), workload.zipf(), workload.plain(), workload.scatter());
+                scope.setRoot(name, scope.allocate(Place.anywhere(), Cover.class, cover));
+            }
+        });
+        return open(heap, name);
+    }
+
+    public static OrderBook open(Driftwood heap, String name) {
+        return Patience.get(() -> {
+            Schema schema = declare(heap);
+            try (TypedScope scope = schema.scope()) {
+                Handle<Cover> cover = scope.getRoot(name, Cover.class);
+                if (cover == null) throw new NoSuchElementException("there is no order book called " + name);
+                return new OrderBook(name, schema, scope.get(cover));
+            }
+        });
+    }
+
+    private static Schema declare(Driftwood heap) {
+        return Schema.declare(heap, Cover.class, Order.class);
+    }
+
+    private static List<Handle<Terminal>> makeTerminals(Graph graph, int[] shards) {
+        List<Handle<Terminal>> terminals = new ArrayList<>();
+        for (int number = 0; number < Workload.TERMINALS; number++) {
+            terminals.add(graph.declare(Terminal.class, shards[number % shards.length]));
+            graph.define(terminals.getLast(), new Terminal(number, "Terminal " + number));
+        }
+        graph.commit();
+        return terminals;
+    }
+
+    /** The name of its root. */
+    public String name() {
+        return name;
+    }
+
+    public Workload workload() {
+        return workload;
+    }
+
+    public Driftwood heap() {
+        return schema.heap();
+    }
+
+    public TypedScope scope() {
+        return schema.scope();
+    }
+
+    /**
+     * Looks up an order, and reads and checks it and the six objects of its plan.
+     *
+     * @throws WrongAnswerException if they are not what some planner wrote
+     */
+    public Plan read(TypedScope scope, long number) {
+        try {
+            Snapshot<Order> order = orders.read(scope, number, Plan.WHOLE);
+            if (order == null) throw new WrongAnswerException(number, "it is missing from the index");
+            return Plan.checked(this, number, order);
+        } catch (FreedException | WrongTypeException e) {
+            throw new WrongAnswerException(number, e.toString());
+        }
+    }
+
+    /** Learns of the index's pages that others have made since it was opened. Otherwise each costs a request when met. */
+    public void findPages() {
+        orders.findPages();
+    }
+
+    HeapList<Order> orders() {
+        return orders;
+    }
+
+    int pickTerminal(RandomGenerator random) {
+        return (int) terminalZipf.next(random);
+    }
+
+    Handle<Terminal> terminal(int number) {
+        return terminals.get(number);
+    }
+
+    @Override
+    public void close() {
+        orders.close();
+        kept.close();
+    }
+}

@@ -1,0 +1,150 @@
+package io.driftwood.freight;
+
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.Place;
+import io.driftwood.client.Result;
+import io.driftwood.client.typed.Graph;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.TypedBatch;
+import io.driftwood.client.typed.TypedScope;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.random.RandomGenerator;
+
+/** Replans orders. One serves a whole process, with a virtual thread for each replan. */
+public final class Planner {
+    private static final long SITES_LAST_NS = 5_000_000_000L;
+    private static final int REMEMBERED_ORDERS = 1 << 16;
+
+    private final OrderBook book;
+    private final Share seat;
+    private final Ledger ledger = new Ledger();
+    private final AtomicLong plansMade = new AtomicLong();
+    private final long startNs = System.nanoTime();
+    private volatile Rotation rotation;
+
+    /** For recent orders, {@code order << 32 | version}: a version that is known to have been published. */
+    private final AtomicLongArray versionsSeen = new AtomicLongArray(REMEMBERED_ORDERS);
+
+    /** @param won false if another replan of the order published first, so that this one's plan is garbage */
+    public record Replan(long order, long seenPlan, long newPlan, boolean won) {}
+
+    private record Rotation(long turn, Sites sites) {}
+
+    /** A new plan in the heap, and the batch with which to publish it. */
+    private record Built(Plan old, Blueprint blueprint, Blueprint.Parts parts, TypedBatch last) {
+        Proposal proposal(int tag, long startNs) {
+            return new Proposal(old.order().handle(), old.shipment().handle(), parts.shipment(), blueprint.orderNumber, blueprint.id, blueprint.version, tag, startNs);
+        }
+    }
+
+    /** @param seat which of the book's planners this is */
+    public Planner(OrderBook book, Share seat) {
+        this.book = book;
+        this.seat = seat;
+        rotation = rotate(0);
+    }
+
+    /** Every race that it has been told it won. */
+    public Ledger ledger() {
+        return ledger;
+    }
+
+    /** A plan id that is this planner's alone. It decides all of the plan's data, and where its objects go. */
+    public long nextPlan() {
+        return plansMade.getAndIncrement() * seat.of() + seat.index();
+    }
+
+    public Replan replan(long order) {
+        return replan(order, nextPlan(), false);
+    }
+
+    /**
+     * Reads an order and its plan, builds another, and publishes it with one compare-and-set. Nothing is deleted.
+     *
+     * @param migrate whether to go on and move one of the new objects to another node
+     */
+    public Replan replan(long order, long plan, boolean migrate) {
+        try (TypedScope scope = book.scope()) {
+            RandomGenerator random = randomFor(plan);
+            Built built = build(scope, order, plan, random);
+            boolean won = publish(built.last, built.proposal(0, 0));
+            if (migrate) migrate(scope, built.parts.any(random), random);
+            return new Replan(order, built.old.id(), plan, won);
+        }
+    }
+
+    /** Does all of a replan but its compare-and-set, which is for another planner to {@link #publish}. */
+    public Proposal propose(TypedScope scope, long order, long plan, int tag, long startNs) {
+        return build(scope, order, plan, randomFor(plan)).proposal(tag, startNs);
+    }
+
+    /** Says whether the proposal won. */
+    public boolean publish(TypedScope scope, Proposal proposal) {
+        return publish(scope.batch(), proposal);
+    }
+
+    private Built build(TypedScope scope, long order, long plan, RandomGenerator random) {
+        Plan old = read(scope, order);
+        Blueprint blueprint = Blueprint.after(book, old, plan, random);
+        Graph graph = scope.graph();
+        Blueprint.Parts parts = Blueprint.Parts.declare(graph, sites().choose(old.order().shard(), random));
+        blueprint.draw(graph::define, old.order().handle(), parts);
+        graph.commit();
+        return new Built(old, blueprint, parts, scope.batch());
+    }
+
+    private Plan read(TypedScope scope, long order) {
+        long seen = versionsSeen.get((int) (order % REMEMBERED_ORDERS));
+        Plan plan = book.read(scope, order);
+        if (seen >>> 32 == order && plan.version() < (int) seen)
+            throw new WrongAnswerException(order, "version " + plan.version() + " was read after version " + (int) seen);
+        saw(order, plan.version());
+        return plan;
+    }
+
+    private boolean publish(TypedBatch batch, Proposal proposal) {
+        Result<Boolean> won = batch.compareAndSet(proposal.order(), Order.SHIPMENT, proposal.replaces(), proposal.shipment());
+        try {
+            batch.commit();
+        } catch (DriftwoodException e) {
+            if (e.mayHaveTakenEffect()) ledger.doubt(proposal.orderNumber(), proposal.fingerprint());
+            if (e instanceof OutcomeUnknownException unknown) {
+                var unused = unknown.outcome().thenRun(() -> ledger.resolve(proposal.orderNumber(), proposal.fingerprint(), won.get()));
+            }
+            throw e;
+        }
+        if (!won.get()) return false;
+        ledger.add(proposal.orderNumber(), 1, proposal.fingerprint());
+        saw(proposal.orderNumber(), proposal.version());
+        return true;
+    }
+
+    private void migrate(TypedScope scope, Handle<?> object, RandomGenerator random) {
+        scope.raw().migrate(object.ref(), Place.onShard(sites().awayFrom(object.ref().homeShard(), random)));
+    }
+
+    /** A race here can put back an older version, which only makes the next check more lenient. */
+    private void saw(long order, long version) {
+        versionsSeen.setRelease((int) (order % REMEMBERED_ORDERS), order << 32 | version);
+    }
+
+    private RandomGenerator randomFor(long plan) {
+        return new SplittableRandom(Seal.mix(book.workload().seed(), plan));
+    }
+
+    private Sites sites() {
+        long turn = (System.nanoTime() - startNs) / SITES_LAST_NS;
+        if (rotation.turn != turn) rotation = rotate(turn);
+        return rotation.sites;
+    }
+
+    /** The planners start evenly spaced round the nodes, and move at the same pace. */
+    private Rotation rotate(long turn) {
+        var nodes = book.heap().nodes();
+        long place = (long) seat.index() * Math.max(nodes.size(), seat.of()) / seat.of() + turn;
+        return new Rotation(turn, new Sites(nodes, place, book.workload().scatter()));
+    }
+}

@@ -1,0 +1,10 @@
+package io.driftwood.freight;
+
+/** The heap showed something that no planner wrote, or hid something that it had acknowledged. */
+public final class WrongAnswerException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    WrongAnswerException(long order, String what) {
+        super("order " + order + ": " + what);
+    }
+}

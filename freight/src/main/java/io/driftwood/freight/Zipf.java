@@ -1,0 +1,28 @@
+package io.driftwood.freight;
+
+import java.math.BigInteger;
+import java.util.random.RandomGenerator;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+
+/** Picks numbers below a bound by Zipf's law, with no table. The popular ones are spread evenly over the range. */
+public final class Zipf {
+    private final long count;
+    private final long stride;
+    private final RejectionInversionZipfSampler ranks;
+    private final boolean uniform;
+
+    public Zipf(long count, double exponent) {
+        this.count = count;
+        uniform = exponent == 0;
+        ranks = new RejectionInversionZipfSampler(() -> 0, Math.toIntExact(count), uniform ? 1 : exponent);
+        // Steps of the golden ratio leave no two early ranks close together, and a coprime step visits every number.
+        long step = Math.max(1, (long) (count * 0.6180339887));
+        while (!BigInteger.valueOf(step).gcd(BigInteger.valueOf(count)).equals(BigInteger.ONE)) step++;
+        stride = step;
+    }
+
+    public long next(RandomGenerator random) {
+        if (uniform) return random.nextLong(count);
+        return ranks.withUniformRandomProvider(random::nextLong).sample() * stride % count;
+    }
+}

@@ -1,0 +1,14 @@
+/**
+ * A freight planner: an example of a program that keeps its objects in the heap, and the benchmark's workload. Start at
+ * {@link io.driftwood.freight.Planner}.
+ *
+ * <pre>
+ * order book -> Order <-> Shipment <-> Route <-> three Legs -> Terminals
+ *                            ^
+ *                            +-> Hold
+ * </pre>
+ *
+ * A replan builds six new objects and points the order at them. It deletes nothing. The old plan is a knot of cycles,
+ * usually across nodes, that still points at its order, and the collector takes it away.
+ */
+package io.driftwood.freight;
