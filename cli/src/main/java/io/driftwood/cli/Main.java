@@ -2,6 +2,8 @@ package io.driftwood.cli;
 
 import io.driftwood.cli.admin.CommandException;
 import io.driftwood.cli.admin.Units;
+import io.driftwood.cli.bench.BenchCommand;
+import io.driftwood.cli.bench.DemoCommand;
 import io.driftwood.storage.StorageException;
 import io.driftwood.transport.Address;
 import java.time.Duration;
@@ -22,6 +24,8 @@ import picocli.CommandLine.Option;
             "  release   Makes the release archive and the client's jars, in dist/."
         },
         subcommands = {
+            DemoCommand.class,
+            BenchCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             CertsCommand.class,

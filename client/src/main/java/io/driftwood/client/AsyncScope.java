@@ -68,8 +68,17 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<View> read(Ref object, Path path) {
+        return read(object, PathRead.ITSELF, path);
+    }
+
+    public CompletableFuture<@Nullable View> follow(Ref object, int field, Path path) {
+        if (field < 0) throw new BadArgumentException("fields are numbered from 0, not " + field);
+        return read(object, field, path);
+    }
+
+    private CompletableFuture<View> read(Ref object, int field, Path path) {
         engine.checkOwns(object);
-        PathRead read = new PathRead(owner.forNext(), object, path, timeoutNs);
+        PathRead read = new PathRead(owner.forNext(), object, field, path, timeoutNs);
         engine.start(read, read.promise);
         return read.promise;
     }
@@ -206,9 +215,13 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<Void> send(Ref channel, byte[] bytes, @Nullable Ref... refs) {
+        return send(channel, Draft.of().refs(refs).bytes(bytes));
+    }
+
+    public CompletableFuture<Void> send(Ref channel, Draft message) {
         Call call = call();
         call.inOrderOn(channel.id());
-        Draft.of().refs(refs).bytes(bytes).writeTo(call.begin(Op.ALLOCATE));
+        message.writeTo(call.begin(Op.ALLOCATE));
         call.begin(Op.SEND).target(channel).ops.i64(Refs.name(0));
         return call.send(call.expect(NOTHING));
     }
@@ -277,6 +290,6 @@ public final class AsyncScope {
 
     private static Optional<Message> message(Owner owner, byte[] image) {
         if (image.length == 0) return Optional.empty();
-        return Optional.of(new Message(new View(owner, Refs.NULL, image, 0, Path.NONE)));
+        return Optional.of(new Message(new View(owner, Refs.NULL, 0, image, 0, Path.NONE)));
     }
 }

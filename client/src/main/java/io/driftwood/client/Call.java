@@ -157,6 +157,6 @@ class Call extends Request implements Runnable {
         byte[] image = Arrays.copyOfRange(in.array(), at, at + Image.skip(in));
         owner.engine.program.hold(owner.hand, id);
         owner.engine.program.holdEdges(owner.hand, image, 0);
-        return new View(owner, id, image, 0, Path.NONE);
+        return new View(owner, id, shardOr(Refs.shard(id)), image, 0, Path.NONE);
     }
 }

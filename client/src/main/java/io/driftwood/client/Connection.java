@@ -50,6 +50,10 @@ final class Connection {
         closed.complete(null);
     }
 
+    long packetsSent() {
+        return ownLoop == null ? 0 : ownLoop.traffic().packetsSent();
+    }
+
     CompletableFuture<Void> closeAsync() {
         engine.post(() -> engine.program.close(Engine.STOPPED, this::left));
         return closed.copy();

@@ -119,6 +119,11 @@ public final class Driftwood implements AutoCloseable {
         return engine.nodeOf(shard);
     }
 
+    /** How many times it has written to a socket. Calls that are made together share these. */
+    public long packetsSent() {
+        return connection.packetsSent();
+    }
+
     /** What the cluster's status calls this program, and an operator evicts it by. */
     public int programId() {
         return programId;

@@ -13,8 +13,13 @@ public final class Message {
         this.body = body;
     }
 
+    /** All its fields, if it was sent as a {@link Draft}. It is no longer an object, so it has no handle. */
+    public View view() {
+        return body;
+    }
+
     public byte[] bytes() {
-        return body.getBytes(0);
+        return body.bytesCount() == 0 ? Call.NO_BYTES : body.getBytes(0);
     }
 
     public int refCount() {

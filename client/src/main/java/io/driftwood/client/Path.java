@@ -27,6 +27,9 @@ public final class Path {
     /** The FOLLOW operations, depth first, for a request whose visit 0 is the start of the path. */
     final byte[] ops;
 
+    /** The same, if the start is visit 1. */
+    final byte[] opsAfterFollow;
+
     final int edges;
 
     private Path(int[] fields, Path[] then) {
@@ -37,6 +40,9 @@ public final class Path {
         Writer out = new Writer();
         encode(out, 0);
         ops = out.toArray();
+        Writer shifted = new Writer();
+        encode(shifted, 1);
+        opsAfterFollow = shifted.toArray();
     }
 
     /** Reads what a reference field points to. */

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A read that follows a {@link Path}: one request for each stretch that lies together on a shard. */
 final class PathRead implements Runnable {
+    /** In place of a field: the path starts at the object itself. */
+    static final int ITSELF = -1;
+
     final Promise<View> promise = new Promise<>();
     private final Owner owner;
     private final Program program;
@@ -22,12 +25,12 @@ final class PathRead implements Runnable {
     private int unanswered = 1;
     private @Nullable View root;
 
-    PathRead(Owner owner, Ref start, Path path, long timeoutNs) {
+    PathRead(Owner owner, Ref start, int field, Path path, long timeoutNs) {
         this.owner = owner;
         this.program = owner.engine.program;
         this.start = start;
         this.timeoutNs = timeoutNs;
-        first = new Stretch(start.id(), path, null, 0);
+        first = new Stretch(start.id(), field, path, null, 0);
     }
 
     @Override
@@ -43,38 +46,52 @@ final class PathRead implements Runnable {
 
     private final class Stretch extends Request {
         private final long id;
+        private final int field;
         private final Path path;
         private final @Nullable View parent;
         private final int edgeOfParent;
 
-        Stretch(long id, Path path, @Nullable View parent, int edgeOfParent) {
-            super(9 + path.ops.length);
+        Stretch(long id, int field, Path path, @Nullable View parent, int edgeOfParent) {
+            super(16 + path.ops.length);
+            this.field = field;
             this.id = id;
             this.path = path;
             this.parent = parent;
             this.edgeOfParent = edgeOfParent;
-            op(Op.READ);
+            op(field == ITSELF ? Op.READ : Op.VISIT);
             ref(id, Use.TARGET);
-            ops.raw(path.ops, 0, path.ops.length);
+            if (field != ITSELF) ops.code(Op.FOLLOW).u16(0).i32(field);
+            ops.raw(field == ITSELF ? path.ops : path.opsAfterFollow, 0, path.ops.length);
         }
 
         @Override
         protected void onReply(Reader in) {
             // A closed scope holds nothing, so the references in this reply could not safely be followed.
-            if (owner.hand.isReleased() && path.edges > 0) promise.failed(Owner.CLOSED);
+            if (owner.hand.isReleased() && (path.edges > 0 || field != ITSELF)) promise.failed(Owner.CLOSED);
             if (promise.isDone()) return;
             byte[] reply = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
-            View view = visit(id, path, in.wrap(reply, 0, reply.length));
+            in.wrap(reply, 0, reply.length);
+            View view = field == ITSELF ? visit(id, path, in) : followField(in);
             if (parent == null) root = view;
             else parent.followed[edgeOfParent] = view;
             if (--unanswered == 0) promise.done(root);
+        }
+
+        private @Nullable View followField(Reader in) {
+            long target = in.i64();
+            if (target == Refs.NULL) return null;
+            program.hold(owner.hand, target);
+            if (in.bool()) return visit(target, path, in);
+            unanswered++;
+            program.submit(new Stretch(target, ITSELF, path, null, 0), deadlineNs);
+            return null;
         }
 
         private View visit(long object, Path from, Reader in) {
             int at = in.position();
             Image.skip(in);
             program.holdEdges(owner.hand, in.array(), at);
-            View view = new View(owner, object, in.array(), at, from);
+            View view = new View(owner, object, shardOr(0), in.array(), at, from);
             for (int edge = 0; edge < from.fields.length; edge++) {
                 long next = in.i64();
                 Path rest = from.then[edge];
@@ -85,7 +102,7 @@ final class PathRead implements Runnable {
                 in.skip(9 * rest.edges);
                 if (next == Refs.NULL) continue;
                 unanswered++;
-                program.submit(new Stretch(next, rest, view, edge), deadlineNs);
+                program.submit(new Stretch(next, ITSELF, rest, view, edge), deadlineNs);
             }
             return view;
         }

@@ -85,6 +85,11 @@ public final class Scope implements AutoCloseable {
         return engine.await(blocking().read(object, path));
     }
 
+    /** The same for what a field points to, or null if it is null. The object itself, which may be large, is not sent. */
+    public @Nullable View follow(Ref object, int field, Path path) {
+        return engine.await(blocking().follow(object, field, path));
+    }
+
     public @Nullable Ref getRef(Ref object, int field) {
         return engine.await(blocking().getRef(object, field));
     }
@@ -205,6 +210,11 @@ public final class Scope implements AutoCloseable {
      */
     public void send(Ref channel, byte[] bytes, @Nullable Ref... refs) {
         engine.await(blocking().send(channel, bytes, refs));
+    }
+
+    /** The same, for a message with any fields. See {@link Message#view}. */
+    public void send(Ref channel, Draft message) {
+        engine.await(blocking().send(channel, message));
     }
 
     /**

@@ -18,6 +18,7 @@ public final class View {
 
     private final Owner owner;
     private final long id;
+    private final int shard;
     private final byte[] bytes;
     private final int at;
     private final long header;
@@ -26,7 +27,8 @@ public final class View {
     /** One for each edge of the path. */
     final @Nullable View[] followed;
 
-    View(Owner owner, long id, byte[] bytes, int at, Path path) {
+    View(Owner owner, long id, int shard, byte[] bytes, int at, Path path) {
+        this.shard = shard;
         this.owner = owner;
         this.id = id;
         this.bytes = bytes;
@@ -44,6 +46,11 @@ public final class View {
     /** See {@link Ref#id}. */
     public long id() {
         return id;
+    }
+
+    /** The shard that it was read on, which is its {@link Ref#homeShard home} unless it has migrated. */
+    public int shard() {
+        return shard;
     }
 
     public int type() {

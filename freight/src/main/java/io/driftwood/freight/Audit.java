@@ -63,7 +63,10 @@ public final class Audit {
         findings.add(Count.NEW_PLANS, 1);
         findings.add(Count.NEW_REMOTE_LINKS, remote);
         findings.add(Count.NEW_SPANNING_PLANS, Math.min(1, remote));
-        findings.history.add(plan.order().value().number(), plan.version(), plan.shipment().value().history());
+        findings.history.add(
+                plan.order().value().number(),
+                plan.version(),
+                plan.shipment().value().history());
     }
 
     /** One if the link crosses nodes. */
@@ -82,7 +85,9 @@ public final class Audit {
             seen.add(book.orders().ref().id());
             AtomicLong count = new AtomicLong(book.orders().findPages());
             try (Scope scope = book.heap().scope()) {
-                List<Ref> level = roots(scope).stream().filter(root -> seen.add(root.id())).toList();
+                List<Ref> level = roots(scope).stream()
+                        .filter(root -> seen.add(root.id()))
+                        .toList();
                 while (!level.isEmpty()) level = nextLevel(scope, level, seen, count);
             }
             return count.get();

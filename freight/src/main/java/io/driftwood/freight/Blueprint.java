@@ -18,7 +18,13 @@ final class Blueprint {
     private final RandomGenerator random;
 
     /** The six new objects. */
-    record Parts(Handle<Shipment> shipment, Handle<Route> route, Handle<Leg> pickup, Handle<Leg> haul, Handle<Leg> delivery, Handle<Hold> hold) {
+    record Parts(
+            Handle<Shipment> shipment,
+            Handle<Route> route,
+            Handle<Leg> pickup,
+            Handle<Leg> haul,
+            Handle<Leg> delivery,
+            Handle<Hold> hold) {
         static Parts declare(Graph graph, Sites.Layout at) {
             return new Parts(
                     graph.declare(Shipment.class, at.shipment()),

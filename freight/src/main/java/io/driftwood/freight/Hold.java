@@ -1,11 +1,10 @@
 package io.driftwood.freight;
 
-import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
-import org.jspecify.annotations.Nullable;
 
 /** Room set aside for a shipment on a vessel. */
-public record Hold(Handle<Shipment> shipment, long plan, long vessel, long bay, long grams, long cents, long expires, long seal) {
+public record Hold(
+        Handle<Shipment> shipment, long plan, long vessel, long bay, long grams, long cents, long expires, long seal) {
     long expectedSeal(long seed) {
         return Seal.of(seed, plan, vessel, bay, grams, cents, expires);
     }

@@ -57,10 +57,10 @@ public final class Ledger {
     /** Adds another planner's ledger to this one. */
     public void merge(Ledger other) {
         synchronized (other) {
-        for (int account = 0; account < ACCOUNTS; account++) {
-            add(account, other.wins.get(account), other.sums.get(account));
-        }
-        doubts.addAll(other.doubts);
+            for (int account = 0; account < ACCOUNTS; account++) {
+                add(account, other.wins.get(account), other.sums.get(account));
+            }
+            doubts.addAll(other.doubts);
         }
     }
 

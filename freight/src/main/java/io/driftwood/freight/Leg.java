@@ -1,12 +1,17 @@
 package io.driftwood.freight;
 
-import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
-import org.jspecify.annotations.Nullable;
 
 /** One stage of a route, which ends at a terminal. */
 public record Leg(
-        Handle<Route> route, Handle<Terminal> terminal, long plan, int stage, int terminalNumber, long departs, long arrives, long seal) {
+        Handle<Route> route,
+        Handle<Terminal> terminal,
+        long plan,
+        int stage,
+        int terminalNumber,
+        long departs,
+        long arrives,
+        long seal) {
     long expectedSeal(long seed) {
         return Seal.of(seed, plan, stage, terminalNumber, departs, arrives, 0);
     }

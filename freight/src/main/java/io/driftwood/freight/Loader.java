@@ -29,7 +29,10 @@ public final class Loader {
         long pages = Math.ceilDiv(orders, pageSize);
         Parallel.forEach(share.count(pages), PAGES_AT_ONCE, nth -> {
             long page = share.piece(nth, pages);
-            Sites sites = new Sites(book.heap().nodes(), Seal.mix(0, page) >>> 1, book.workload().scatter());
+            Sites sites = new Sites(
+                    book.heap().nodes(),
+                    Seal.mix(0, page) >>> 1,
+                    book.workload().scatter());
             long end = Math.min(orders, (page + 1) * pageSize);
             for (long first = page * pageSize; first < end; first += ORDERS_PER_GRAPH) {
                 long from = first;

@@ -2,11 +2,17 @@ package io.driftwood.freight;
 
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
-import org.jspecify.annotations.Nullable;
 
 /** A customer's wish to have some freight moved. Its shipment is its current plan, and the only field that changes. */
 public record Order(
-        Handle<Shipment> shipment, long number, long customer, long origin, long destination, long grams, long due, long seal) {
+        Handle<Shipment> shipment,
+        long number,
+        long customer,
+        long origin,
+        long destination,
+        long grams,
+        long due,
+        long seal) {
     static final Field<Order, Handle<Shipment>> SHIPMENT = Field.of(Order::shipment);
 
     long expectedSeal(long seed) {

@@ -3,7 +3,6 @@ package io.driftwood.freight;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.FreedException;
 import io.driftwood.client.Place;
-import io.driftwood.client.typed.WrongTypeException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.typed.Graph;
@@ -11,6 +10,7 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.WrongTypeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -55,13 +55,24 @@ public final class OrderBook implements AutoCloseable {
     /** Puts a book under a named root, in place of whatever was there. Its orders are for a {@link Loader} to write. */
     public static OrderBook create(Driftwood heap, String name, Workload workload) {
         Patience.run(() -> {
-            int[] shards = heap.nodes().stream().flatMap(node -> node.shards().stream()).mapToInt(id -> id).toArray();
+            int[] shards = heap.nodes().stream()
+                    .flatMap(node -> node.shards().stream())
+                    .mapToInt(id -> id)
+                    .toArray();
             int pageSize = Math.clamp(workload.orders() / PAGES_PER_SHARD / shards.length, 1, LARGEST_PAGE);
             try (TypedScope scope = declare(heap).scope();
                     HeapList<Order> orders = HeapList.create(heap, Order.class, workload.orders(), pageSize);
-                    HeapList<Terminal> terminals = HeapList.create(heap, Terminal.class, Workload.TERMINALS, Workload.TERMINALS)) {
+                    HeapList<Terminal> terminals =
+                            HeapList.create(heap, Terminal.class, Workload.TERMINALS, Workload.TERMINALS)) {
                 terminals.setAll(0, makeTerminals(scope.graph(), shards));
-                Cover cover = new Cover(orders.ref(), terminals.ref(), workload.seed(), workload.orders(), workload.zipf(), workload.plain(), workload.scatter());
+                Cover cover = new Cover(
+                        orders.ref(),
+                        terminals.ref(),
+                        workload.seed(),
+                        workload.orders(),
+                        workload.zipf(),
+                        workload.plain(),
+                        workload.scatter());
                 scope.setRoot(name, scope.allocate(Place.anywhere(), Cover.class, cover));
             }
         });

@@ -19,7 +19,9 @@ public final class Parallel {
             for (int thread = 0; thread < Math.min(threads, count); thread++) {
                 executor.execute(() -> {
                     try {
-                        for (long i = next.getAndIncrement(); i < count && failure.get() == null; i = next.getAndIncrement()) {
+                        for (long i = next.getAndIncrement();
+                                i < count && failure.get() == null;
+                                i = next.getAndIncrement()) {
                             turn.accept(i);
                         }
                     } catch (RuntimeException e) {

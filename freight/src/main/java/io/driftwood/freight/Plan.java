@@ -8,12 +8,17 @@ import java.util.List;
 
 /** An order and its plan, as they were read. Every seal and every link has been checked. */
 public record Plan(
-        Snapshot<Order> order, Snapshot<Shipment> shipment, Snapshot<Route> route, List<Snapshot<Leg>> legs, Snapshot<Hold> hold) {
+        Snapshot<Order> order,
+        Snapshot<Shipment> shipment,
+        Snapshot<Route> route,
+        List<Snapshot<Leg>> legs,
+        Snapshot<Hold> hold) {
 
     /** Everything but the terminals. */
     static final Fetch<Order> WHOLE = Fetch.of(
             Order.SHIPMENT,
-            Fetch.of(Shipment.HOLD).and(Shipment.ROUTE, Fetch.of(Route.PICKUP).and(Route.HAUL).and(Route.DELIVERY)));
+            Fetch.of(Shipment.HOLD)
+                    .and(Shipment.ROUTE, Fetch.of(Route.PICKUP).and(Route.HAUL).and(Route.DELIVERY)));
 
     /** Unique to this plan. Those that the loader made are negative. */
     public long id() {
@@ -29,7 +34,9 @@ public record Plan(
         Snapshot<Shipment> shipment = follow(number, order, Order.SHIPMENT);
         Snapshot<Route> route = follow(number, shipment, Shipment.ROUTE);
         List<Snapshot<Leg>> legs = List.of(
-                follow(number, route, Route.PICKUP), follow(number, route, Route.HAUL), follow(number, route, Route.DELIVERY));
+                follow(number, route, Route.PICKUP),
+                follow(number, route, Route.HAUL),
+                follow(number, route, Route.DELIVERY));
         Plan plan = new Plan(order, shipment, route, legs, follow(number, shipment, Shipment.HOLD));
         plan.check(book, number);
         return plan;
@@ -46,16 +53,33 @@ public record Plan(
         Order o = order.value();
         require(number, order, o.seal() == o.expectedSeal(seed) && o.number() == number);
         Shipment s = shipment.value();
-        require(number, shipment, s.seal() == s.expectedSeal(seed) && order.handle().equals(s.order()));
+        require(
+                number,
+                shipment,
+                s.seal() == s.expectedSeal(seed) && order.handle().equals(s.order()));
         Route r = route.value();
-        require(number, route, r.seal() == r.expectedSeal(seed) && r.plan() == id() && shipment.handle().equals(r.shipment()));
+        require(
+                number,
+                route,
+                r.seal() == r.expectedSeal(seed)
+                        && r.plan() == id()
+                        && shipment.handle().equals(r.shipment()));
         Hold h = hold.value();
-        require(number, hold, h.seal() == h.expectedSeal(seed) && h.plan() == id() && shipment.handle().equals(h.shipment()));
+        require(
+                number,
+                hold,
+                h.seal() == h.expectedSeal(seed)
+                        && h.plan() == id()
+                        && shipment.handle().equals(h.shipment()));
         for (int stage = 0; stage < legs.size(); stage++) {
             Snapshot<Leg> leg = legs.get(stage);
             Leg l = leg.value();
             require(number, leg, l.seal() == l.expectedSeal(seed) && l.plan() == id() && l.stage() == stage);
-            require(number, leg, route.handle().equals(l.route()) && book.terminal(l.terminalNumber()).equals(l.terminal()));
+            require(
+                    number,
+                    leg,
+                    route.handle().equals(l.route())
+                            && book.terminal(l.terminalNumber()).equals(l.terminal()));
         }
     }
 

@@ -36,7 +36,15 @@ public final class Planner {
     /** A new plan in the heap, and the batch with which to publish it. */
     private record Built(Plan old, Blueprint blueprint, Blueprint.Parts parts, TypedBatch last) {
         Proposal proposal(int tag, long startNs) {
-            return new Proposal(old.order().handle(), old.shipment().handle(), parts.shipment(), blueprint.orderNumber, blueprint.id, blueprint.version, tag, startNs);
+            return new Proposal(
+                    old.order().handle(),
+                    old.shipment().handle(),
+                    parts.shipment(),
+                    blueprint.orderNumber,
+                    blueprint.id,
+                    blueprint.version,
+                    tag,
+                    startNs);
         }
     }
 
@@ -90,7 +98,8 @@ public final class Planner {
         Plan old = read(scope, order);
         Blueprint blueprint = Blueprint.after(book, old, plan, random);
         Graph graph = scope.graph();
-        Blueprint.Parts parts = Blueprint.Parts.declare(graph, sites().choose(old.order().shard(), random));
+        Blueprint.Parts parts =
+                Blueprint.Parts.declare(graph, sites().choose(old.order().shard(), random));
         blueprint.draw(graph::define, old.order().handle(), parts);
         graph.commit();
         return new Built(old, blueprint, parts, scope.batch());
@@ -100,19 +109,22 @@ public final class Planner {
         long seen = versionsSeen.get((int) (order % REMEMBERED_ORDERS));
         Plan plan = book.read(scope, order);
         if (seen >>> 32 == order && plan.version() < (int) seen)
-            throw new WrongAnswerException(order, "version " + plan.version() + " was read after version " + (int) seen);
+            throw new WrongAnswerException(
+                    order, "version " + plan.version() + " was read after version " + (int) seen);
         saw(order, plan.version());
         return plan;
     }
 
     private boolean publish(TypedBatch batch, Proposal proposal) {
-        Result<Boolean> won = batch.compareAndSet(proposal.order(), Order.SHIPMENT, proposal.replaces(), proposal.shipment());
+        Result<Boolean> won =
+                batch.compareAndSet(proposal.order(), Order.SHIPMENT, proposal.replaces(), proposal.shipment());
         try {
             batch.commit();
         } catch (DriftwoodException e) {
             if (e.mayHaveTakenEffect()) ledger.doubt(proposal.orderNumber(), proposal.fingerprint());
             if (e instanceof OutcomeUnknownException unknown) {
-                var unused = unknown.outcome().thenRun(() -> ledger.resolve(proposal.orderNumber(), proposal.fingerprint(), won.get()));
+                var unused = unknown.outcome()
+                        .thenRun(() -> ledger.resolve(proposal.orderNumber(), proposal.fingerprint(), won.get()));
             }
             throw e;
         }
@@ -123,7 +135,10 @@ public final class Planner {
     }
 
     private void migrate(TypedScope scope, Handle<?> object, RandomGenerator random) {
-        scope.raw().migrate(object.ref(), Place.onShard(sites().awayFrom(object.ref().homeShard(), random)));
+        scope.raw()
+                .migrate(
+                        object.ref(),
+                        Place.onShard(sites().awayFrom(object.ref().homeShard(), random)));
     }
 
     /** A race here can put back an older version, which only makes the next check more lenient. */

@@ -9,7 +9,14 @@ import io.driftwood.client.typed.Handle;
  * @param tag the sender's own, as is {@code startNs}: they pass through unread
  */
 public record Proposal(
-        Handle<Order> order, Handle<Shipment> replaces, Handle<Shipment> shipment, long orderNumber, long plan, long version, int tag, long startNs) {
+        Handle<Order> order,
+        Handle<Shipment> replaces,
+        Handle<Shipment> shipment,
+        long orderNumber,
+        long plan,
+        long version,
+        int tag,
+        long startNs) {
     long fingerprint() {
         return Blueprint.fingerprint(orderNumber, version, plan);
     }

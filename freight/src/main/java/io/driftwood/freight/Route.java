@@ -2,11 +2,17 @@ package io.driftwood.freight;
 
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
-import org.jspecify.annotations.Nullable;
 
 /** The way that a shipment goes. */
 public record Route(
-        Handle<Shipment> shipment, Handle<Leg> pickup, Handle<Leg> haul, Handle<Leg> delivery, long plan, long metres, long minutes, long seal) {
+        Handle<Shipment> shipment,
+        Handle<Leg> pickup,
+        Handle<Leg> haul,
+        Handle<Leg> delivery,
+        long plan,
+        long metres,
+        long minutes,
+        long seal) {
     static final Field<Route, Handle<Leg>> PICKUP = Field.of(Route::pickup);
     static final Field<Route, Handle<Leg>> HAUL = Field.of(Route::haul);
     static final Field<Route, Handle<Leg>> DELIVERY = Field.of(Route::delivery);

@@ -2,7 +2,6 @@ package io.driftwood.freight;
 
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The head of a plan.
@@ -12,7 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param history the sum of their fingerprints and this one's: see {@link Ledger}
  */
 public record Shipment(
-        Handle<Order> order, Handle<Route> route, Handle<Hold> hold, long plan, long version, long history, long cents, long seal) {
+        Handle<Order> order,
+        Handle<Route> route,
+        Handle<Hold> hold,
+        long plan,
+        long version,
+        long history,
+        long cents,
+        long seal) {
     static final Field<Shipment, Handle<Route>> ROUTE = Field.of(Shipment::route);
     static final Field<Shipment, Handle<Hold>> HOLD = Field.of(Shipment::hold);
 

@@ -27,10 +27,16 @@ final class Sites {
         serving.removeIf(node -> node.shards().isEmpty());
         shards = new int[scatter ? serving.size() : Math.min(FEW, serving.size())];
         for (int i = 0; i < shards.length; i++) {
-            List<Integer> led = serving.get(Math.floorMod(turn + i, serving.size())).shards();
+            List<Integer> led =
+                    serving.get(Math.floorMod(turn + i, serving.size())).shards();
             shards[i] = led.get(Math.floorMod(turn + turn / serving.size(), led.size()));
         }
-        nodeOfShard = new int[1 + serving.stream().flatMap(node -> node.shards().stream()).max(Integer::compare).orElse(0)];
+        nodeOfShard = new int
+                [1
+                        + serving.stream()
+                                .flatMap(node -> node.shards().stream())
+                                .max(Integer::compare)
+                                .orElse(0)];
         for (Node node : serving) node.shards().forEach(shard -> nodeOfShard[shard] = node.id());
     }
 

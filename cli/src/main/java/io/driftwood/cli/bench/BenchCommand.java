@@ -27,13 +27,19 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--rate", paramLabel = "R", description = "Replans a second. Default: the highest that qualifies.")
     private double rate;
 
-    @Option(names = "--seconds", paramLabel = "S", description = "How long to measure. Default: 20 s, or more to span ten cycles.")
+    @Option(
+            names = "--seconds",
+            paramLabel = "S",
+            description = "How long to measure. Default: 20 s, or more to span ten cycles.")
     private int seconds;
 
     @Option(names = "--warm-up", paramLabel = "S", description = "Unmeasured seconds first. Default: ${DEFAULT-VALUE}.")
     private int warmUpS = 15;
 
-    @Option(names = "--probe", paramLabel = "S", description = "Seconds for each step of the search. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--probe",
+            paramLabel = "S",
+            description = "Seconds for each step of the search. Default: ${DEFAULT-VALUE}.")
     private int probeS = 4;
 
     @Option(names = "--search-from", paramLabel = "R", description = "The first rate that the search tries.")
@@ -82,10 +88,14 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private void check() {
-        require(rate >= 0 && seconds >= 0 && warmUpS >= 0 && probeS > 0 && searchFrom >= 0, "rates and times can't be negative");
+        require(
+                rate >= 0 && seconds >= 0 && warmUpS >= 0 && probeS > 0 && searchFrom >= 0,
+                "rates and times can't be negative");
         require(!join || !options.startsCluster(), "--join needs --seeds");
         require(options.remotePlanners == 0 || !options.startsCluster(), "--remote-planners needs --seeds");
-        require(killAt == 0 || rate > 0 && options.startsCluster(), "--kill-at needs --rate, and can't go with --seeds");
+        require(
+                killAt == 0 || rate > 0 && options.startsCluster(),
+                "--kill-at needs --rate, and can't go with --seeds");
         require(restartAt == 0 || killAt > 0 && restartAt > killAt, "--restart-at must come after --kill-at");
         require(killNode >= 1 && killNode <= options.nodes, "there is no node " + killNode + " to kill");
     }
@@ -100,7 +110,8 @@ public final class BenchCommand implements Callable<Integer> {
             fullRun(job, outages, rate, false);
         } else {
             double found = search(job);
-            for (int left = CONFIRMATIONS - 1; !fullRun(job, outages, found, left > 0) && left > 0; left--) found *= BACK_OFF;
+            for (int left = CONFIRMATIONS - 1; !fullRun(job, outages, found, left > 0) && left > 0; left--)
+                found *= BACK_OFF;
         }
         Trial last = trials.removeLast();
         return new Report(job.workload(), nodes, options.allPlanners(), limitMs, trials, last, job.finish());
@@ -120,7 +131,8 @@ public final class BenchCommand implements Callable<Integer> {
 
     private boolean probe(Job job, double probeRate) throws InterruptedException {
         job.recover();
-        Trial trial = job.trial(probeRate, PROBE_WARM_UP_S, moment -> moment.second() < PROBE_WARM_UP_S + probeS && !isSwamped(moment));
+        Trial trial = job.trial(
+                probeRate, PROBE_WARM_UP_S, moment -> moment.second() < PROBE_WARM_UP_S + probeS && !isSwamped(moment));
         trials.add(trial);
         boolean passed = trial.strains(limitMs).isEmpty();
         out.println((passed ? "  pass " : "  fail ") + trial.line());

@@ -59,8 +59,10 @@ final class Chart {
     }
 
     private void logarithmic(String title, Series... series) {
-        double low = Math.floor(Math.log10(values(series).filter(value -> value > 0).min().orElse(1)));
-        double high = Math.max(low + 1, Math.ceil(Math.log10(values(series).max().orElse(1))));
+        double low = Math.floor(
+                Math.log10(values(series).filter(value -> value > 0).min().orElse(1)));
+        double high =
+                Math.max(low + 1, Math.ceil(Math.log10(values(series).max().orElse(1))));
         double[] ticks = DoubleStream.iterate(low, power -> power <= high, power -> power + 1)
                 .map(power -> Math.pow(10, power))
                 .toArray();
@@ -102,7 +104,11 @@ final class Chart {
     /** The next of 1, 2, 5, 10, 20... */
     private static double roundUp(double value) {
         double decade = Math.pow(10, Math.floor(Math.log10(Math.max(1, value))));
-        return DoubleStream.of(1, 2, 5).map(i -> i * decade).filter(i -> i >= value).findFirst().orElse(10 * decade);
+        return DoubleStream.of(1, 2, 5)
+                .map(i -> i * decade)
+                .filter(i -> i >= value)
+                .findFirst()
+                .orElse(10 * decade);
     }
 
     private static String label(double value) {
@@ -111,7 +117,6 @@ final class Chart {
         return new BigDecimal(value, new MathContext(3)).stripTrailingZeros().toPlainString();
     }
 
-    
     private void add(String format, Object... arguments) {
         svg.append(String.format(Locale.ROOT, format, arguments)).append('\n');
     }

@@ -12,9 +12,11 @@ record Cores(List<Integer> numbers) {
     static Cores parse(String list) {
         List<Integer> numbers = new ArrayList<>();
         for (String range : list.isEmpty() ? new String[0] : list.split(",", -1)) {
-            if (!range.matches("\\d{1,4}(-\\d{1,4})?")) throw new CommandException("'" + list + "' is not a list of cores such as 0-3,8");
+            if (!range.matches("\\d{1,4}(-\\d{1,4})?"))
+                throw new CommandException("'" + list + "' is not a list of cores such as 0-3,8");
             String[] ends = range.split("-", -1);
-            IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])).forEach(numbers::add);
+            IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+                    .forEach(numbers::add);
         }
         return new Cores(numbers);
     }

@@ -16,7 +16,10 @@ import picocli.CommandLine.Option;
 public final class DemoCommand implements Callable<Integer> {
     private static final int VICTIM = 2;
 
-    @Option(names = "--seconds", paramLabel = "S", description = "How long the planners run. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--seconds",
+            paramLabel = "S",
+            description = "How long the planners run. Default: ${DEFAULT-VALUE}.")
     private int seconds = 40;
 
     @Option(names = "--seed", paramLabel = "S", description = "Of the data and the load. Default: a new one.")
@@ -45,7 +48,10 @@ public final class DemoCommand implements Callable<Integer> {
                 other, usually across nodes. Nothing is ever deleted, so watch the collector keep "stored" near "live".
                 """);
         boolean passed = Job.run(options, out, this::show);
-        out.println(passed ? "PASS: nothing was lost, nothing was wrong, and all the garbage is gone." : "FAIL: see above.");
+        out.println(
+                passed
+                        ? "PASS: nothing was lost, nothing was wrong, and all the garbage is gone."
+                        : "FAIL: see above.");
         return passed ? 0 : 1;
     }
 
@@ -60,10 +66,17 @@ public final class DemoCommand implements Callable<Integer> {
         outages.awaitSettled();
         Verdict verdict = job.finish();
         Tally tally = trial.tally();
-        out.printf("%n  Replans:    %,d acknowledged and %,d refused, through the death and return of a node%n", tally.acknowledged(), tally.get(Count.MISSED));
-        out.printf("  Audit:      %,d orders checked, %,d wrong answers%n", verdict.findings().plans(), verdict.wrongReads() + verdict.findings().wrong());
+        out.printf(
+                "%n  Replans:    %,d acknowledged and %,d refused, through the death and return of a node%n",
+                tally.acknowledged(), tally.get(Count.MISSED));
+        out.printf(
+                "  Audit:      %,d orders checked, %,d wrong answers%n",
+                verdict.findings().plans(),
+                verdict.wrongReads() + verdict.findings().wrong());
         out.printf("  Plans:      %.0f%% span nodes%n", 100 * verdict.findings().spanningShare());
-        out.printf("  Collector:  %,d objects stored at the end, and %,d reachable%n%n", verdict.stored(), verdict.reachable());
+        out.printf(
+                "  Collector:  %,d objects stored at the end, and %,d reachable%n%n",
+                verdict.stored(), verdict.reachable());
         return verdict.wrong() == 0 && tally.get(Count.WON) > 0;
     }
 }

@@ -51,7 +51,13 @@ final class Job implements Fleet.Observer {
         T run(Job job, Outages outages) throws InterruptedException;
     }
 
-    private Job(JobOptions options, PrintWriter out, Runnable checkNodes, Driftwood heap, Planners planners, Monitor monitor) {
+    private Job(
+            JobOptions options,
+            PrintWriter out,
+            Runnable checkNodes,
+            Driftwood heap,
+            Planners planners,
+            Monitor monitor) {
         this.options = options;
         this.out = out;
         this.checkNodes = checkNodes;
@@ -65,13 +71,16 @@ final class Job implements Fleet.Observer {
     /** Starts whatever is needed, runs the script, and cleans up. After a failure, the nodes' logs are left. */
     static <T> T run(JobOptions options, PrintWriter out, Script<T> script) throws InterruptedException {
         options.allPlanners();
-        if (!options.startsCluster()) return run(options, out, options.seeds, options.credentials, new Outages(null, out), script);
-        Path directory = options.directory.resolve("bench-" + ProcessHandle.current().pid());
+        if (!options.startsCluster())
+            return run(options, out, options.seeds, options.credentials, new Outages(null, out), script);
+        Path directory =
+                options.directory.resolve("bench-" + ProcessHandle.current().pid());
         out.printf("Starting %d nodes in %s.%n", options.nodes, directory);
         T result;
         try (LocalCluster cluster = LocalCluster.start(options.clusterPlan(directory))) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> removeData(cluster)));
-            result = run(options, out, cluster.seeds(), cluster.programCredentials(), new Outages(cluster, out), script);
+            result =
+                    run(options, out, cluster.seeds(), cluster.programCredentials(), new Outages(cluster, out), script);
             // A profiler writes its recording when its JVM ends in good order.
             if (!options.nodeJvm.isEmpty()) LocalCluster.stopAll(directory);
         }
@@ -84,12 +93,21 @@ final class Job implements Fleet.Observer {
         for (int number = 1; number <= cluster.size(); number++) LocalCluster.delete(cluster.data(number));
     }
 
-    private static <T> T run(JobOptions options, PrintWriter out, List<String> seeds, @Nullable Path credentials, Outages outages, Script<T> script) throws InterruptedException {
+    private static <T> T run(
+            JobOptions options,
+            PrintWriter out,
+            List<String> seeds,
+            @Nullable Path credentials,
+            Outages outages,
+            Script<T> script)
+            throws InterruptedException {
         try (Planners planners = new Planners(options, seeds, credentials);
-                Driftwood heap = Driftwood.connect(Planners.connection(seeds, credentials).name("bench"));
+                Driftwood heap = Driftwood.connect(
+                        Planners.connection(seeds, credentials).name("bench"));
                 Monitor monitor = new Monitor(heap.operator())) {
             Job job = new Job(options, out, outages::checkAlive, heap, planners, monitor);
-            try (job.fleet; job.book) {
+            try (job.fleet;
+                    job.book) {
                 job.load();
                 return script.run(job, outages);
             } finally {
@@ -102,7 +120,8 @@ final class Job implements Fleet.Observer {
     }
 
     int nodes() {
-        return (int) heap.nodes().stream().filter(node -> !node.shards().isEmpty()).count();
+        return (int)
+                heap.nodes().stream().filter(node -> !node.shards().isEmpty()).count();
     }
 
     Workload workload() {
@@ -110,7 +129,8 @@ final class Job implements Fleet.Observer {
     }
 
     private void load() throws InterruptedException {
-        if (options.remotePlanners > 0) out.printf("Waiting for %d planners on other machines.%n", options.remotePlanners);
+        if (options.remotePlanners > 0)
+            out.printf("Waiting for %d planners on other machines.%n", options.remotePlanners);
         fleet.muster(options.name, options.allPlanners());
         long orders = workload().orders();
         out.printf("Loading %,d orders with %d planners, from seed %d.%n", orders, options.allPlanners(), options.seed);
@@ -165,7 +185,8 @@ final class Job implements Fleet.Observer {
             ClusterStatus status = monitor.latest();
             if (status.ready() && fewEnough.test(status.objects())) return status.objects();
             // A planner on another machine may have been slow to leave, so the cycles count from when it has.
-            if (status.programs().stream().anyMatch(program -> program.name().startsWith("planner-")) && dismissed) firstCycle = status.fullCycles();
+            if (status.programs().stream().anyMatch(program -> program.name().startsWith("planner-")) && dismissed)
+                firstCycle = status.fullCycles();
             if (status.fullCycles() - firstCycle >= DRAIN_CYCLES) break;
             checkNodes.run();
             Patience.run(heap.operator()::collect);
@@ -179,7 +200,8 @@ final class Job implements Fleet.Observer {
     private int[] leaders() {
         List<ClusterStatus.Group> shards = monitor.latest().shards();
         int[] leaders = new int[Refs.MAX_SHARD + 1];
-        for (ClusterStatus.Group shard : shards) leaders[shard.id()] = shard.leader() != 0 ? shard.leader() : heap.nodeOf(shard.id());
+        for (ClusterStatus.Group shard : shards)
+            leaders[shard.id()] = shard.leader() != 0 ? shard.leader() : heap.nodeOf(shard.id());
         return leaders;
     }
 

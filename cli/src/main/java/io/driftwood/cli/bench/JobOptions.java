@@ -16,11 +16,20 @@ final class JobOptions {
     @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to start. Default: ${DEFAULT-VALUE}.")
     int nodes = 4;
 
-    @Option(names = "--seeds", paramLabel = "HOST:PORT", split = ",", description = "Uses the cluster with these nodes, and starts none.")
+    @Option(
+            names = "--seeds",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            description = "Uses the cluster with these nodes, and starts none.")
     List<String> seeds = new ArrayList<>();
 
-    @Option(names = "--credentials", paramLabel = "DIR", defaultValue = "${env:DRIFTWOOD_CREDENTIALS}", description = "With --seeds: the program directory from `certs`.")
-    @Nullable Path credentials;
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            defaultValue = "${env:DRIFTWOOD_CREDENTIALS}",
+            description = "With --seeds: the program directory from `certs`.")
+    @Nullable
+    Path credentials;
 
     @Option(names = "--orders-per-node", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     long ordersPerNode = 250_000;
@@ -43,13 +52,22 @@ final class JobOptions {
     @Option(names = "--name", paramLabel = "ROOT", description = "The order book's root. Default: ${DEFAULT-VALUE}.")
     String name = "freight-bench";
 
-    @Option(names = "--planners", paramLabel = "N", description = "Planner processes on this machine. Default: by its cores.")
+    @Option(
+            names = "--planners",
+            paramLabel = "N",
+            description = "Planner processes on this machine. Default: by its cores.")
     int planners = -1;
 
-    @Option(names = "--remote-planners", paramLabel = "N", description = "How many more to wait for, which `bench --join` starts on other machines.")
+    @Option(
+            names = "--remote-planners",
+            paramLabel = "N",
+            description = "How many more to wait for, which `bench --join` starts on other machines.")
     int remotePlanners;
 
-    @Option(names = "--node-cores", paramLabel = "LIST", description = "Cores to share out among the nodes, such as 0-7.")
+    @Option(
+            names = "--node-cores",
+            paramLabel = "LIST",
+            description = "Cores to share out among the nodes, such as 0-7.")
     String nodeCores = "";
 
     @Option(names = "--planner-cores", paramLabel = "LIST", description = "The same for planners, such as 8-15.")
@@ -58,7 +76,10 @@ final class JobOptions {
     @Option(names = "--node-memory", paramLabel = "SIZE", description = "Each node's limit, such as 4g.")
     String nodeMemory = "";
 
-    @Option(names = "--node-option", paramLabel = "OPTION", description = "An option of `driftwood node`, as in --node-option=--grace=5s. May be repeated.")
+    @Option(
+            names = "--node-option",
+            paramLabel = "OPTION",
+            description = "An option of `driftwood node`, as in --node-option=--grace=5s. May be repeated.")
     List<String> nodeOptions = new ArrayList<>();
 
     @Option(names = "--node-jvm", paramLabel = "OPTION", description = "A JVM option for nodes. May be repeated.")
@@ -70,10 +91,16 @@ final class JobOptions {
     @Option(names = "--tls", description = "Starts the cluster with TLS.")
     boolean tls;
 
-    @Option(names = "--ports", paramLabel = "LOW-HIGH", description = "Where to find free ports. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--ports",
+            paramLabel = "LOW-HIGH",
+            description = "Where to find free ports. Default: ${DEFAULT-VALUE}.")
     String ports = "17000-17999";
 
-    @Option(names = "--dir", paramLabel = "DIR", description = "Where to keep data and logs meanwhile. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "Where to keep data and logs meanwhile. Default: ${DEFAULT-VALUE}.")
     Path directory = Path.of(".driftwood");
 
     boolean startsCluster() {
@@ -83,13 +110,16 @@ final class JobOptions {
     /** A planner keeps about two cores busy: one with its client's loop, and one with its replans. */
     int localPlanners() {
         if (planners >= 0) return planners;
-        int cores = plannerCores.isEmpty() ? Runtime.getRuntime().availableProcessors() / (startsCluster() ? 4 : 1) : Cores.parse(plannerCores).size();
+        int cores = plannerCores.isEmpty()
+                ? Runtime.getRuntime().availableProcessors() / (startsCluster() ? 4 : 1)
+                : Cores.parse(plannerCores).size();
         return Math.max(2, cores / 2);
     }
 
     int allPlanners() {
         int all = localPlanners() + remotePlanners;
-        if (all < (plain ? 1 : 2)) throw new CommandException("it takes two planners to hand a replan from one to another");
+        if (all < (plain ? 1 : 2))
+            throw new CommandException("it takes two planners to hand a replan from one to another");
         return all;
     }
 
@@ -98,7 +128,8 @@ final class JobOptions {
     }
 
     ClusterPlan clusterPlan(Path in) {
-        if (!ports.matches("\\d{1,5}-\\d{1,5}")) throw new CommandException("'" + ports + "' is not a range such as 17000-17999");
+        if (!ports.matches("\\d{1,5}-\\d{1,5}"))
+            throw new CommandException("'" + ports + "' is not a range such as 17000-17999");
         String[] range = ports.split("-", 2);
         ClusterPlan plan = new ClusterPlan(in, nodes)
                 .freePorts(Integer.parseInt(range[0]), Integer.parseInt(range[1]))

@@ -17,7 +17,8 @@ final class Monitor implements AutoCloseable {
         this.operator = operator;
         latest = operator.status();
         // A large cluster's status is large, and its coordinator has better things to do.
-        Duration interval = Duration.ofMillis(Math.min(1000, 100 + 5L * latest.nodes().size()));
+        Duration interval =
+                Duration.ofMillis(Math.min(1000, 100 + 5L * latest.nodes().size()));
         thread = Thread.ofPlatform().name("monitor").daemon().start(() -> poll(interval));
     }
 

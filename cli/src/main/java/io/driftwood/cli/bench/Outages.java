@@ -37,7 +37,8 @@ final class Outages {
     }
 
     private LocalCluster own() {
-        if (cluster == null) throw new CommandException("only a node of a cluster that this command started can be killed");
+        if (cluster == null)
+            throw new CommandException("only a node of a cluster that this command started can be killed");
         return cluster;
     }
 }

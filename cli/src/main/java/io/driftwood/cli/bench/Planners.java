@@ -3,13 +3,11 @@ package io.driftwood.cli.bench;
 import io.driftwood.cli.admin.CommandException;
 import io.driftwood.client.Options;
 import io.driftwood.freight.fleet.Desk;
-import io.driftwood.transport.Credentials;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,18 +62,15 @@ public final class Planners implements AutoCloseable {
 
     static Options connection(List<String> seeds, @Nullable Path credentials) {
         Options options = Options.seeds(seeds);
-        if (credentials == null) return options;
-        try {
-            return options.tls(credentials.resolve(Credentials.AUTHORITY_FILE))
-                    .token(Files.readString(credentials.resolve(Credentials.TOKEN_FILE)).strip());
-        } catch (IOException e) {
-            throw new CommandException("cannot read the token in " + credentials + ": " + e);
-        }
+        return credentials == null ? options : options.credentials(credentials);
     }
 
     private static List<String> jvmOptions() {
         try (InputStream in = Objects.requireNonNull(Planners.class.getResourceAsStream("/planner.options"))) {
-            return new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> line.startsWith("-")).toList();
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -95,7 +90,9 @@ public final class Planners implements AutoCloseable {
 
     void checkAlive() {
         for (Process process : processes) {
-            if (!process.isAlive()) throw new CommandException("planner " + process.pid() + " has ended, with status " + process.exitValue());
+            if (!process.isAlive())
+                throw new CommandException(
+                        "planner " + process.pid() + " has ended, with status " + process.exitValue());
         }
     }
 

@@ -24,7 +24,8 @@ final class RateSearch {
         }
         while (bad / good > PRECISION) {
             double rate = Double.isInfinite(bad) ? 2 * good : Math.sqrt(good * bad);
-            // One hiccup while doubling would halve the answer. Later it costs less, and the full run has the last word.
+            // One hiccup while doubling would halve the answer. Later it costs less, and the full run has the last
+            // word.
             if (Double.isInfinite(bad) ? passesOneOfTwo(rate, probe) : probe.passes(rate)) good = rate;
             else bad = rate;
         }

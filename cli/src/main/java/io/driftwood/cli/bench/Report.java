@@ -20,7 +20,8 @@ import java.util.stream.Stream;
  * @param limitMs the limit on p99 that the search worked to. Only 10 ms qualifies.
  * @param earlier the trials that led up to this one
  */
-record Report(Workload workload, int nodes, int planners, double limitMs, List<Trial> earlier, Trial trial, Verdict verdict) {
+record Report(
+        Workload workload, int nodes, int planners, double limitMs, List<Trial> earlier, Trial trial, Verdict verdict) {
     private static final double MIN_REMOTE_SHARE = 0.27;
     private static final double MIN_SPANNING_SHARE = 0.75;
 
@@ -28,7 +29,8 @@ record Report(Workload workload, int nodes, int planners, double limitMs, List<T
     List<String> shortfalls(double p99LimitMs) {
         List<String> shortfalls = trial.strains(p99LimitMs);
         if (verdict.wrong() > 0) shortfalls.add(verdict.wrong() + " answers were wrong");
-        if (trial.cluster().cycles() < Trial.MIN_CYCLES) shortfalls.add("it spans fewer than " + Trial.MIN_CYCLES + " cycles");
+        if (trial.cluster().cycles() < Trial.MIN_CYCLES)
+            shortfalls.add("it spans fewer than " + Trial.MIN_CYCLES + " cycles");
         if (verdict.findings().remoteShare() < MIN_REMOTE_SHARE) shortfalls.add("under 27% of links cross nodes");
         if (verdict.findings().spanningShare() < MIN_SPANNING_SHARE) shortfalls.add("under 75% of plans span nodes");
         return shortfalls;
@@ -40,7 +42,8 @@ record Report(Workload workload, int nodes, int planners, double limitMs, List<T
         json.put("qualifies", shortfalls(Trial.P99_LIMIT_MS).isEmpty());
         shortfalls(Trial.P99_LIMIT_MS).forEach(json.putArray("shortfalls")::add);
         if (limitMs != Trial.P99_LIMIT_MS)
-            json.put("relaxed_p99_limit_ms", round(limitMs)).put("meets_relaxed_limit", shortfalls(limitMs).isEmpty());
+            json.put("relaxed_p99_limit_ms", round(limitMs))
+                    .put("meets_relaxed_limit", shortfalls(limitMs).isEmpty());
         replans(json);
         cluster(json);
         json.put("remote_share", round(verdict.findings().remoteShare()))
@@ -69,8 +72,12 @@ record Report(Workload workload, int nodes, int planners, double limitMs, List<T
         json.put("replans_per_s", round(trial.replansPerS()))
                 .put("won_per_s", round(tally.get(Count.WON) / trial.planners().seconds()))
                 .put("offered_per_s", round(trial.rate()))
-                .put("replans_per_server_cpu_s", ratio(trial.replansPerS(), trial.cluster().coresBusy()))
-                .put("replans_per_client_cpu_s", ratio(trial.replansPerS(), trial.planners().cores()))
+                .put(
+                        "replans_per_server_cpu_s",
+                        ratio(trial.replansPerS(), trial.cluster().coresBusy()))
+                .put(
+                        "replans_per_client_cpu_s",
+                        ratio(trial.replansPerS(), trial.planners().cores()))
                 .put("p50_ms", tally.percentileMs(50))
                 .put("p99_ms", tally.percentileMs(99))
                 .put("p999_ms", tally.percentileMs(99.9))
@@ -93,12 +100,16 @@ record Report(Workload workload, int nodes, int planners, double limitMs, List<T
                 .put("collector_pause_ms_max", round(Math.max(usage.longestSliceMs(), usage.longestJvmPauseMs())))
                 .put("collector_slice_ms_max", round(usage.longestSliceMs()))
                 .put("node_jvm_pause_ms_max", round(usage.longestJvmPauseMs()))
-                .put("collector_cores_per_node", ratio(usage.collectorCpuS(), trial.planners().seconds() * nodes))
+                .put(
+                        "collector_cores_per_node",
+                        ratio(usage.collectorCpuS(), trial.planners().seconds() * nodes))
                 .put("server_cores_busy", round(usage.coresBusy()))
                 .put("client_cores_busy", round(trial.planners().cores()))
                 .put("bytes_per_object_copy", round(usage.bytesPerObjectCopy()))
                 .put("node_resident_mb_max", usage.nodeResidentBytesMax() / 1_000_000)
-                .put("packets_per_replan", ratio(usage.packetsPerS() + trial.planners().packetsPerS(), trial.replansPerS()));
+                .put(
+                        "packets_per_replan",
+                        ratio(usage.packetsPerS() + trial.planners().packetsPerS(), trial.replansPerS()));
     }
 
     void write(Path jsonFile, Path chartFile) {
@@ -123,7 +134,11 @@ record Report(Workload workload, int nodes, int planners, double limitMs, List<T
                 "p50_ms p99_ms p999_ms max_ms missed wrong",
                 "replans_per_s won_per_s qualifies");
         for (String line : lines) {
-            out.println(String.join("  ", Stream.of(line.split(" ", -1)).map(key -> key + "=" + json.get(key)).toList()));
+            out.println(String.join(
+                    "  ",
+                    Stream.of(line.split(" ", -1))
+                            .map(key -> key + "=" + json.get(key))
+                            .toList()));
         }
         List<String> shortfalls = shortfalls(Trial.P99_LIMIT_MS);
         if (!shortfalls.isEmpty()) out.println("It does not qualify: " + String.join("; ", shortfalls) + ".");

@@ -36,12 +36,20 @@ record Trial(double rate, int warmUpS, Fleet.Totals planners, Usage cluster, lon
         List<String> strains = new ArrayList<>();
         if (tally().acknowledged() == 0) strains.add("no replan was acknowledged");
         if (p99Ms() > limitMs) strains.add("p99 is over %.1f ms".formatted(limitMs));
-        if (storedOverLive() > MAX_STORED_OVER_LIVE) strains.add("stored is over " + MAX_STORED_OVER_LIVE + " times live");
+        if (storedOverLive() > MAX_STORED_OVER_LIVE)
+            strains.add("stored is over " + MAX_STORED_OVER_LIVE + " times live");
         return strains;
     }
 
     String line() {
         return "%,9.0f/s offered, %,9.0f/s done, p50 %5.1f ms, p99 %7.1f ms, stored/live %.2f, cores busy %.1f + %.1f"
-                .formatted(rate, replansPerS(), tally().percentileMs(50), p99Ms(), storedOverLive(), cluster.coresBusy(), planners.cores());
+                .formatted(
+                        rate,
+                        replansPerS(),
+                        tally().percentileMs(50),
+                        p99Ms(),
+                        storedOverLive(),
+                        cluster.coresBusy(),
+                        planners.cores());
     }
 }

@@ -87,11 +87,15 @@ final class Usage {
     }
 
     double coresBusy() {
-        return nodes.values().stream().mapToDouble(node -> node.perSecond(node.cpuNs / 1e9)).sum();
+        return nodes.values().stream()
+                .mapToDouble(node -> node.perSecond(node.cpuNs / 1e9))
+                .sum();
     }
 
     double packetsPerS() {
-        return nodes.values().stream().mapToDouble(node -> node.perSecond((double) node.packets)).sum();
+        return nodes.values().stream()
+                .mapToDouble(node -> node.perSecond((double) node.packets))
+                .sum();
     }
 
     /** Since the nodes started: they keep only their longest. */
@@ -118,7 +122,10 @@ final class Usage {
     }
 
     static long largestResidentBytes(ClusterStatus status) {
-        return status.nodes().stream().mapToLong(node -> node.process().residentBytes()).max().orElse(0);
+        return status.nodes().stream()
+                .mapToLong(node -> node.process().residentBytes())
+                .max()
+                .orElse(0);
     }
 
     private static long sum(ClusterStatus status, ToLongFunction<ShardStats> counter) {
@@ -126,6 +133,8 @@ final class Usage {
     }
 
     private static Stream<ShardStats> members(ClusterStatus status) {
-        return status.shards().stream().flatMap(shard -> shard.members().stream()).map(Member::stats);
+        return status.shards().stream()
+                .flatMap(shard -> shard.members().stream())
+                .map(Member::stats);
     }
 }

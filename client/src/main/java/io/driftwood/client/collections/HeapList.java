@@ -125,7 +125,8 @@ public final class HeapList<T> implements AutoCloseable {
 
     public boolean compareAndSet(long index, @Nullable Handle<T> expected, @Nullable Handle<T> element) {
         try (Scope scope = heap.scope()) {
-            return scope.compareAndSetRef(pageNear(index), offset(index), Handle.refOf(expected), Handle.refOf(element));
+            return scope.compareAndSetRef(
+                    pageNear(index), offset(index), Handle.refOf(expected), Handle.refOf(element));
         }
     }
 

@@ -50,7 +50,8 @@ public final class HeapMap<T> implements AutoCloseable {
     /** Each handle that a program keeps is reported in every cycle. Past these, a lookup reads its way down. */
     private static final int MAX_KEPT_BRANCHES = 4500;
 
-    // A bucket's references are its branch, then its values. Its byte fields are the keys; a null value is a free place.
+    // A bucket's references are its branch, then its values. Its byte fields are the keys; a null value is a free
+    // place.
     private static final int BRANCH = 0;
     private static final int VERSION = 0;
     private static final long FROZEN = -1;
@@ -89,7 +90,8 @@ public final class HeapMap<T> implements AutoCloseable {
     public static <T> HeapMap<T> create(Driftwood heap, Class<T> type) {
         try (Scope scope = heap.scope()) {
             Ref bucket = scope.allocate(Draft.of(Parts.MAP_BUCKET, 1, 1, 0));
-            return open(heap, type, scope.allocate(Draft.of(Parts.MAP).refs(bucket).longs(bucket.id())));
+            return open(
+                    heap, type, scope.allocate(Draft.of(Parts.MAP).refs(bucket).longs(bucket.id())));
         }
     }
 
@@ -129,7 +131,8 @@ public final class HeapMap<T> implements AutoCloseable {
     }
 
     /** Null, as either value, means that the key is absent. */
-    public boolean compareAndSet(TypedScope scope, String key, @Nullable Handle<T> expected, @Nullable Handle<T> value) {
+    public boolean compareAndSet(
+            TypedScope scope, String key, @Nullable Handle<T> expected, @Nullable Handle<T> value) {
         Ref wanted = Handle.refOf(expected);
         Handle<T> found = update(scope, key, old -> Objects.equals(old, wanted) ? Handle.refOf(value) : old);
         return Objects.equals(found, expected);
@@ -197,7 +200,11 @@ public final class HeapMap<T> implements AutoCloseable {
         Ref ref = bucket.ref();
         long version = bucket.getLong(VERSION);
         // Freezing the very version that was read means that what is copied is what was frozen.
-        if (version != FROZEN) scope.batch().expectLong(ref, VERSION, version).setLong(ref, VERSION, FROZEN).commit();
+        if (version != FROZEN)
+            scope.batch()
+                    .expectLong(ref, VERSION, version)
+                    .setLong(ref, VERSION, FROZEN)
+                    .commit();
         List<CompletableFuture<Ref>> made = new ArrayList<>();
         for (int digit = 0; digit < FAN_OUT; digit++) {
             made.add(scope.async().allocate(Parts.spread(heap, (long) ref.hashCode() + digit), share(leaf, digit)));

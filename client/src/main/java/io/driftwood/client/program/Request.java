@@ -121,6 +121,12 @@ public abstract class Request extends Holding {
         Bytes.putI64(ops.array(), (int) (uses[2 * index + 1] >>> 2), location);
     }
 
+    /** The shard that its targets were found on, or the given one if it has none. */
+    protected final int shardOr(int otherwise) {
+        for (int i = 0; i < count; i++) if (use(i) == Use.TARGET) return Refs.shard(aim(i));
+        return otherwise;
+    }
+
     final boolean canGoAnywhere() {
         for (int i = 0; i < count; i++) if (use(i) == Use.TARGET) return false;
         return where.kind() == Where.Kind.ANYWHERE;

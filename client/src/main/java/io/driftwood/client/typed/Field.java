@@ -38,10 +38,13 @@ public final class Field<T, V> {
             describe.setAccessible(true);
             SerializedLambda lambda = (SerializedLambda) describe.invoke(accessor);
             Class<?> owner = Class.forName(
-                    lambda.getImplClass().replace('/', '.'), false, accessor.getClass().getClassLoader());
+                    lambda.getImplClass().replace('/', '.'),
+                    false,
+                    accessor.getClass().getClassLoader());
             if (owner.isRecord() && lambda.getImplMethodSignature().startsWith("()")) {
                 Layout layout = Layout.of(owner);
-                int position = layout.slots.stream().map(Layout.Slot::name).toList().indexOf(lambda.getImplMethodName());
+                int position =
+                        layout.slots.stream().map(Layout.Slot::name).toList().indexOf(lambda.getImplMethodName());
                 if (position >= 0) return new Field<>(layout, position, accessor);
             }
         } catch (ReflectiveOperationException e) {

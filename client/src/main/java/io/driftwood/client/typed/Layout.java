@@ -51,7 +51,8 @@ final class Layout {
      */
     record Slot(String name, Kind kind, int number, Class<?> target) {
         String declaration() {
-            return (kind == Kind.HANDLE ? "Handle<" + nameOf(target) + ">" : kind.javaType.getSimpleName()) + " " + name;
+            return (kind == Kind.HANDLE ? "Handle<" + nameOf(target) + ">" : kind.javaType.getSimpleName()) + " "
+                    + name;
         }
     }
 
@@ -79,8 +80,9 @@ final class Layout {
         String where = type.getName() + "." + component.getName();
         Kind kind = Kind.of(component.getType());
         if (kind == null)
-            throw new DeclarationException(where + " is a " + component.getType().getSimpleName()
-                    + ", but a field must be a Handle, Ref, long, int, boolean, double, String or byte[]");
+            throw new DeclarationException(
+                    where + " is a " + component.getType().getSimpleName()
+                            + ", but a field must be a Handle, Ref, long, int, boolean, double, String or byte[]");
         Class<?> target = Object.class;
         if (kind == Kind.HANDLE) {
             if (!(component.getGenericType() instanceof ParameterizedType handle
@@ -114,11 +116,12 @@ final class Layout {
                 if (slot.kind.row != row) continue;
                 Method accessor = type.getDeclaredMethod(slot.name);
                 accessor.setAccessible(true);
-                getters[slot.number] = MethodHandles.filterReturnValue(
-                        MethodHandles.lookup().unreflect(accessor), slot.kind.storer());
+                getters[slot.number] =
+                        MethodHandles.filterReturnValue(MethodHandles.lookup().unreflect(accessor), slot.kind.storer());
             }
             Class<?> array = row.holds.arrayType();
-            rows[row.ordinal()] = combine(MethodHandles.identity(array).asCollector(array, getters.length), type, getters);
+            rows[row.ordinal()] =
+                    combine(MethodHandles.identity(array).asCollector(array, getters.length), type, getters);
         }
         MethodHandle create = MethodHandles.lookup()
                 .findConstructor(

@@ -45,7 +45,8 @@ final class Registry {
                     throw conflict("its field " + (i + 1) + " is '" + fields.get(i) + "' in the heap, but '"
                             + declared.get(i) + "' here");
             }
-            if (declared.size() < original) throw conflict("its field '" + fields.get(declared.size()) + "' is missing");
+            if (declared.size() < original)
+                throw conflict("its field '" + fields.get(declared.size()) + "' is missing");
             return declared.size() > fields.size() ? new Entry(name, original, declared) : this;
         }
 
@@ -68,7 +69,8 @@ final class Registry {
             if (wanted.equals(known)) return known;
             if (FIRST_NUMBER + wanted.size() - 1 > Image.MAX_USER_TYPE)
                 throw new DeclarationException("the heap has no room for more than " + known.size() + " types");
-            Ref next = scope.allocate(Draft.of(TYPE).bytes(wanted.stream().map(Entry::toBytes).toArray(byte[][]::new)));
+            Ref next = scope.allocate(
+                    Draft.of(TYPE).bytes(wanted.stream().map(Entry::toBytes).toArray(byte[][]::new)));
             if (scope.compareAndSetRoot(ROOT, current, next)) return wanted;
         }
     }
@@ -78,7 +80,8 @@ final class Registry {
     }
 
     private static void merge(List<Entry> entries, Layout layout) {
-        List<String> fields = layout.slots.stream().map(Layout.Slot::declaration).toList();
+        List<String> fields =
+                layout.slots.stream().map(Layout.Slot::declaration).toList();
         int index = indexOf(entries, layout);
         if (index < 0) entries.add(new Entry(Layout.nameOf(layout.type), fields.size(), fields));
         else entries.set(index, entries.get(index).reconcile(fields));

@@ -39,7 +39,8 @@ public final class Schema {
     private Schema(Driftwood heap, List<Layout> declared, List<Registry.Entry> entries) {
         this.heap = heap;
         this.entries = entries;
-        numberOfLayout = new int[1 + declared.stream().mapToInt(layout -> layout.index).max().orElse(0)];
+        numberOfLayout = new int
+                [1 + declared.stream().mapToInt(layout -> layout.index).max().orElse(0)];
         layouts = new Layout[entries.size()];
         for (Layout layout : declared) {
             int line = Registry.indexOf(entries, layout);
@@ -52,7 +53,8 @@ public final class Schema {
     public static Schema declare(Driftwood heap, Class<?>... types) {
         Set<Class<?>> closure = new LinkedHashSet<>();
         for (Class<?> type : types) gather(type, closure);
-        List<Layout> declared = closure.stream().filter(Class::isRecord).map(Layout::of).toList();
+        List<Layout> declared =
+                closure.stream().filter(Class::isRecord).map(Layout::of).toList();
         Set<String> names = new LinkedHashSet<>();
         for (Layout layout : declared) {
             String name = Layout.nameOf(layout.type);
@@ -94,7 +96,8 @@ public final class Schema {
         int line = view.type() - Registry.FIRST_NUMBER;
         Layout layout = line >= 0 && line < layouts.length ? layouts[line] : null;
         if (layout != null && expected.isAssignableFrom(layout.type)) return expected.cast(layout.decode(view));
-        String found = line >= 0 && line < layouts.length ? "a " + entries.get(line).name() : "of an undeclared type";
+        String found =
+                line >= 0 && line < layouts.length ? "a " + entries.get(line).name() : "of an undeclared type";
         throw new WrongTypeException("expected a " + Layout.nameOf(expected) + ", but " + view + " is "
                 + (view.isBlank() ? "reserved and not yet filled" : found));
     }
@@ -107,6 +110,7 @@ public final class Schema {
 
     /** Whether some objects of the field's type may have been made without it. */
     boolean wasAddedLater(Field<?, ?> field) {
-        return field.position >= entries.get(number(field.layout) - Registry.FIRST_NUMBER).original();
+        return field.position
+                >= entries.get(number(field.layout) - Registry.FIRST_NUMBER).original();
     }
 }

@@ -105,7 +105,8 @@ final class Clerk {
                     handOff(order, plan, sheet, dueNs);
                     return;
                 }
-                sheet.meter.acknowledged(planner.replan(order, plan, variant == Variant.MIGRATE).won(), dueNs);
+                sheet.meter.acknowledged(
+                        planner.replan(order, plan, variant == Variant.MIGRATE).won(), dueNs);
                 if (variant == Variant.MIGRATE) sheet.meter.count(Count.MIGRATED);
             } catch (RuntimeException e) {
                 failed(sheet, e);
@@ -120,7 +121,8 @@ final class Clerk {
             try {
                 scope.send(seat.nextTray(), proposal);
             } catch (OutcomeUnknownException e) {
-                // If it arrives, the next desk will note it. If not, the fleet will find that it was offered and never ended.
+                // If it arrives, the next desk will note it. If not, the fleet will find that it was offered and never
+                // ended.
             }
         }
     }
@@ -166,7 +168,8 @@ final class Clerk {
 
     private void failed(Sheet sheet, RuntimeException e) {
         // A planner asks nothing that is senseless, so "bad argument" is as wrong an answer as "freed".
-        boolean wrong = e instanceof WrongAnswerException || e instanceof FreedException || e instanceof BadArgumentException;
+        boolean wrong =
+                e instanceof WrongAnswerException || e instanceof FreedException || e instanceof BadArgumentException;
         boolean missed = e instanceof RefusedException || e instanceof OutcomeUnknownException;
         if (!wrong && !missed) throw e;
         sheet.meter.count(wrong ? Count.WRONG : Count.MISSED);

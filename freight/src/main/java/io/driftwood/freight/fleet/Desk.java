@@ -61,9 +61,12 @@ public final class Desk {
             Schema schema = Patience.get(() -> Schema.declare(heap, Memo.class, Proposal.class));
             for (boolean served = false; !served; ) {
                 try (TypedScope scope = schema.scope()) {
-                    Handle<Memo.Office> office = Patience.get(() -> scope.getRoot(Fleet.root(fleet), Memo.Office.class));
+                    Handle<Memo.Office> office =
+                            Patience.get(() -> scope.getRoot(Fleet.root(fleet), Memo.Office.class));
                     if (office == null) Thread.sleep(POLL);
-                    else served = new Desk(options, schema, scope, Patience.get(() -> scope.get(office))).apply(fleet, office, clock);
+                    else
+                        served = new Desk(options, schema, scope, Patience.get(() -> scope.get(office)))
+                                .apply(fleet, office, clock);
                 }
             }
         }

@@ -73,7 +73,8 @@ public final class Fleet implements AutoCloseable {
 
     /** Waits for so many desks to join the fleet that is named after this order book, and seats them. */
     public void muster(String book, int count) throws InterruptedException {
-        Patience.run(() -> scope.setRoot(root(book), scope.allocate(Memo.Office.class, new Memo.Office(reports, book))));
+        Patience.run(
+                () -> scope.setRoot(root(book), scope.allocate(Memo.Office.class, new Memo.Office(reports, book))));
         try {
             while (desks.size() < count) {
                 if (next(MUSTER_PATIENCE) instanceof Memo.Hello hello) desks.add(hello);
@@ -84,7 +85,13 @@ public final class Fleet implements AutoCloseable {
                 Memo.Hello desk = desks.get(index);
                 Memo.Hello next = desks.get((index + 1) % count);
                 Memo.Hello previous = desks.get((index + count - 1) % count);
-                Memo.Sit sit = new Memo.Sit(index, count, next.tray(), next.clock().equals(desk.clock()), previous.tray(), previous.clock().equals(desk.clock()));
+                Memo.Sit sit = new Memo.Sit(
+                        index,
+                        count,
+                        next.tray(),
+                        next.clock().equals(desk.clock()),
+                        previous.tray(),
+                        previous.clock().equals(desk.clock()));
                 Post.send(schema, desk.commands(), sit);
             }
             answers(_ -> {});
@@ -139,9 +146,14 @@ public final class Fleet implements AutoCloseable {
         } while (total.ended() < total.get(Count.OFFERED) && !isPast(beganNs, STRAGGLERS));
         total.settle();
         wrong += total.get(Count.WRONG);
-        double seconds = efforts.stream().mapToLong(Shift.Effort::elapsedNs).average().orElseThrow() / 1e9;
+        double seconds =
+                efforts.stream().mapToLong(Shift.Effort::elapsedNs).average().orElseThrow() / 1e9;
         double cpuS = efforts.stream().mapToLong(Shift.Effort::cpuNs).sum() / 1e9;
-        return new Totals(total, seconds, cpuS / seconds, efforts.stream().mapToLong(Shift.Effort::packets).sum() / seconds);
+        return new Totals(
+                total,
+                seconds,
+                cpuS / seconds,
+                efforts.stream().mapToLong(Shift.Effort::packets).sum() / seconds);
     }
 
     /** The wrong answers in all shifts so far, their warm-ups included. */
@@ -185,7 +197,10 @@ public final class Fleet implements AutoCloseable {
     }
 
     private void tell(Memo.Command command) {
-        Parallel.forEach(desks.size(), desks.size(), i -> Post.send(schema, desks.get((int) i).commands(), command));
+        Parallel.forEach(
+                desks.size(),
+                desks.size(),
+                i -> Post.send(schema, desks.get((int) i).commands(), command));
     }
 
     private List<byte[]> answers(Consumer<Memo.Report> others) throws InterruptedException {
@@ -202,8 +217,8 @@ public final class Fleet implements AutoCloseable {
         for (long beganNs = System.nanoTime(); !isPast(beganNs, patience); ) {
             switch (Post.receive(schema, scope, reports, Memo.Report.class, POLL)) {
                 case null -> observer.waiting();
-                case Memo.Trouble(String what, boolean fatal) when fatal ->
-                    throw new DriftwoodException("a planner has given up: " + what);
+                case Memo.Trouble(String what, boolean fatal)
+                when fatal -> throw new DriftwoodException("a planner has given up: " + what);
                 case Memo.Trouble trouble -> observer.trouble(trouble.what());
                 case Memo.Report report -> {
                     return report;

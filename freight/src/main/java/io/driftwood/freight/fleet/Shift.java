@@ -27,7 +27,8 @@ final class Shift {
     /** The same once the shift has stopped, so that an overloaded one ends promptly. */
     private static final long LAST_PATIENCE_NS = SECOND_NS / 10;
 
-    private static final OperatingSystemMXBean SYSTEM = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
     private final Clerk clerk;
     private final Memo.Work work;
@@ -46,7 +47,11 @@ final class Shift {
         }
 
         byte[] toBytes() {
-            return ByteBuffer.allocate(24).putLong(elapsedNs).putLong(cpuNs).putLong(packets).array();
+            return ByteBuffer.allocate(24)
+                    .putLong(elapsedNs)
+                    .putLong(cpuNs)
+                    .putLong(packets)
+                    .array();
         }
 
         static Effort fromBytes(byte[] bytes) {
