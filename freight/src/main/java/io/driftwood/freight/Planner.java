@@ -123,7 +123,7 @@ public final class Planner {
         } catch (DriftwoodException e) {
             if (e.mayHaveTakenEffect()) ledger.doubt(proposal.orderNumber(), proposal.fingerprint());
             if (e instanceof OutcomeUnknownException unknown) {
-                var unused = unknown.outcome()
+                var _ = unknown.outcome()
                         .thenRun(() -> ledger.resolve(proposal.orderNumber(), proposal.fingerprint(), won.get()));
             }
             throw e;

@@ -2,6 +2,7 @@ package io.driftwood.cli.bench;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.DoubleUnaryOperator;
@@ -20,7 +21,7 @@ final class Chart {
 
     private record Series(String name, ToDoubleFunction<Moment> value) {}
 
-    private final StringBuilder svg = new StringBuilder();
+    private final Formatter svg = new Formatter(Locale.ROOT);
     private final List<Moment> timeline;
     private int top = 70;
 
@@ -30,11 +31,11 @@ final class Chart {
 
     static String draw(String title, List<Moment> timeline, double limitMs) {
         Chart chart = new Chart(timeline);
-        chart.add(
+        chart.svg.format(
                 "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 %d %d' font-family='sans-serif' font-size='12'>",
                 WIDTH, PANELS * PANEL_HEIGHT + 60);
-        chart.add("<rect width='100%%' height='100%%' fill='white'/>");
-        chart.add("<text x='%d' y='24' font-size='15' font-weight='bold'>%s</text>", LEFT, title);
+        chart.svg.format("<rect width='100%%' height='100%%' fill='white'/>");
+        chart.svg.format("<text x='%d' y='24' font-size='15' font-weight='bold'>%s</text>", LEFT, title);
         chart.linear("Replans a second", new Series("acknowledged", Moment::replans), new Series("won", Moment::won));
         chart.logarithmic(
                 "Latency, ms",
@@ -48,7 +49,7 @@ final class Chart {
                 new Series("stored", Moment::stored),
                 new Series("limit", moment -> Trial.MAX_STORED_OVER_LIVE * moment.live()));
         chart.linear("Resident memory, MB", new Series("largest node", Moment::nodeResidentMbMax));
-        chart.add("<text x='%d' y='%d'>Seconds. The warm-up is shaded.</text></svg>", LEFT, chart.top - 20);
+        chart.svg.format("<text x='%d' y='%d'>Seconds. The warm-up is shaded.</text></svg>", LEFT, chart.top - 20);
         return chart.svg.toString();
     }
 
@@ -76,23 +77,28 @@ final class Chart {
     private void panel(String title, double[] ticks, DoubleUnaryOperator height, Series... series) {
         DoubleUnaryOperator y = value -> top + PLOT_HEIGHT * (1 - height.applyAsDouble(value));
         double warmUpWidth = x(timeline.stream().filter(Moment::warmUp).count()) - LEFT;
-        add("<rect x='%d' y='%d' width='%.1f' height='%d' fill='#f0f0f0'/>", LEFT, top, warmUpWidth, PLOT_HEIGHT);
-        add("<text x='%d' y='%d' font-weight='bold'>%s</text>", LEFT, top - 10, title);
+        svg.format(
+                "<rect x='%d' y='%d' width='%.1f' height='%d' fill='#f0f0f0'/>", LEFT, top, warmUpWidth, PLOT_HEIGHT);
+        svg.format("<text x='%d' y='%d' font-weight='bold'>%s</text>", LEFT, top - 10, title);
         for (double tick : ticks) {
-            add("<path d='M%d %.1fh%d' stroke='#ddd'/>", LEFT, y.applyAsDouble(tick), PLOT_WIDTH);
-            add("<text x='%d' y='%.1f' text-anchor='end'>%s</text>", LEFT - 6, y.applyAsDouble(tick) + 4, label(tick));
+            svg.format("<path d='M%d %.1fh%d' stroke='#ddd'/>", LEFT, y.applyAsDouble(tick), PLOT_WIDTH);
+            svg.format(
+                    "<text x='%d' y='%.1f' text-anchor='end'>%s</text>",
+                    LEFT - 6, y.applyAsDouble(tick) + 4, label(tick));
         }
         long stepS = (long) roundUp(timeline.size() / 12.0);
         for (long second = 0; second <= timeline.size(); second += stepS) {
-            add("<text x='%.1f' y='%d' text-anchor='middle'>%d</text>", x(second), top + PLOT_HEIGHT + 15, second);
+            svg.format(
+                    "<text x='%.1f' y='%d' text-anchor='middle'>%d</text>", x(second), top + PLOT_HEIGHT + 15, second);
         }
         for (int i = 0; i < series.length; i++) {
-            add("<text x='%d' y='%d' fill='%s'>%s</text>", 300 + 110 * i, top - 10, COLOURS.get(i), series[i].name);
-            add("<polyline fill='none' stroke='%s' stroke-width='1.5' points='", COLOURS.get(i));
+            svg.format(
+                    "<text x='%d' y='%d' fill='%s'>%s</text>", 300 + 110 * i, top - 10, COLOURS.get(i), series[i].name);
+            svg.format("<polyline fill='none' stroke='%s' stroke-width='1.5' points='", COLOURS.get(i));
             for (Moment moment : timeline) {
-                add("%.1f,%.1f", x(moment.second()), y.applyAsDouble(series[i].value.applyAsDouble(moment)));
+                svg.format("%.1f,%.1f ", x(moment.second()), y.applyAsDouble(series[i].value.applyAsDouble(moment)));
             }
-            add("'/>");
+            svg.format("'/>%n");
         }
         top += PANEL_HEIGHT;
     }
@@ -115,9 +121,5 @@ final class Chart {
         if (value >= 1e6) return label(value / 1e6) + "M";
         if (value >= 1e3) return label(value / 1e3) + "k";
         return new BigDecimal(value, new MathContext(3)).stripTrailingZeros().toPlainString();
-    }
-
-    private void add(String format, Object... arguments) {
-        svg.append(String.format(Locale.ROOT, format, arguments)).append('\n');
     }
 }
