@@ -10,6 +10,7 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.handler.AppendEntriesRequestHandler;
 import io.microraft.impl.handler.AppendEntriesSuccessResponseHandler;
+import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.RaftModelFactory;
@@ -134,6 +135,13 @@ final class Consensus {
         for (int pass = 0; pass < 2; pass++) {
             if (state.committedGroupMembers() != state.effectiveGroupMembers()) state.commitGroupMembers();
             state.updateGroupMembers(++rosterVersion, members, voters, 0);
+        }
+        // Made to wait for an answer from the start, it never builds an append: see accepted().
+        if (state.leaderState() != null) {
+            for (RaftEndpoint other : state.remoteMembers()) {
+                FollowerState follower = state.leaderState().getFollowerState(other);
+                if (!follower.isRequestBackoffSet()) follower.setRequestBackoff(1, 1);
+            }
         }
         check(state.logReplicationQuorumSize() >= Math.max(2, next.majority()), "R1: a majority, and at least two");
     }

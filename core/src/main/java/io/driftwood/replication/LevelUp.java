@@ -22,6 +22,7 @@ final class LevelUp {
     private final long startedNs;
     private final TreeMap<Integer, Report> reports = new TreeMap<>();
     private final TreeMap<Integer, Long> askedNs = new TreeMap<>();
+    private final TreeMap<Integer, Long> surveyorsNs = new TreeMap<>();
     private @Nullable Verdict verdict;
     private @Nullable Claim claim;
     private int ticks;
@@ -64,9 +65,11 @@ final class LevelUp {
         if (ticks > QUICK_TICKS && ticks % SLOW_TICKS != 0) return;
         long staleNs = context.nowNs() - 8 * context.settings().electionNs();
         askedNs.values().removeIf(atNs -> atNs < staleNs);
+        surveyorsNs.values().removeIf(atNs -> atNs < staleNs);
         reports.keySet().retainAll(askedNs.keySet());
         judge();
         TreeSet<Integer> nodes = new TreeSet<>(log.possibleMembers());
+        nodes.addAll(surveyorsNs.keySet());
         Placement placement = member.placement();
         if (placement != null) nodes.addAll(placement.nodes());
         if (verdict != null) nodes.addAll(verdict.needed());
@@ -78,6 +81,11 @@ final class LevelUp {
             context.post().send();
         }
         if (claim != null) ask(claim);
+    }
+
+    /** Whoever asks is asked back: it may have a later roster that needs this member, and that no one else knows. */
+    void surveyedBy(int node) {
+        surveyorsNs.put(node, context.nowNs());
     }
 
     /** Takes the answer to a survey that was sent at that time, by our own clock. */

@@ -121,6 +121,7 @@ final class Member implements Group {
         Signal signal = header.signal();
         if (signal == Signal.SURVEY) {
             long sentNs = in.i64();
+            if (levelUp != null) levelUp.surveyedBy(header.from().node());
             report().write(Report.writePlacement(placement, frame(Signal.REPORT, header.from()))
                     .i64(sentNs));
             context.post().send();
@@ -211,7 +212,7 @@ final class Member implements Group {
             follower = new Follower(this);
             follower.consensus().lead();
             leader = new Leader(this, follower.consensus(), levelled);
-        } else if (context.pacer().isTick() && matters()) {
+        } else if (context.pacer().isTick() && (matters() || !isFrozen())) {
             spell.tick();
         } else if (!matters() && spell.ageNs() > 100 * context.settings().electionNs()) {
             removed = true; // It was made only to answer someone.
