@@ -2,6 +2,7 @@ package io.driftwood.client;
 
 import io.driftwood.client.program.Caller;
 import io.driftwood.client.program.Failure;
+import io.driftwood.wire.MalformedException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -42,7 +43,12 @@ final class Promise<T extends @Nullable Object> extends CompletableFuture<T> imp
         return new Caller<>() {
             @Override
             public boolean done(@Nullable S value) {
-                return Promise.this.done(convert.apply(value));
+                try {
+                    return Promise.this.done(convert.apply(value));
+                } catch (MalformedException e) {
+                    failed(new Failure(Failure.Kind.BROKEN, "a node gave a bad answer: " + e.getMessage()));
+                    return false;
+                }
             }
 
             @Override

@@ -38,7 +38,7 @@ public final class Hand extends Holding {
             last = new long[CHUNK];
             at = 0;
         } else if (at == last.length) {
-            last = Arrays.copyOf(last, at == 0 ? 4 : Math.min(CHUNK, Math.max(64, 2 * at)));
+            last = Arrays.copyOf(last, at == 0 ? 4 : Math.min(CHUNK, Math.max(32, 2 * at)));
         }
         last[at] = ref;
         size++;

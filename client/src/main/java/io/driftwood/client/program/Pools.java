@@ -14,7 +14,10 @@ import java.util.Map;
  */
 final class Pools {
     private static final int LEAST_STOCK = 8;
-    private static final int MOST_STOCK = 4096;
+
+    /** A pool has up to twice this, which leaves room in a notice for what else is held (L2). */
+    private static final int MOST_STOCK = 2048;
+
     private static final int MOST_AT_ONCE = 1024;
     private static final int MAX_WAITING = 1 << 18;
     private static final long REVIEW_NS = 500 * MS;

@@ -16,8 +16,9 @@ abstract class Probe extends Request {
         this.at = at;
         where(new Where(Where.Kind.HOME, at));
         op(Op.PROBE);
-        holdOnly(home);
-        ops.i64(at);
+        // It holds the home, though it asks about the location.
+        ref(home, Use.MENTION);
+        aim(0, at);
     }
 
     abstract void found(Presence presence, long next);

@@ -7,6 +7,8 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Operations for one shard. From when it is submitted until it is resolved, it holds every reference in it, however
@@ -17,14 +19,17 @@ public abstract class Request extends Holding {
     public static final int MAX_BYTES = Message.MAX_REQUEST_BYTES - 64;
 
     private static final Use[] USES = Use.values();
-    private static final long[] NONE = {};
+    private static final int[] NONE = {};
 
     public final Writer ops;
 
-    /** Two entries for each reference: the reference, and then its offset in {@link #ops} and its use. */
-    private long[] uses = NONE;
+    /** For each reference, its offset in {@link #ops} and its use. */
+    private int[] uses = NONE;
 
     private int count;
+
+    /** The references themselves, once a hint has taken the place of any in {@link #ops}. */
+    private long @Nullable [] homes;
 
     Where where = Where.ANYWHERE;
     boolean writes;
@@ -73,20 +78,10 @@ public abstract class Request extends Holding {
     }
 
     public final void ref(long ref, Use use) {
-        note(ref, use);
+        if (count == uses.length)
+            uses = Arrays.copyOf(uses, count == 0 ? Math.max(2, ops.array().length / 24) : 2 * count);
+        uses[count++] = ops.length() << 2 | use.ordinal();
         ops.i64(ref);
-    }
-
-    /** Holds a reference that the operations do not name. */
-    final void holdOnly(long ref) {
-        note(ref, Use.MENTION);
-    }
-
-    private void note(long ref, Use use) {
-        if (2 * count == uses.length) uses = Arrays.copyOf(uses, count == 0 ? 2 : 8 * count);
-        uses[2 * count] = ref;
-        uses[2 * count + 1] = (long) ops.length() << 2 | use.ordinal();
-        count++;
     }
 
     public final void where(Where where) {
@@ -105,20 +100,23 @@ public abstract class Request extends Holding {
 
     @Override
     final long get(int index) {
-        return uses[2 * index];
+        return homes == null ? aim(index) : homes[index];
     }
 
     final Use use(int index) {
-        return USES[(int) uses[2 * index + 1] & 3];
+        return USES[uses[index] & 3];
     }
 
     /** What the request says in place of a target: the target itself, or a hint. */
     final long aim(int index) {
-        return Bytes.i64(ops.array(), (int) (uses[2 * index + 1] >>> 2));
+        return Bytes.i64(ops.array(), uses[index] >>> 2);
     }
 
     final void aim(int index, long location) {
-        Bytes.putI64(ops.array(), (int) (uses[2 * index + 1] >>> 2), location);
+        if (location == aim(index)) return;
+        if (homes == null)
+            homes = IntStream.range(0, count).mapToLong(this::aim).toArray();
+        Bytes.putI64(ops.array(), uses[index] >>> 2, location);
     }
 
     /** The shard that its targets were found on, or the given one if it has none. */
