@@ -65,6 +65,11 @@ final class ElectionTimer {
         standIn(jittered(electionNs / 3 << Math.min(elections++, 4)));
     }
 
+    /** Lets the preferred founder, which may hear of the group a little later, be its first leader. */
+    void defer() {
+        standAtNs += electionNs;
+    }
+
     void voted() {
         if (leader == null) standAtNs = Math.max(standAtNs, context.nowNs() + jittered(electionNs / 3));
     }

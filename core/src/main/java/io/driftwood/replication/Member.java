@@ -63,6 +63,7 @@ final class Member implements Group {
         log.append(1, 1, Entry.tag(Entry.ROSTER, 0), roster.array(), 0, roster.length());
         log.commit(1);
         follower = new Follower(this);
+        if (!founders.getFirst().equals(identity)) follower.timer().defer();
     }
 
     void skipTo(long term) {
