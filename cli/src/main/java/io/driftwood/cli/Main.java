@@ -38,6 +38,7 @@ import picocli.CommandLine.Option;
             OperatorCommands.Forget.class,
             OperatorCommands.Evict.class,
             OperatorCommands.Recover.class,
+            TortureCommand.class,
         })
 public final class Main {
     @Option(

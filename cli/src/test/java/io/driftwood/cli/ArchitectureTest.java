@@ -127,7 +127,7 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching("io\\.driftwood\\.(client\\.program\\..*|platform\\..*|wire\\."
-                        + "(?!ClusterStatus|CycleStatus|ShardStats|ProcessStats|Horizon).*)")
+                        + "(?!ClusterStatus|CycleStatus|ShardStats|ProcessStats|Horizon|Verb).*)")
                 .allowEmptyShould(true)
                 .check(CLASSES);
     }

@@ -5,6 +5,7 @@ import io.driftwood.torture.record.History;
 import io.driftwood.torture.record.Loads;
 import io.driftwood.torture.record.Outcome;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
@@ -120,8 +121,9 @@ public final class Timing {
                     pause));
     }
 
-    /** A figure that this run could not measure is null. */
-    public void report(Map<String, Object> summary) {
+    /** A figure that this run could not measure is left out. */
+    public Map<String, Object> report() {
+        Map<String, Object> summary = new LinkedHashMap<>();
         if (pauses > 0) {
             summary.put("longest_wait_one_node_paused_ms", ms(longestWaitUs));
             double ratio = (double) bystanders.getValueAtPercentile(99) / usual.getValueAtPercentile(99);
@@ -140,6 +142,7 @@ public final class Timing {
             summary.put("calms_within_5_ms", calmsKept);
             summary.put("calms_inconclusive", calmsInconclusive);
         }
+        return summary;
     }
 
     private static double ms(long us) {

@@ -1,0 +1,36 @@
+package io.driftwood.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A short torture, small enough for two cores. If it fails, its directory is kept. */
+class TortureTest {
+    @Test
+    void aShortRunBreaksNoPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+        Path json = directory.resolve("torture.json");
+        int status = Main.commandLine(new Main())
+                .execute(
+                        "torture",
+                        "--minutes=1.1",
+                        "--seed=1",
+                        "--nodes=4",
+                        "--programs=2",
+                        "--intensity=0.15",
+                        "--only=kill,empty-disk,kill-all,split,one-way-cut,kill-program",
+                        "--dir=" + directory,
+                        "--json=" + json);
+
+        JsonNode summary = new ObjectMapper().readTree(json.toFile());
+        assertEquals(0, status, summary::toPrettyString);
+        for (String figure : new String[] {"operations_checked", "faults", "cycles", "member_counts_checked"})
+            assertTrue(summary.get(figure).asLong() > 0, figure);
+    }
+}

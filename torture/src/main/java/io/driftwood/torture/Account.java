@@ -1,0 +1,65 @@
+package io.driftwood.torture;
+
+import io.driftwood.torture.check.Violation;
+import io.driftwood.torture.record.Call;
+import io.driftwood.torture.record.Clock;
+import io.driftwood.torture.record.History;
+import io.driftwood.torture.record.Loads;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Tells the run in plain words, on the terminal and in a file. */
+record Account(PrintStream out, Path file) {
+    private static final int EXAMPLES_OF_EACH = 2;
+
+    void say(String line) {
+        out.println(line);
+        try {
+            Files.writeString(file, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void tell(History history, List<Violation> violations) {
+        for (Call call : history.calls()) {
+            String when = "  %s %5.1f s  ".formatted(Clock.format(call.start()).substring(0, 12), call.waited() / 1e6);
+            if (call.load().equals(Loads.FAULT)) say(when + call.op() + " " + call.key() + "  " + call.note());
+            if (call.is(Loads.WATCH, "recovery")) say(when + "the cluster became whole");
+            if (call.is(Loads.WATCH, "recover")) say(when + "OPERATOR: recover " + call.key() + ": " + call.note());
+            if (call.is(Loads.WATCH, "outage"))
+                say(when
+                        + "without %s: %d live, %d allocated, at most %d stored, %s"
+                                .formatted(call.key(), call.expect(), call.value(), call.result(), call.note()));
+        }
+        // One bug can break the same promise in the same way thousands of times.
+        Map<String, List<Violation>> alike = violations.stream()
+                .collect(Collectors.groupingBy(
+                        violation -> violation.promise() + violation.what().replaceAll("[0-9]+", ""),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        for (List<Violation> group : alike.values()) {
+            group.stream().limit(EXAMPLES_OF_EACH).forEach(violation -> say(violation.describe()));
+            if (group.size() > EXAMPLES_OF_EACH) say("  and " + (group.size() - EXAMPLES_OF_EACH) + " more like it");
+        }
+    }
+
+    void conclude(Summary summary) {
+        summary.asMap().forEach((name, value) -> {
+            if (!name.equals("first_violations")) say("  " + name + ": " + (value == null ? "not measured" : value));
+        });
+        say(
+                summary.violations() == 0
+                        ? "PASSED: no violation in " + summary.operations() + " operations."
+                        : "FAILED: " + summary.violations() + " violations. The record and this account are in "
+                                + file.getParent());
+    }
+}

@@ -1,0 +1,28 @@
+package io.driftwood.torture;
+
+import java.util.Locale;
+
+/** What happens in a round while the loads run. */
+enum Act {
+    /** The measured pause, and then faults one at a time. */
+    ONE_NODE_PAUSED,
+    ALONE,
+    OVERLAPPING,
+    SHARD_OUTAGE,
+    PROGRAM_OUTAGE,
+    /** Somebody else is breaking the cluster, at times that we don't know. */
+    OUTSIDE_FAULTS;
+
+    /** How many faults from the deck go on at once. */
+    int lanes() {
+        return switch (this) {
+            case ONE_NODE_PAUSED, ALONE -> 1;
+            case OVERLAPPING -> 3;
+            case SHARD_OUTAGE, PROGRAM_OUTAGE, OUTSIDE_FAULTS -> 0;
+        };
+    }
+
+    String word() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

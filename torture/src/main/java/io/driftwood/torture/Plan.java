@@ -1,0 +1,86 @@
+package io.driftwood.torture;
+
+import io.driftwood.torture.fault.Fault;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a run is to do.
+ *
+ * @param minutes no round begins that would end long after this
+ * @param nodeCommand starts a node, given its options
+ * @param only the faults and scenes to use; empty for all
+ * @param mayMount whether to try to give each node a file system of its own
+ * @param existing the seeds of a cluster to use as it is, with no faults of ours; empty to start one
+ * @param credentials for such a cluster, or empty
+ * @param shared names registers that runs on other machines use too, or is empty
+ */
+public record Plan(
+        double minutes,
+        long seed,
+        Path directory,
+        int nodes,
+        int programs,
+        double intensity,
+        List<String> nodeCommand,
+        List<String> only,
+        boolean mayMount,
+        boolean keepGoing,
+        List<String> existing,
+        String credentials,
+        String shared) {
+
+    public Plan {
+        require(minutes > 0, "the minutes must be positive");
+        require(nodes >= 3, "a cluster needs three nodes");
+        require(programs >= 1, "there must be a program");
+        require(intensity > 0, "the intensity must be positive");
+        require(shared.isEmpty() || !existing.isEmpty(), "--shared goes with --cluster");
+        for (String word : only) require(words().contains(word), "'" + word + "' is not one of " + words());
+    }
+
+    private static void require(boolean holds, String message) {
+        if (!holds) throw new IllegalArgumentException(message);
+    }
+
+    private static List<String> words() {
+        return Stream.concat(
+                        Stream.of(Fault.values()).map(Fault::word),
+                        Stream.of(Act.ONE_NODE_PAUSED, Act.SHARD_OUTAGE, Act.PROGRAM_OUTAGE)
+                                .map(Act::word))
+                .toList();
+    }
+
+    boolean ownsCluster() {
+        return existing.isEmpty();
+    }
+
+    List<Fault> faults() {
+        return Stream.of(Fault.values()).filter(fault -> wants(fault.word())).toList();
+    }
+
+    /** The acts of successive rounds, to be repeated. */
+    List<Act> acts() {
+        if (!ownsCluster()) return List.of(Act.OUTSIDE_FAULTS);
+        List<Act> acts = new ArrayList<>(List.of(
+                Act.ONE_NODE_PAUSED,
+                Act.OVERLAPPING,
+                Act.SHARD_OUTAGE,
+                Act.ALONE,
+                Act.OVERLAPPING,
+                Act.PROGRAM_OUTAGE,
+                Act.ALONE,
+                Act.OVERLAPPING,
+                Act.ONE_NODE_PAUSED,
+                Act.OVERLAPPING));
+        acts.removeIf(act -> act.lanes() > 0 && act != Act.ONE_NODE_PAUSED ? faults().isEmpty() : !wants(act.word()));
+        if (!only.isEmpty()) acts.sort(null);
+        return only.isEmpty() ? acts : acts.stream().distinct().toList();
+    }
+
+    private boolean wants(String word) {
+        return only.isEmpty() || only.contains(word);
+    }
+}

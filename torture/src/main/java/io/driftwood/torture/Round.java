@@ -1,0 +1,182 @@
+package io.driftwood.torture;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.driftwood.torture.check.OutcomeCheck;
+import io.driftwood.torture.check.Promise;
+import io.driftwood.torture.fault.Recovery;
+import io.driftwood.torture.fault.Scenes;
+import io.driftwood.torture.load.Assignment;
+import io.driftwood.torture.load.Stagehand;
+import io.driftwood.torture.load.Watcher;
+import io.driftwood.torture.machine.Control;
+import io.driftwood.torture.machine.NodeProcess;
+import io.driftwood.torture.machine.ProgramProcess;
+import io.driftwood.torture.record.Clock;
+import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.Recorder;
+import io.driftwood.wire.ClusterStatus;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Set up, load and break, heal, audit, count. A round has objects and a record of its own, which is what keeps a long run
+ * in bounded memory and disk. The nodes, the programs' processes and the heirloom carry over.
+ */
+final class Round {
+    private static final int ORDERS = 5_000;
+    private static final int FIRST_WARM_UP_MS = 8_000;
+    private static final int WARM_UP_MS = 2_000;
+
+    private final Rig rig;
+    private final int number;
+    private final Act act;
+    private final Path directory;
+    private final Recorder recorder;
+    private final Stagehand stagehand;
+    private final Watcher watcher;
+    private final String root;
+    private final long patienceMs;
+
+    Round(Rig rig, int number, Act act, Path directory, Recorder recorder) {
+        this.rig = rig;
+        this.number = number;
+        this.act = act;
+        this.directory = directory;
+        this.recorder = recorder;
+        stagehand = new Stagehand(rig.access(), recorder);
+        watcher = rig.watcher();
+        root = rig.name() + "/round-" + number + "/props";
+        patienceMs = rig.plan().ownsCluster() ? 60_000 : 240_000;
+    }
+
+    /** Whatever goes wrong is left in the record. False if the cluster is in no state for another round. */
+    boolean play(long faultsMs) {
+        Recorder.Entry outside = recorder.begin(Loads.FAULT, Act.OUTSIDE_FAULTS.word(), "");
+        try (Control _ = new Control(recorder, directory.resolve("control"))) {
+            if (number == 1) stagehand.plantHeirloom(heirloom());
+            if (number == 1 && !rig.sharedRoot().isEmpty()) stagehand.setUpShared(rig.sharedRoot());
+            stagehand.setUp(root, (int) Math.max(500, ORDERS * rig.plan().intensity()));
+            if (!loadAndBreak(faultsMs)) return false;
+            BooleanSupplier ticketsLive = Watcher.within(Stagehand.ticketLifeMs() + 1_000);
+            stagehand.audit(root, heirloom());
+            while (ticketsLive.getAsBoolean()) Clock.sleepMs(100);
+            count();
+            stagehand.removeRoots(rig.name() + "/round-");
+            count();
+            return true;
+        } catch (RuntimeException e) {
+            e.printStackTrace();
+            broken(Promise.RECOVERY, "the round could not be finished: " + e.getMessage());
+            return false;
+        } finally {
+            if (act == Act.OUTSIDE_FAULTS) outside.done(0);
+            for (NodeProcess node : rig.lab().nodes()) node.death().ifPresent(how -> broken(Promise.RECOVERY, how));
+        }
+    }
+
+    private String heirloom() {
+        return rig.name() + "/heirloom";
+    }
+
+    private boolean loadAndBreak(long faultsMs) {
+        boolean outage = act == Act.SHARD_OUTAGE || act == Act.PROGRAM_OUTAGE;
+        long live = outage
+                ? total(stagehand.census())
+                        + Stagehand.heldByProbe(watcher.last().shards().size())
+                : 0;
+        List<NodeProcess> nodes = rig.lab().nodes();
+        List<ProgramProcess> programs = rig.lab().programs();
+        programs.forEach(program -> program.assign(assignment(!rig.workers().contains(program))));
+        try {
+            for (ProgramProcess program : programs) {
+                if (!program.awaitWord(ProgramProcess.STARTED, patienceMs / 1000))
+                    throw new IllegalStateException(program.name() + " could not start its loads");
+            }
+            perform(faultsMs, live);
+            if (!rig.plan().ownsCluster()) return true;
+            return Recovery.await(
+                    rig.lab(), watcher, recorder, !rig.lab().nodes().containsAll(nodes));
+        } finally {
+            programs.forEach(program -> program.tell(ProgramProcess.STOP));
+            for (ProgramProcess program : programs) {
+                if (!program.awaitWord(ProgramProcess.STOPPED, 120))
+                    broken(Promise.REFUSAL, program.name() + " hung or died; see its log");
+            }
+        }
+    }
+
+    private void perform(long faultsMs, long live) {
+        if (act == Act.OUTSIDE_FAULTS) {
+            Clock.sleepMs(faultsMs);
+            return;
+        }
+        Scenes scenes = new Scenes(rig.lab(), watcher, recorder, rig.random());
+        Clock.sleepMs(number == 1 ? FIRST_WARM_UP_MS : WARM_UP_MS);
+        scenes.calm();
+        if (act == Act.ONE_NODE_PAUSED) scenes.oneNodePaused();
+        if (act == Act.PROGRAM_OUTAGE) scenes.programOutage(rig.workers().getFirst(), live);
+        if (act == Act.SHARD_OUTAGE && !scenes.shardOutage(live))
+            skipped(act.word(), "every shard would take the directory's majority with it; use more nodes");
+        if (act.lanes() > 0) rig.nemesis().run(recorder, act.lanes(), faultsMs);
+    }
+
+    private String assignment(boolean probeOnly) {
+        Assignment assignment = new Assignment(
+                rig.access(),
+                act == Act.PROGRAM_OUTAGE ? Stagehand.LONG_LEASE_MS : OutcomeCheck.LEASE_MS,
+                root,
+                directory.toString(),
+                rig.sharedRoot(),
+                (rig.sharedRoot().isEmpty() ? directory : directory.resolveSibling("shared")).toString(),
+                recorder.clock().offsetUs(),
+                probeOnly,
+                rig.plan().intensity());
+        try {
+            return new ObjectMapper().writeValueAsString(assignment);
+        } catch (JsonProcessingException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** What a killed program held is not garbage until it has expired, so the count waits for that. */
+    private void count() {
+        if (!rig.plan().ownsCluster() && !isAlone()) {
+            skipped("exact-counts", "other programs, or their objects, are on the cluster");
+            return;
+        }
+        Map<Integer, Long> reachable = stagehand.census();
+        if (watcher.await(status -> status.programs().isEmpty(), patienceMs).isPresent()) {
+            new Counts(watcher, recorder, patienceMs).check(reachable);
+            return;
+        }
+        broken(
+                Promise.LEASES,
+                "programs that are gone are still listed: " + watcher.last().programs());
+    }
+
+    private boolean isAlone() {
+        return rig.sharedRoot().isEmpty()
+                && stagehand.roots().stream()
+                        .allMatch(name -> name.startsWith(rig.name()) || !name.startsWith("torture"))
+                && watcher.await(Round::hasNoPrograms, OutcomeCheck.LEASE_MS).isPresent();
+    }
+
+    private static boolean hasNoPrograms(ClusterStatus status) {
+        return status.programs().isEmpty();
+    }
+
+    private static long total(Map<Integer, Long> counts) {
+        return counts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private void skipped(String what, String why) {
+        recorder.begin(Loads.WATCH, "skipped", what).note(why).done(0);
+    }
+
+    private void broken(Promise promise, String what) {
+        recorder.begin(Loads.WATCH, "broken", promise.name()).note(what).done(0);
+    }
+}

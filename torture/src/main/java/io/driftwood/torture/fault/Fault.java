@@ -1,0 +1,98 @@
+package io.driftwood.torture.fault;
+
+import io.driftwood.torture.machine.Lab;
+import io.driftwood.torture.machine.NodeProcess;
+import java.util.Locale;
+import java.util.Optional;
+
+/** Every kind of fault. Each one undoes itself before it returns, as far as it can be undone. */
+public enum Fault {
+    KILL(Target.NODE),
+    CLEAN_RESTART(Target.NODE),
+    PAUSE(Target.NODE),
+    SLOW_NODE(Target.NODE),
+    CLOCK_STEP(Target.NODE),
+    POWER_CUT(Target.NODE),
+    SLOW_DISK(Target.NODE),
+    FULL_DISK(Target.NODE),
+    EMPTY_DISK(Target.DISK),
+    OLD_DISK(Target.DISK),
+    OLD_DISK_BEHIND_CUT(Target.DISK),
+    GONE_FOR_GOOD(Target.DISK),
+    KILL_SHARD(Target.ALL_NODES),
+    KILL_ALL(Target.ALL_NODES),
+    POWER_CUT_ALL(Target.ALL_NODES),
+    CUT(Target.NETWORK),
+    CUT_FROM_NODES(Target.NETWORK),
+    ONE_WAY_CUT(Target.NETWORK),
+    PARTIAL_CUT(Target.NETWORK),
+    SPLIT(Target.NETWORK),
+    DELAY(Target.NETWORK),
+    LOSS(Target.NETWORK),
+    PAUSE_PROGRAM(Target.PROGRAM),
+    PAUSE_PROGRAM_PAST_LEASE(Target.PROGRAM),
+    KILL_PROGRAM(Target.PROGRAM),
+    CUT_PROGRAM(Target.PROGRAM);
+
+    /** What a fault must have to itself while it lasts. */
+    enum Target {
+        NODE,
+        /** A node, and the one disk that the cluster can afford to lose until it is whole again. */
+        DISK,
+        ALL_NODES,
+        PROGRAM,
+        /** Nothing, though it centres on a node. */
+        NETWORK
+    }
+
+    final Target target;
+
+    Fault(Target target) {
+        this.target = target;
+    }
+
+    void inflict(Strike strike) {
+        switch (this) {
+            case KILL -> NodeFaults.kill(strike);
+            case CLEAN_RESTART -> NodeFaults.cleanRestart(strike);
+            case PAUSE -> NodeFaults.pause(strike);
+            case SLOW_NODE -> NodeFaults.slow(strike);
+            case CLOCK_STEP -> NodeFaults.clockStep(strike);
+            case POWER_CUT -> NodeFaults.powerCut(strike);
+            case SLOW_DISK -> NodeFaults.slowDisk(strike);
+            case FULL_DISK -> NodeFaults.fullDisk(strike);
+            case EMPTY_DISK -> NodeFaults.emptyDisk(strike);
+            case OLD_DISK -> NodeFaults.oldDisk(strike);
+            case OLD_DISK_BEHIND_CUT -> NodeFaults.oldDiskBehindCut(strike);
+            case GONE_FOR_GOOD -> NodeFaults.goneForGood(strike);
+            case KILL_SHARD -> NodeFaults.killShard(strike);
+            case KILL_ALL -> NodeFaults.killAll(strike);
+            case POWER_CUT_ALL -> NodeFaults.powerCutAll(strike);
+            case CUT -> NetworkFaults.cut(strike);
+            case CUT_FROM_NODES -> NetworkFaults.cutFromNodes(strike);
+            case ONE_WAY_CUT -> NetworkFaults.oneWayCut(strike);
+            case PARTIAL_CUT -> NetworkFaults.partialCut(strike);
+            case SPLIT -> NetworkFaults.split(strike);
+            case DELAY -> NetworkFaults.delay(strike);
+            case LOSS -> NetworkFaults.loss(strike);
+            case PAUSE_PROGRAM -> ProgramFaults.pause(strike);
+            case PAUSE_PROGRAM_PAST_LEASE -> ProgramFaults.pausePastLease(strike);
+            case KILL_PROGRAM -> ProgramFaults.kill(strike);
+            case CUT_PROGRAM -> ProgramFaults.cut(strike);
+        }
+    }
+
+    public String word() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    /** Why this machine can't do it, if it can't. */
+    public Optional<String> obstacle(Lab lab) {
+        boolean needsMount = this == POWER_CUT || this == POWER_CUT_ALL || this == SLOW_DISK;
+        if (needsMount && !lab.nodes().stream().allMatch(node -> node.disk().isMounted()))
+            return Optional.of("it needs the right to mount loop devices");
+        if (this == CLOCK_STEP && NodeProcess.clockLibrary().isEmpty()) return Optional.of("it needs libfaketime");
+        if (this == GONE_FOR_GOOD && lab.nodes().size() < 4) return Optional.of("it needs four nodes");
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,41 @@
+package io.driftwood.torture.fault;
+
+import io.driftwood.torture.check.OutcomeCheck;
+import io.driftwood.torture.record.Clock;
+import java.util.List;
+
+/** Faults of a program, which is in the middle of every kind of call when it is struck. */
+final class ProgramFaults {
+    private static final int PAST_LEASE_MS = (int) OutcomeCheck.LEASE_MS + 3_000;
+
+    private ProgramFaults() {}
+
+    static void pause(Strike strike) {
+        pause(strike, NodeFaults.PAUSE_MS);
+    }
+
+    /** It wakes with handles and half-sent writes that the cluster has given up on. */
+    static void pausePastLease(Strike strike) {
+        pause(strike, PAST_LEASE_MS);
+    }
+
+    private static void pause(Strike strike, int ms) {
+        strike.program().pause();
+        Clock.sleepMs(ms);
+        strike.program().resume();
+    }
+
+    static void kill(Strike strike) {
+        strike.program().replace();
+    }
+
+    static void cut(Strike strike) {
+        boolean pastLease = strike.random().nextInt(3) == 0;
+        if (pastLease) strike.details().add("past its lease");
+        NetworkFaults.during(
+                strike,
+                NetworkFaults.between(
+                        List.of(strike.program().name()), strike.nodeNames(), NetworkFaults.cutOf(strike)),
+                () -> Clock.sleepMs(pastLease ? PAST_LEASE_MS : strike.random().nextInt(1_000, 8_000)));
+    }
+}

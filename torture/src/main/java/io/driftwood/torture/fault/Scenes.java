@@ -1,0 +1,146 @@
+package io.driftwood.torture.fault;
+
+import io.driftwood.torture.load.Watcher;
+import io.driftwood.torture.machine.Lab;
+import io.driftwood.torture.machine.NodeProcess;
+import io.driftwood.torture.machine.ProgramProcess;
+import io.driftwood.torture.machine.Switchboard.Rule;
+import io.driftwood.torture.machine.Switchboard.Trouble;
+import io.driftwood.torture.record.Clock;
+import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.Recorder;
+import io.driftwood.wire.ClusterStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Faults that are staged one at a time on a whole cluster, because something is measured while they last. */
+public record Scenes(Lab lab, Watcher watcher, Recorder recorder, SplittableRandom random) {
+    private static final int CALM_MS = 5_000;
+    private static final int OUTAGE_CYCLES = 20;
+
+    /** Long enough for the loads to make several times as much garbage as there are live objects. */
+    private static final int LEAST_OUTAGE_MS = 40_000;
+
+    /** No fault at all: the time in which the probe counts, and the usual waits are measured. */
+    public void calm() {
+        Recorder.Entry entry = recorder.begin(Loads.WATCH, "calm", "");
+        long before = watcher.last().fullCycles();
+        Clock.sleepMs(CALM_MS);
+        entry.done(watcher.last().fullCycles() - before);
+    }
+
+    public void oneNodePaused() {
+        ClusterStatus status = watcher.last();
+        ClusterStatus.Node victim =
+                status.nodes().get(random.nextInt(status.nodes().size()));
+        String led = status.shards().stream()
+                .filter(shard -> shard.leader() == victim.id())
+                .map(shard -> Integer.toString(shard.id()))
+                .collect(Collectors.joining(" "));
+        Strike.find(lab, status, victim.id()).forEach(node -> {
+            Recorder.Entry fault = recorder.begin(Loads.FAULT, Fault.PAUSE.word(), node.name());
+            Recorder.Entry scene = recorder.begin(Loads.WATCH, "one-node-paused", node.name());
+            node.pause();
+            Clock.sleepMs(NodeFaults.PAUSE_MS);
+            node.resume();
+            scene.note(led).done(0);
+            fault.note(victim.id() == status.coordinator() ? "measured; at the coordinator" : "measured")
+                    .done(0);
+        });
+        Clock.sleepMs(1_000);
+    }
+
+    /** False if every shard would take the directory's majority with it. */
+    public boolean shardOutage(long live) {
+        long lengthMs = outageMs();
+        ClusterStatus status = watcher.last();
+        List<ClusterStatus.Group> shards = new ArrayList<>(status.shards());
+        Collections.shuffle(shards, random);
+        for (int size = 3; size >= 2; size--) {
+            for (ClusterStatus.Group shard : shards) {
+                Optional<List<NodeProcess>> down = spareDirectory(status, shard, size);
+                if (down.isEmpty()) continue;
+                cutOff(down.get(), shard.id(), live, lengthMs);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Optional<List<NodeProcess>> spareDirectory(ClusterStatus status, ClusterStatus.Group shard, int size) {
+        List<NodeProcess> directory = Strike.members(lab, status, status.directory());
+        List<NodeProcess> members = Strike.members(lab, status, shard);
+        List<NodeProcess> down = Stream.concat(
+                        members.stream().filter(node -> !directory.contains(node)),
+                        members.stream().filter(directory::contains))
+                .limit(size)
+                .toList();
+        long lost = down.stream().filter(directory::contains).count();
+        return 2 * lost < directory.size() ? Optional.of(down) : Optional.empty();
+    }
+
+    private void cutOff(List<NodeProcess> down, int shard, long live, long lengthMs) {
+        List<String> names = down.stream().map(NodeProcess::name).toList();
+        List<String> everyone = Stream.concat(
+                        Stream.of("torture"),
+                        Stream.concat(
+                                lab.nodes().stream().map(NodeProcess::name),
+                                lab.programs().stream().map(ProgramProcess::name)))
+                .filter(name -> !names.contains(name))
+                .toList();
+        List<Rule> rules = NetworkFaults.between(names, everyone, new Trouble.Cut(random.nextBoolean()));
+        Recorder.Entry fault = recorder.begin(Loads.FAULT, "shard-outage", String.join(" ", names));
+        lab.switchboard().impose(rules);
+        Recorder.Entry blackout = recorder.begin(Loads.WATCH, "unreachable", "").shard(shard);
+        watchStored("shard " + shard, live, lengthMs);
+        blackout.done(0);
+        lab.switchboard().lift(rules);
+        fault.done(0);
+    }
+
+    /** The program's lease must outlast this, or its expiry would end the outage. */
+    public void programOutage(ProgramProcess program, long live) {
+        long lengthMs = outageMs();
+        Recorder.Entry fault = recorder.begin(Loads.FAULT, "pause-program-outage", program.name());
+        program.pause();
+        watchStored(program.name(), live, lengthMs);
+        program.resume();
+        fault.done(0);
+    }
+
+    /** Times a few cycles at their own pace. */
+    private long outageMs() {
+        watcher.awaitCycles(1, Watcher.within(30_000));
+        long start = recorder.clock().nowUs();
+        long cycles = watcher.awaitCycles(3, Watcher.within(30_000)).orElse(1);
+        long cycleMs = (recorder.clock().nowUs() - start) / 1000 / cycles;
+        return Math.max(LEAST_OUTAGE_MS, OUTAGE_CYCLES * cycleMs);
+    }
+
+    private void watchStored(String absent, long live, long lengthMs) {
+        Recorder.Entry entry = recorder.begin(Loads.WATCH, "outage", absent).expect(live);
+        ClusterStatus before = watcher.last();
+        long most = 0;
+        for (BooleanSupplier going = Watcher.within(lengthMs); going.getAsBoolean(); Clock.sleepMs(40))
+            most = Math.max(most, watcher.last().objects());
+        ClusterStatus after = watcher.last();
+        entry.value(allocated(after) - allocated(before))
+                .note(after.partialCycles() - before.partialCycles() + " partial cycles")
+                .done(most);
+    }
+
+    private static long allocated(ClusterStatus status) {
+        return status.shards().stream()
+                .mapToLong(shard -> shard.members().stream()
+                        .mapToLong(member -> member.stats().allocated())
+                        .max()
+                        .orElse(0))
+                .sum();
+    }
+}

@@ -1,0 +1,2 @@
+/** What is done to the cluster, to whom, and when. */
+package io.driftwood.torture.fault;

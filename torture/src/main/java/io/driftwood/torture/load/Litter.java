@@ -1,0 +1,55 @@
+package io.driftwood.torture.load;
+
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.torture.check.GarbageCheck;
+import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.Recorder.Entry;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * Follows single rings to their end, under load. Each is held by one handle and nothing else while cycles pass, and must
+ * survive them. Then it is dropped, and must be gone as soon as three more are complete.
+ */
+final class Litter {
+    private final Session session;
+    private final Watcher watcher;
+
+    Litter(Session session, Watcher watcher) {
+        this.session = session;
+        this.watcher = watcher;
+    }
+
+    void start(double intensity) {
+        session.atRate(4, _ -> follow());
+        // Plain garbage, so that there is always plenty, on whichever shards are up.
+        session.atRate(40 * intensity, scope -> Rings.make(session, scope, 2));
+    }
+
+    private void follow() {
+        List<Long> ids;
+        try (Scope hand = session.heap.scope()) {
+            Ref ring;
+            try (Scope bench = session.heap.scope()) {
+                List<Ref> members = Rings.make(session, bench, 3);
+                ids = members.stream().map(Ref::id).toList();
+                ring = hand.keep(members.getFirst());
+            }
+            if (cyclesPass(Session.random().nextInt(4)).isEmpty()) return;
+            Rings.walk(session, ring);
+        }
+        OptionalLong cycles = cyclesPass(GarbageCheck.CYCLES);
+        if (cycles.isEmpty()) return;
+        try (Scope scope = session.heap.scope()) {
+            for (long id : ids) {
+                Entry entry = session.begin(Loads.LITTER, "probe", Long.toString(id));
+                session.call(entry.value(cycles.getAsLong()), Boolean.class, () -> scope.exists(id), is -> is ? 1 : 0);
+            }
+        }
+    }
+
+    private OptionalLong cyclesPass(int count) {
+        return watcher.awaitCycles(count, session::isRunning);
+    }
+}

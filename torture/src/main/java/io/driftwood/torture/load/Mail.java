@@ -1,0 +1,77 @@
+package io.driftwood.torture.load;
+
+import io.driftwood.client.Draft;
+import io.driftwood.client.Message;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.Recorder.Entry;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbered messages. Each carries the only reference to an enclosure on some other shard, which holds the same number.
+ * Those sent to a vault stay there through all the round's faults, so each one is a test of a confirmed allocation.
+ */
+final class Mail {
+    private static final Duration WAIT = Duration.ofMillis(100);
+
+    private final Session session;
+    private final Props props;
+
+    Mail(Session session, Props props) {
+        this.session = session;
+        this.props = props;
+    }
+
+    void start(double intensity) {
+        session.atRate(100 * intensity, scope -> send(scope, Session.any(props.mailboxes())));
+        session.atRate(10 * intensity, scope -> send(scope, Session.any(props.vaults())));
+        for (Ref mailbox : props.mailboxes()) session.flatOut(scope -> take(scope, mailbox, WAIT));
+    }
+
+    void drain(Ref channel) {
+        for (boolean more = true; more; ) {
+            try (Scope scope = session.heap.scope()) {
+                more = session.insist(() -> take(scope, channel, Duration.ZERO));
+            }
+        }
+    }
+
+    private void send(Scope scope, Ref channel) {
+        long number = Session.freshValue();
+        Ref enclosure = session.allocate(scope, session.anyShard(), Draft.of().longs(number));
+        Entry entry = begin("send", channel).value(number).announce();
+        session.run(entry, () -> scope.send(channel, Payloads.of(number), enclosure));
+    }
+
+    private boolean take(Scope scope, Ref channel, Duration wait) {
+        Optional<Message> taken =
+                receive(session, scope, begin("take", channel), channel, wait, got -> Payloads.check(got.bytes()));
+        taken.ifPresent(message -> {
+            Ref enclosure = message.ref(0);
+            if (enclosure == null || session.read(scope, enclosure).getLong(0) != Payloads.check(message.bytes()))
+                throw new Wrong("a message came with the wrong enclosure, " + enclosure);
+        });
+        return taken.isPresent();
+    }
+
+    private Entry begin(String op, Ref channel) {
+        return session.begin(Loads.MAIL, op, channel.toString()).shard(channel.homeShard());
+    }
+
+    static Optional<Message> receive(
+            Session session, Scope scope, Entry entry, Ref channel, Duration wait, ToLongFunction<Message> result) {
+        return session.call(entry.announce(), Message.class, () -> receive(scope, channel, wait), result);
+    }
+
+    private static @Nullable Message receive(Scope scope, Ref channel, Duration wait) {
+        try {
+            return scope.receive(channel, wait).orElse(null);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,170 @@
+package io.driftwood.torture.machine;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One node: an address, a disk, and the process that runs on them, if any. One thread at a time may act on it. */
+public final class NodeProcess implements AutoCloseable {
+    private static final long MAX_LOG_BYTES = 8 << 20;
+
+    private final String name;
+    private final InetSocketAddress advertised;
+    private final InetSocketAddress real;
+    private final Disk disk;
+    private final Path log;
+    private final Path clockFile;
+    private final Switchboard switchboard;
+    private final List<String> command;
+    private volatile @Nullable Process process;
+    private @Nullable Closeable line;
+
+    NodeProcess(
+            String name,
+            InetSocketAddress advertised,
+            Disk disk,
+            Path logs,
+            Switchboard switchboard,
+            List<String> nodeCommand) {
+        this.name = name;
+        this.advertised = advertised;
+        this.disk = disk;
+        this.switchboard = switchboard;
+        real = new InetSocketAddress(advertised.getAddress(), advertised.getPort() + 1);
+        log = logs.resolve(name + ".log");
+        clockFile = logs.resolve(name + ".clock");
+        command = new ArrayList<>(nodeCommand);
+        command.addAll(List.of("--listen", format(real), "--advertise", address(), "--host", name));
+        command.addAll(List.of("--data", disk.data().toString()));
+    }
+
+    static String format(InetSocketAddress address) {
+        return address.getHostString() + ":" + address.getPort();
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public String address() {
+        return format(advertised);
+    }
+
+    public Disk disk() {
+        return disk;
+    }
+
+    /** Does nothing if it has been started already. */
+    public void start() {
+        start(Map.of());
+    }
+
+    private void start(Map<String, String> environment) {
+        if (process != null) return;
+        try {
+            if (Files.exists(log) && Files.size(log) > MAX_LOG_BYTES)
+                Files.move(log, log.resolveSibling(name + ".old.log"), StandardCopyOption.REPLACE_EXISTING);
+            ProcessBuilder builder = new ProcessBuilder(command)
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+            builder.environment().putAll(environment);
+            Process started = builder.start();
+            process = started;
+            switchboard.introduce(name, started);
+            line = switchboard.answer(name, advertised, real);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** {@code kill -9} */
+    public void kill() {
+        Process victim = process;
+        process = null;
+        if (victim != null) victim.destroyForcibly().onExit().join();
+        try {
+            if (line != null) line.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Asks it to stop, and kills it if it has not within ten seconds. */
+    public void stop() {
+        Process victim = process;
+        if (victim == null) return;
+        victim.destroy();
+        victim.onExit().completeOnTimeout(victim, 10, TimeUnit.SECONDS).join();
+        kill();
+    }
+
+    public void pause() {
+        if (process != null) Os.pause(process);
+    }
+
+    public void resume() {
+        if (process != null) Os.resume(process);
+    }
+
+    /** How it ended, if it did so without being told to. */
+    public Optional<String> death() {
+        Process current = process;
+        if (current == null || current.isAlive()) return Optional.empty();
+        return Optional.of(name + " exited by itself with status " + current.exitValue() + "; see " + log);
+    }
+
+    /** Without a file system of its own to fill, the process is forbidden to write past the start of any file. */
+    public void setDiskFull(boolean full) {
+        Process current = process;
+        if (disk.isMounted() && full) disk.fill();
+        else if (disk.isMounted()) disk.makeRoom();
+        else if (current != null)
+            Os.succeeds("prlimit", "--pid", current.pid(), "--fsize=" + (full ? "1" : "unlimited") + ":");
+    }
+
+    /** libfaketime, if it is installed. */
+    public static Optional<Path> clockLibrary() {
+        return Stream.of("lib/x86_64-linux-gnu", "lib/aarch64-linux-gnu", "lib64", "lib", "local/lib")
+                .map(directory -> Path.of("/usr", directory, "faketime", "libfaketimeMT.so.1"))
+                .filter(Files::exists)
+                .findFirst();
+    }
+
+    /** Starts it so that {@link #stepClock} works. Its monotonic clock stays true, as in a real step. */
+    public void startWithFalseClock() {
+        stepClock(0);
+        start(Map.of(
+                "LD_PRELOAD", clockLibrary().orElseThrow().toString(),
+                "FAKETIME_TIMESTAMP_FILE", clockFile.toString(),
+                "FAKETIME_CACHE_DURATION", "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX", "0"));
+    }
+
+    public void stepClock(long offsetS) {
+        try {
+            Path draft = Files.writeString(clockFile.resolveSibling(name + ".draft"), "%+d\n".formatted(offsetS));
+            Files.move(draft, clockFile, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        disk.thaw(); // a process that is waiting for a frozen disk can't die
+        kill();
+        disk.close();
+    }
+}
