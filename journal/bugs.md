@@ -16,3 +16,21 @@ surveyed only other nodes, never saw why it should retire, and was never frozen.
 A leader stopped with a `NullPointerException`. Found by `RandomFaultsTest` (seeds 10907 and 14341). After a restart,
 MicroRaft's first trim can move the head of its log backwards, over slots that are empty; it then built an append for a
 newly added member from one of them. We never send its appends, so it is now kept from building any.
+
+## A cluster that was forming waited for an operator
+
+Two seeds had no log for the directory, so R4 would not go on. Found by `FormationTest`, which crashes seeds as they
+form. The first map had been committed by two seeds before the third had any log, and then one of the two lost its disk.
+The first map now waits until every founder has the log.
+
+## Two leaders of the directory in one term, while forming
+
+A follower stopped on MicroRaft's assertion. Found by `FormationTest` with 3,000 seeds. The first seed was elected, lost
+its disk while its first entries were in flight, founded the group again and won the same term. Seeds now report their
+terms, and the founder stands only in later ones.
+
+## `recover` refused a group whose members had come back empty
+
+It answered that the group was recovering by itself, because all its nodes were up. Found by reading the command against
+the rules of a level-up. It now goes by what the surviving members say stands in their way. The same review found that a
+shard forced on with two nodes never got a third; the planner now brings every shard back to three.

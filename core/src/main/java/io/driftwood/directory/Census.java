@@ -133,7 +133,7 @@ public final class Census implements Observations {
         return groups.getOrDefault(group, List.of());
     }
 
-    /** The member that leads, unless its node is silent or another member has seen a later term's leader. */
+    /** The member that has claimed to lead in the latest term, unless its node has gone silent. */
     @Nullable
     Member leader(ShardEntry group) {
         Member leader = null;

@@ -1,8 +1,13 @@
 package io.driftwood.directory;
 
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import org.agrona.collections.IntHashSet;
 
 /**
  * What makes a node part of a cluster: its map, and the secret that programs' keys are made from. The secret passes
@@ -21,6 +26,28 @@ public record Charter(byte[] secret, ClusterMap map) {
     }
 
     public static Charter read(Reader in) {
-        return new Charter(in.bytes(), ClusterMap.read(in));
+        Charter charter = new Charter(in.bytes(), ClusterMap.read(in));
+        // It is about to be saved and passed on, so a bad one would outlive a restart, on every node.
+        if (!charter.isNone() && !charter.isWhole()) throw new MalformedException("the map contradicts itself");
+        return charter;
+    }
+
+    private boolean isWhole() {
+        IntHashSet nodes = new IntHashSet(2 * map.nodes().size());
+        for (NodeEntry node : map.nodes()) {
+            if (node.id() <= 0 || !nodes.add(node.id())) return false;
+        }
+        for (ShardEntry shard : map.shards()) {
+            if (shard.id() == Refs.DIRECTORY || shard.id() > Refs.MAX_SHARD || !isWhole(shard, nodes)) return false;
+        }
+        return secret.length == SECRET_BYTES && isWhole(map.directoryGroup(), nodes);
+    }
+
+    private static boolean isWhole(ShardEntry group, IntHashSet nodes) {
+        for (int node : group.nodes()) {
+            if (!nodes.contains(node)) return false;
+        }
+        boolean founded = group.open() && group.founders().length == 0;
+        return group.nodes().length >= 2 && (founded || group.founders().length == group.nodes().length);
     }
 }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A map that can be edited, joined with what has been observed: the planner's drawing board. */
 final class Layout {
@@ -119,7 +120,7 @@ final class Layout {
         }
 
         /** How many members share a host with the site, not counting the one that it would replace. */
-        int sharingHost(Site site, Site replaced) {
+        int sharingHost(Site site, @Nullable Site replaced) {
             int sharing = 0;
             for (Site member : members) {
                 if (member != replaced && member.host == site.host) sharing++;

@@ -60,6 +60,7 @@ final class Leases {
             welcome(from, nonce);
         } else if (joining.size() < MAX_JOINING && joining.add(nonce)) {
             name = name.substring(0, Math.min(name.length(), Programs.MAX_NAME_CHARS));
+            name = name.replaceAll("\\p{Cc}", "?"); // It ends up in logs and on operators' terminals.
             proposals.commit(
                     new Change.Join(nonce, name, leaseMs == 0 ? seat.settings().leaseMs() : leaseMs), () -> {
                         joining.remove(nonce);

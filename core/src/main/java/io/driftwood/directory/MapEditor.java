@@ -36,6 +36,7 @@ final class MapEditor {
     private final Map<String, NodeEntry> applicants = new LinkedHashMap<>();
     private final Map<String, NodeEntry> byAddress = new HashMap<>();
     private boolean committing;
+    private boolean resting;
     private long plannedAtNs;
     private long firstArrivalNs;
     private long lastArrivalNs;
@@ -86,7 +87,8 @@ final class MapEditor {
         long now = clockNs.getAsLong();
         int nodes = ledger.map().nodes().size();
         long spacingNs = nodes * SPACING_NS_PER_NODE;
-        if (edits.isEmpty() && applicants.isEmpty()) spacingNs = Math.max(2 * spacingNs, settings.heartbeatNs());
+        // With nothing asked and nothing to do last time, only new reports can change the plan.
+        if (edits.isEmpty() && applicants.isEmpty() && resting) spacingNs = settings.intervalNs(nodes);
         if (committing || now - plannedAtNs < spacingNs) return;
         plannedAtNs = now;
 
@@ -95,8 +97,11 @@ final class MapEditor {
         ClusterMap next = admitApplicants(now);
         for (Edit edit : batch) next = edit.change.apply(next);
         census.weighSilence(next);
-        next = Planner.plan(next, census, settings, isCalm(now));
-        if (isCurrent(next)) {
+        boolean calm = isCalm(now);
+        next = Planner.plan(next, census, settings, calm);
+        boolean current = isCurrent(next);
+        resting = calm && current;
+        if (current) {
             batch.forEach(edit -> edit.done.run());
             return;
         }

@@ -11,10 +11,7 @@ final class MemoryShares {
     static void assign(Layout layout, long capBytes) {
         for (Placed shard : layout.shards) {
             long limit = Long.MAX_VALUE;
-            for (Site member : shard.members) {
-                // A seed that the directory has not heard from yet has no known limit.
-                if (member.entry.memoryLimitBytes() > 0) limit = Math.min(limit, level(member));
-            }
+            for (Site member : shard.members) limit = Math.min(limit, level(member));
             // A shard that has outgrown its share keeps what it has, so that it can still replace its own garbage.
             limit = Math.min(capBytes, Math.max(limit, Math.min(shard.bytes, shard.limitBytes)));
             // Sizes drift, and each new limit is a new map for every node. Small changes wait for a large one.

@@ -42,6 +42,7 @@ final class Planner {
         for (Placed shard : layout.shards) planner.repair(shard);
         if (calm) {
             planner.growDirectory();
+            for (Placed shard : layout.shards) planner.resize(shard);
             boolean allPlaced = planner.placeNewShards();
             // Balancing before every new shard has its place would copy members to nodes that are about to fill.
             if (allPlaced) new Balancer(layout, planner.steps).balance();
@@ -91,8 +92,8 @@ final class Planner {
         return null;
     }
 
-    /** The best node to take a member's place, if any has room and is not busy with copies. */
-    static @Nullable Site bestNewcomer(Layout layout, Placed group, Site replaced) {
+    /** The best node to join the group, in a member's place or not, if any has room and is not busy with copies. */
+    static @Nullable Site bestNewcomer(Layout layout, Placed group, @Nullable Site replaced) {
         return layout.usable.stream()
                 .filter(site -> !group.members.contains(site) && canTake(site, group))
                 .min(Comparator.<Site>comparingInt(site -> group.sharingHost(site, replaced))
@@ -121,11 +122,21 @@ final class Planner {
         if (directory.members.size() >= wanted || !directory.isAtRest()) return;
         Site newcomer = layout.usable.stream()
                 .filter(site -> !directory.members.contains(site))
-                .min(Comparator.comparingInt(site -> directory.sharingHost(site, site)))
+                .min(Comparator.comparingInt(site -> directory.sharingHost(site, null)))
                 .orElse(null);
         if (newcomer == null) return;
         layout.add(directory, newcomer);
-        directory.moved = true;
+    }
+
+    /** A forced recovery takes every survivor and whatever nodes there are, which may not come to three. */
+    private void resize(Placed shard) {
+        if (shard.members.size() == Layout.MEMBERS || !shard.isAtRest()) return;
+        if (shard.members.size() > Layout.MEMBERS) {
+            layout.remove(shard, shard.members.getLast());
+            return;
+        }
+        Site newcomer = bestNewcomer(layout, shard, null);
+        if (newcomer != null) layout.add(shard, newcomer);
     }
 
     /** Returns whether the cluster now has all the shards that it should. */
@@ -179,7 +190,7 @@ final class Planner {
     private Site bestFollower(Placed shard, int fairLoad) {
         return layout.usable.stream()
                 .filter(site -> !shard.members.contains(site))
-                .min(Comparator.<Site>comparingInt(site -> shard.sharingHost(site, site))
+                .min(Comparator.<Site>comparingInt(site -> shard.sharingHost(site, null))
                         .thenComparing(site -> site.load() >= fairLoad)
                         .thenComparing(site -> !shard.home().isPartnerOf(site))
                         .thenComparingInt(Site::load)

@@ -98,11 +98,13 @@ final class Problems {
             if (census.isHeard(member.node())) waitingFor.addAll(member.status().waitingFor());
         }
         Arrays.stream(group.nodes()).filter(node -> !census.isHeard(node)).forEach(waitingFor::add);
-        add(Words.capital(Words.group(group.id())) + " has no leader"
-                + (waitingFor.isEmpty()
-                        ? "."
-                        : ", and is waiting for " + Words.nodes(waitingFor) + ". If there is no way to bring them back,"
-                                + " see what 'driftwood recover " + group.id() + "' says."));
+        String start = Words.capital(Words.group(group.id())) + " has no leader";
+        String advice = "see what 'driftwood recover " + group.id() + "' says.";
+        if (!waitingFor.isEmpty())
+            add(start + ", and is waiting for " + Words.nodes(waitingFor) + ". If they are gone for good, " + advice);
+        else if (census.members(group.id()).stream()
+                .allMatch(member -> member.status().problem().isEmpty())) add(start + ".");
+        else add(start + ". If that lasts, " + advice);
     }
 
     private void ofNode(ClusterStatus.Node node) {

@@ -15,7 +15,7 @@ final class Programs {
     /** With {@link #MAX_NAME_CHARS}, this keeps the list within one chunk of a checkpoint. */
     static final int MAX_LIVE = 10_000;
 
-    static final int MAX_NAME_CHARS = 100;
+    static final int MAX_NAME_CHARS = 80;
 
     /** A late copy of a JOIN must not bring back, for a whole lease, a program that has left. */
     private static final int DEPARTURES_KEPT = 4096;

@@ -3,6 +3,7 @@ package io.driftwood.directory;
 import io.driftwood.directory.Layout.Site;
 import io.driftwood.directory.NodeReport.Member;
 import io.driftwood.directory.Observations.Liveness;
+import io.driftwood.replication.MemberStatus;
 import io.driftwood.replication.Placement;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -103,9 +104,14 @@ public final class Recovery {
         }
         return !survivors.isEmpty()
                 && survivors.stream()
-                        .filter(member -> member.status().epoch() >= group.epoch())
-                        .flatMap(member -> member.status().waitingFor().stream())
-                        .allMatch(node -> census.liveness(node) == Liveness.UP);
+                        .map(Member::status)
+                        .noneMatch(status -> status.epoch() >= group.epoch() && isStuck(status, census));
+    }
+
+    /** Whether it waits for a node that is not up, or has heard from them all and still can't go on. */
+    private static boolean isStuck(MemberStatus status, Census census) {
+        if (status.waitingFor().isEmpty()) return !status.problem().isEmpty();
+        return status.waitingFor().stream().anyMatch(node -> census.liveness(node) != Liveness.UP);
     }
 
     private static String account(ShardEntry next, List<Member> survivors, Census census) {

@@ -21,6 +21,11 @@ class OperationsTest {
                 .count();
     }
 
+    private static void force(TestCluster cluster, int shard) {
+        TestCluster.Answer answer = cluster.command(Verb.RECOVER, shard + " force");
+        assertTrue(answer.ok(), () -> answer.text() + cluster.status().problems());
+    }
+
     @Test
     void aDeadNodeIsReplacedAndTakesItsShareOnReturning() {
         try (TestCluster cluster = TestCluster.of(6)) {
@@ -108,6 +113,39 @@ class OperationsTest {
     }
 
     @Test
+    void groupsWhoseMajorityCameBackEmptyCanBeForcedOn() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            for (String address : List.of("n1", "n2")) cluster.destroy(address);
+            cluster.kill("n3"); // A leader that stayed up would know that it had every write, and need no operator.
+            TestCluster.SEEDS.forEach(cluster::start);
+            cluster.run(5000 * MS);
+            TestCluster.Answer answer = cluster.ask("n1", Role.OPERATOR, Verb.RECOVER, "0 force");
+            assertTrue(answer.ok(), answer.text());
+            cluster.run(5000 * MS);
+            assertTrue(cluster.status().problems().toString().contains("driftwood recover 1"));
+            for (int shard = 1; shard <= 3; shard++) force(cluster, shard);
+            assertEquals(List.of(), cluster.awaitSettled(3).problems());
+        }
+    }
+
+    @Test
+    void groupsForcedOnWithTwoNodesTakeAThirdWhenItComes() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            for (String address : List.of("n1", "n2")) cluster.destroy(address);
+            cluster.start("n4");
+            cluster.run(5000 * MS);
+            assertTrue(cluster.ask("n3", Role.OPERATOR, Verb.RECOVER, "0 force").ok());
+            cluster.run(5000 * MS);
+            for (int shard = 1; shard <= 3; shard++) force(cluster, shard);
+            cluster.run(5000 * MS);
+            cluster.start("n5");
+            ClusterStatus status = cluster.awaitSettled(3);
+            assertEquals(3, status.directory().nodes().length);
+            assertTrue(status.shards().stream().allMatch(shard -> shard.nodes().length == 3));
+        }
+    }
+
+    @Test
     void theLastNodeAndANewOneCanBeForcedOn() {
         try (TestCluster cluster = TestCluster.of(3)) {
             int oldProgram = ProgramsTest.join(cluster, 1, 0).id();
@@ -129,8 +167,7 @@ class OperationsTest {
             cluster.run(3000 * MS);
             assertTrue(cluster.ask("n3", Role.OPERATOR, Verb.RECOVER, "0 force").ok());
             cluster.run(5000 * MS);
-            for (int shard = 1; shard <= 3; shard++)
-                assertTrue(cluster.command(Verb.RECOVER, shard + " force").ok());
+            for (int shard = 1; shard <= 3; shard++) force(cluster, shard);
             assertEquals(1, cluster.awaitSettled(3).directory().epoch());
             assertTrue(ProgramsTest.join(cluster, 2, 0).id() > oldProgram + 1000);
         }

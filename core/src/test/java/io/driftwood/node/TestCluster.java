@@ -5,8 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
+import io.driftwood.replication.ReplicationSettings;
 import io.driftwood.shard.Witness;
 import io.driftwood.storage.MemoryDisk;
+import io.driftwood.storage.StorageSettings;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
@@ -132,8 +134,10 @@ final class TestCluster implements AutoCloseable {
     }
 
     Node start(String address, List<String> seeds) {
-        Running process = new Running(
-                NodeSettings.of(address, "host-" + address, seeds, 300 << 20).with(SETTINGS));
+        Running process = new Running(NodeSettings.of(address, "host-" + address, seeds, 300 << 20)
+                .with(SETTINGS)
+                .with(ReplicationSettings.SMALL)
+                .with(StorageSettings.SMALL));
         running.put(address, process);
         process.node.start();
         return process.node;
