@@ -34,3 +34,7 @@ terms, and the founder stands only in later ones.
 It answered that the group was recovering by itself, because all its nodes were up. Found by reading the command against
 the rules of a level-up. It now goes by what the surviving members say stands in their way. The same review found that a
 shard forced on with two nodes never got a third; the planner now brings every shard back to three.
+## A status call hung for good on a malformed answer
+
+Found by `FrameFuzzTest.damagedFramesToAClient`. The client took the question off its list and then decoded the answer.
+If decoding threw, nothing knew of the call any more, so not even its deadline ended it. It now fails with the reason.

@@ -49,7 +49,8 @@ class AvailabilityTest extends ClusterCase {
         Ledger ledger = closing(new Ledger(heap)).start();
         ClusterStatus status = cluster.status();
         ClusterStatus.Group stuck = status.shards().getFirst();
-        List<Integer> paused = Arrays.stream(stuck.nodes()).mapToObj(cluster::numberOf).toList();
+        List<Integer> paused =
+                Arrays.stream(stuck.nodes()).mapToObj(cluster::numberOf).toList();
         List<Ledger.Book> bystanders = ledger.books().stream()
                 .filter(book -> status.shards().stream()
                         .anyMatch(shard -> shard.id() == book.shard() && sharedNodes(shard, stuck) <= 1))

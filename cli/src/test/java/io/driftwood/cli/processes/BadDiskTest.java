@@ -1,7 +1,6 @@
 package io.driftwood.cli.processes;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -42,7 +41,10 @@ class BadDiskTest extends ClusterCase {
             Ref page = scope.allocate(Place.onShard(shardsOf(heap).getFirst()), Draft.of(0, 0, 0, 1));
             scope.setRoot("page", page);
             // A second file is begun only after the first has become current.
-            while (files("checkpoint-").stream().filter(file -> file.toFile().length() > 1 << 19).count() < 2) {
+            while (files("checkpoint-").stream()
+                            .filter(file -> file.toFile().length() > 1 << 19)
+                            .count()
+                    < 2) {
                 for (int i = 0; i < 10; i++) scope.setBytes(page, 0, new byte[1 << 20]);
             }
         }
@@ -71,7 +73,8 @@ class BadDiskTest extends ClusterCase {
 
     private List<Path> files(String prefix) throws IOException {
         try (Stream<Path> files = Files.list(cluster().data(1))) {
-            return files.filter(file -> file.getFileName().toString().startsWith(prefix)).toList();
+            return files.filter(file -> file.getFileName().toString().startsWith(prefix))
+                    .toList();
         }
     }
 
@@ -96,7 +99,8 @@ class BadDiskTest extends ClusterCase {
 
         cluster.pause(2);
         var failure = assertThrows(DriftwoodException.class, () -> scope.getAndAdd(counter, 0, 1));
-        assertTrue(failure instanceof RefusedException || failure instanceof OutcomeUnknownException, failure::toString);
+        assertTrue(
+                failure instanceof RefusedException || failure instanceof OutcomeUnknownException, failure::toString);
 
         limitFiles(1, "unlimited");
         ledger.start(); // with node 2 still paused, so on the disk that was full

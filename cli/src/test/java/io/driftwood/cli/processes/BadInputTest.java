@@ -41,7 +41,8 @@ class BadInputTest extends ClusterCase {
         for (int number = 1; number <= 3; number++) {
             for (Writer attack : attacks) assertHangsUp(number, attack);
             // Each promises the largest frame and never sends it.
-            for (int i = 0; i < 200; i++) closing(send(number, greeting(Link.Role.PROGRAM).i32(Link.MAX_FRAME_BYTES)));
+            for (int i = 0; i < 200; i++)
+                closing(send(number, greeting(Link.Role.PROGRAM).i32(Link.MAX_FRAME_BYTES)));
             ledger.awaitProgress();
         }
 
@@ -55,8 +56,14 @@ class BadInputTest extends ClusterCase {
     }
 
     private static Writer greeting(Link.Role role) {
-        Writer hello = new Writer().raw("DRFT".getBytes(StandardCharsets.UTF_8), 0, 4).u16(1).code(role);
-        return new Writer().bytes(hello.string(role == Link.Role.NODE ? "127.0.0.1:1" : "").string("").toArray());
+        Writer hello = new Writer()
+                .raw("DRFT".getBytes(StandardCharsets.UTF_8), 0, 4)
+                .u16(1)
+                .code(role);
+        return new Writer()
+                .bytes(hello.string(role == Link.Role.NODE ? "127.0.0.1:1" : "")
+                        .string("")
+                        .toArray());
     }
 
     private static byte[] frame(Message type, byte[] body) {

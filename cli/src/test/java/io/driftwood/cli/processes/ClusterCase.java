@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +26,19 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Gives each test a cluster of its own. After a failure its directory, with the nodes' logs, is kept. */
 @Timeout(value = 8, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Execution(ExecutionMode.CONCURRENT)
 abstract class ClusterCase {
     /** Far more than anything should take, even on two cores. It only turns a hang into a failure. */
     static final Duration PATIENCE = Duration.ofSeconds(90);
+
+    /** Tests that run together each take a range of ports, since a killed node's port looks free. */
+    private static final AtomicInteger NEXT_PORTS =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(20));
 
     private final List<AutoCloseable> toClose = new ArrayList<>();
     private @Nullable LocalCluster cluster;
@@ -43,10 +52,10 @@ abstract class ClusterCase {
     @AfterEach
     void closeAll() throws Exception {
         try {
+            for (AutoCloseable each : toClose.reversed()) each.close();
             if (cluster != null) cluster.checkAlive();
         } finally {
             if (cluster != null) cluster.close();
-            for (AutoCloseable each : toClose.reversed()) each.close();
         }
     }
 
@@ -55,7 +64,10 @@ abstract class ClusterCase {
     }
 
     ClusterPlan plan(int nodes) {
-        return new ClusterPlan(directory.resolve("cluster"), nodes).freePorts(11_000, 11_999).memory(1L << 30);
+        int lowest = 11_000 + NEXT_PORTS.getAndIncrement() % 20 * 50;
+        return new ClusterPlan(directory.resolve("cluster"), nodes)
+                .freePorts(lowest, lowest + 49)
+                .memory(1L << 30);
     }
 
     LocalCluster start(ClusterPlan plan) {
@@ -89,11 +101,15 @@ abstract class ClusterCase {
     static boolean membersAgree(ClusterStatus status) {
         return status.shards().stream()
                 .allMatch(shard -> shard.members().size() == 3
-                        && shard.members().stream().allMatch(each -> each.stats().objects() == shard.objects()));
+                        && shard.members().stream()
+                                .allMatch(each -> each.stats().objects() == shard.objects()));
     }
 
     static List<Integer> shardsOf(Driftwood heap) {
-        return heap.nodes().stream().flatMap(node -> node.shards().stream()).sorted().toList();
+        return heap.nodes().stream()
+                .flatMap(node -> node.shards().stream())
+                .sorted()
+                .toList();
     }
 
     /** Makes a call take effect exactly once, as a program should: it repeats a refusal and awaits an unknown. */
@@ -112,7 +128,10 @@ abstract class ClusterCase {
 
     static boolean tookEffect(OutcomeUnknownException unknown) {
         try {
-            unknown.outcome().copy().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+            unknown.outcome()
+                    .copy()
+                    .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                    .join();
             return true;
         } catch (CompletionException e) {
             if (e.getCause() instanceof RefusedException) return false;

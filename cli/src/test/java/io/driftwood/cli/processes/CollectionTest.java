@@ -25,19 +25,18 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class CollectionTest extends ClusterCase {
-    private static final long SMALL_NODE_BYTES = 512 << 20;
+    private static final long SMALL_NODE_BYTES = 128 << 20;
     private static final int CARGO_BYTES = 16 << 10;
 
     @Test
-    void tenTimesTheHeapIsAllocatedInCrossNodeCyclesBesideARootedGraph() {
+    void tenTimesTheClustersMemoryIsAllocatedInCrossNodeCyclesBesideARootedGraph() {
         start(plan(3).memory(SMALL_NODE_BYTES));
         Driftwood heap = connect();
         int rooted = 300;
         try (Scope scope = heap.scope()) {
             scope.setRoot("ring", ring(scope, shardsOf(heap), rooted, 100));
         }
-        long limitBytes = cluster().status().shards().stream().mapToLong(ClusterStatus.Group::limitBytes).sum();
-        AtomicLong left = new AtomicLong(10 * limitBytes);
+        AtomicLong left = new AtomicLong(10 * 3 * SMALL_NODE_BYTES);
         Runnable litter = () -> {
             while (left.getAndAdd(-6L * CARGO_BYTES) > 0) {
                 try (Scope scope = heap.scope()) {
@@ -71,7 +70,9 @@ class CollectionTest extends ClusterCase {
                 .toArray(Place[]::new));
         IntStream.range(0, length)
                 .mapToObj(i -> scope.async()
-                        .fill(links.get(i), Draft.of().refs(links.get((i + 1) % length)).bytes(cargo(i, cargoBytes))))
+                        .fill(
+                                links.get(i),
+                                Draft.of().refs(links.get((i + 1) % length)).bytes(cargo(i, cargoBytes))))
                 .toList()
                 .forEach(CompletableFuture::join);
         return links.getFirst();
@@ -156,7 +157,8 @@ class CollectionTest extends ClusterCase {
         for (int made = 0; made < length; made += 1000) {
             try (Scope scope = heap.scope(PATIENCE)) {
                 Batch batch = scope.batch(Place.onShard(shard));
-                for (int i = 0; i < 1000; i++) newest = batch.allocate(Draft.of().refs(newest, hub));
+                for (int i = 0; i < 1000; i++)
+                    newest = batch.allocate(Draft.of().refs(newest, hub));
                 batch.commit();
                 newest = keeper.keep(requireNonNull(newest));
             }
@@ -192,7 +194,8 @@ class CollectionTest extends ClusterCase {
         Driftwood heap = connect();
         long goal = cluster().status().fullCycles() + count;
         cluster().await("complete " + count + " cycles", PATIENCE, status -> {
-            if (status.fullCycles() < goal && status.cycle().phase().equals("IDLE")) heap.operator().collect();
+            if (status.fullCycles() < goal && status.cycle().phase().equals("IDLE"))
+                heap.operator().collect();
             return status.fullCycles() >= goal;
         });
         heap.close();

@@ -56,7 +56,8 @@ class FrameFuzzTest {
                 vandal.strike(frame);
                 for (String address : SmallCluster.SEEDS) {
                     stranger.link(address).send(frame, 0, frame.length);
-                    stranger.link(address).send(new Writer().begin(Message.MEMBERSHIP, 0).raw(frame, 0, frame.length));
+                    stranger.link(address)
+                            .send(new Writer().begin(Message.MEMBERSHIP, 0).raw(frame, 0, frame.length));
                 }
                 cluster.run(2_000_000);
                 at = end;
@@ -87,12 +88,17 @@ class FrameFuzzTest {
         Driftwood heap = cluster.await(cluster.connect(cluster.new Party(Link.Role.PROGRAM), OPTIONS));
         for (ClusterMap.ShardEntry shard : cluster.nodes.getFirst().map().shards()) {
             try (Scope scope = heap.scope()) {
-                Ref made = cluster.await(scope.async().allocate(Place.onShard(shard.id()), Draft.of().longs(7)));
+                Ref made = cluster.await(scope.async()
+                        .allocate(Place.onShard(shard.id()), Draft.of().longs(7)));
                 assertEquals(7, cluster.await(scope.async().getLong(made, 0)));
             }
             cluster.runUntil("the members agree", () -> {
                 cluster.run(50_000_000);
-                return cluster.nodes.stream().map(node -> requireNonNull(node.shard(shard.id())).digest()).distinct().count()
+                return cluster.nodes.stream()
+                                .map(node ->
+                                        requireNonNull(node.shard(shard.id())).digest())
+                                .distinct()
+                                .count()
                         == 1;
             });
         }

@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -57,13 +58,15 @@ final class SmallCluster implements AutoCloseable {
             listeners.put(address, party);
             nodes.add(node);
         }
-        runUntil("the cluster settles", () -> status() instanceof ClusterStatus now && now.ready() && now.settled());
+        runUntil("the cluster settles", () -> {
+ClusterStatus now = status();
+return now != null && now.ready() && now.settled();
+});
     }
 
     @Nullable
     ClusterStatus status() {
-        for (Node node : nodes) if (node.status() instanceof ClusterStatus status) return status;
-        return null;
+return nodes.stream().map(Node::status).filter(Objects::nonNull).findFirst().orElse(null);
     }
 
     CompletableFuture<Driftwood> connect(Party party, Options options) {
@@ -104,6 +107,7 @@ final class SmallCluster implements AutoCloseable {
     final class Party implements Loop, Network {
         private final Link.Role role;
         private final Map<String, Link> links = new HashMap<>();
+
         @Nullable
         Actor actor;
         /** Changes each frame that arrives. */
@@ -120,11 +124,12 @@ final class SmallCluster implements AutoCloseable {
 
         @Override
         public void schedule(long delayNs, Runnable task) {
-            timers.computeIfAbsent(nowNs + Math.max(0, delayNs), _ -> new ArrayDeque<>()).addLast(() -> {
-                if (actor == null) return;
-                task.run();
-                if (actor != null && actor.endTurn()) schedule(HOP_NS, () -> {});
-            });
+            timers.computeIfAbsent(nowNs + Math.max(0, delayNs), _ -> new ArrayDeque<>())
+                    .addLast(() -> {
+                        if (actor == null) return;
+                        task.run();
+                        if (actor != null && actor.endTurn()) schedule(HOP_NS, () -> {});
+                    });
         }
 
         @Override

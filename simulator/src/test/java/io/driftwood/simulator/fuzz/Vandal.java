@@ -33,7 +33,12 @@ final class Vandal implements Actor {
     Vandal(SmallCluster cluster) {
         party = cluster.new Party(Link.Role.PROGRAM);
         party.actor = this;
-        broadcast(new Writer().begin(Message.JOIN, 0).i64(1).string("vandal").i64(0).toArray());
+        broadcast(new Writer()
+                .begin(Message.JOIN, 0)
+                .i64(1)
+                .string("vandal")
+                .i64(0)
+                .toArray());
         cluster.runUntil("the vandal joins", () -> program != 0);
     }
 
@@ -84,14 +89,13 @@ final class Vandal implements Actor {
 
     void strike(SplittableRandom dice) {
         int shard = dice.nextInt(1, 4);
-        Writer out =
-                switch (dice.nextInt(12)) {
-                    case 0 -> fields(signed(Message.NOTICE, shard), "nnz[[", dice, shard);
-                    case 1 -> fields(signed(Message.MARK, shard), "nn[", dice, shard);
-                    case 2 -> fields(signed(Message.WATCH, shard), "r", dice, shard);
-                    case 3 -> request(Message.READ, shard, dice);
-                    default -> request(Message.WRITE, shard, dice);
-                };
+        Writer out = switch (dice.nextInt(12)) {
+            case 0 -> fields(signed(Message.NOTICE, shard), "nnz[[", dice, shard);
+            case 1 -> fields(signed(Message.MARK, shard), "nn[", dice, shard);
+            case 2 -> fields(signed(Message.WATCH, shard), "r", dice, shard);
+            case 3 -> request(Message.READ, shard, dice);
+            default -> request(Message.WRITE, shard, dice);
+        };
         byte[] frame = out.toArray();
         // The numbers at the front are spared: a wrong one would only shut the vandal out.
         if (dice.nextInt(6) == 0 && frame.length > 40) frame[dice.nextInt(39, frame.length)] = (byte) number(dice);
