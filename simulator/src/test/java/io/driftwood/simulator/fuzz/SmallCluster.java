@@ -59,14 +59,18 @@ final class SmallCluster implements AutoCloseable {
             nodes.add(node);
         }
         runUntil("the cluster settles", () -> {
-ClusterStatus now = status();
-return now != null && now.ready() && now.settled();
-});
+            ClusterStatus now = status();
+            return now != null && now.ready() && now.settled();
+        });
     }
 
     @Nullable
     ClusterStatus status() {
-return nodes.stream().map(Node::status).filter(Objects::nonNull).findFirst().orElse(null);
+        return nodes.stream()
+                .map(Node::status)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     CompletableFuture<Driftwood> connect(Party party, Options options) {
