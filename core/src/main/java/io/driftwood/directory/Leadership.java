@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 /** One term as the coordinator. Nothing here outlives the term: the next leader hears it all again. */
 public final class Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+    private static final long STATUS_NS_PER_64_NODES = 20_000_000;
 
     final Proposals proposals;
     private final Group group;
@@ -36,6 +37,8 @@ public final class Leadership {
     private final Leases leases;
     private final Commands commands;
     private @Nullable Coordinator cycles;
+    private @Nullable ClusterStatus lastStatus;
+    private long lastStatusAtNs;
     private boolean adopting;
     private boolean stopped;
 
@@ -131,7 +134,7 @@ public final class Leadership {
 
     public void ask(Ask ask) {
         switch (ask.verb()) {
-            case STATUS, NODE_STATUS -> ask.answer(status()::write);
+            case STATUS, NODE_STATUS -> ask.answer(recentStatus()::write);
             case PROGRAMS -> ask.answer(out -> out.list(leases.list(), ClusterStatus.Program::write));
             case COLLECT -> {
                 coordinator().hurry();
@@ -154,6 +157,16 @@ public final class Leadership {
     public ClusterStatus status() {
         return new StatusWriter(ledger.map(), census)
                 .byCoordinator(seat.node(), ledger.cycles(), cycle(), leases.list(), editor::isDone);
+    }
+
+    /** Any program may ask, and a large cluster's status takes milliseconds of a loop that also serves shards. */
+    private ClusterStatus recentStatus() {
+        long now = seat.loop().nanoTime();
+        if (lastStatus == null || now - lastStatusAtNs >= lastStatus.nodes().size() / 64 * STATUS_NS_PER_64_NODES) {
+            lastStatus = status();
+            lastStatusAtNs = now;
+        }
+        return lastStatus;
     }
 
     /** What the collector's coordinator may know and do. */

@@ -2,6 +2,7 @@ package io.driftwood.directory;
 
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,12 +14,16 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * The only writer of the map. One new map is in the log at a time, made from the last by all the edits that have
  * waited and then by the planner. So edits can't race, and a hundred nodes that join together cost a few maps.
  */
 final class MapEditor {
+    private static final Logger LOG = LoggerFactory.getLogger(MapEditor.class);
     private static final int MAX_WAITING = 4096;
 
     /** Every node has to parse and save each map, so a larger cluster gets them less often. */
@@ -106,11 +111,33 @@ final class MapEditor {
             return;
         }
         committing = true;
+        logMoves(next);
         proposals.commit(new Change.SetMap(next.withVersion(next.version() + 1)), () -> {
             committing = false;
             follow();
             batch.forEach(edit -> edit.done.run());
         });
+    }
+
+    private void logMoves(ClusterMap next) {
+        Map<Integer, ShardEntry> before = new HashMap<>();
+        for (ShardEntry shard : ledger.map().shards()) before.put(shard.id(), shard);
+        logMove(ledger.map().directoryGroup(), next.directoryGroup());
+        for (ShardEntry shard : next.shards()) logMove(before.getOrDefault(shard.id(), shard), shard);
+    }
+
+    private void logMove(ShardEntry before, ShardEntry after) {
+        for (int node : before.nodes()) {
+            if (after.isOn(node)) continue;
+            boolean dead = census.liveness(node) == Observations.Liveness.DEAD;
+            LOG.atLevel(dead ? Level.WARN : Level.INFO)
+                    .log(
+                            "Moving {} off node {}{}, to be on {}",
+                            Words.group(after.id()),
+                            node,
+                            dead ? ", which is silent or can't write" : "",
+                            Words.nodes(after.nodes()));
+        }
     }
 
     /** Nodes that start together are placed together, but a steady trickle of them can't put placing off for ever. */

@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
     private static final int FAN_OUT = 8;
+    private static final long PATIENCE_NS = 10_000_000_000L;
 
     final Heartbeats heartbeats;
     final Survey survey;
@@ -39,6 +40,7 @@ final class Membership {
     private @Nullable String refusal;
     private long nextHelloNs;
     private long nextStrayNs;
+    private long nextComplaintNs;
     private int hellos;
     private long passedOnTerm;
     private long passedOnVersion;
@@ -52,6 +54,7 @@ final class Membership {
         startedAtNs = self.loop.nanoTime();
         nextHelloNs = startedAtNs;
         nextStrayNs = startedAtNs;
+        nextComplaintNs = startedAtNs + PATIENCE_NS;
     }
 
     /** Null until this node has an id. */
@@ -90,7 +93,8 @@ final class Membership {
 
     void tick() {
         long now = self.loop.nanoTime();
-        if (!self.charter().isNone()) beat();
+        if (self.charter().isNone()) complainIfLonely(now);
+        else beat();
         if (heartbeats.isInTouch() || now - nextHelloNs < 0) return;
         nextHelloNs =
                 now + self.settings.directory().intervalNs(self.map().nodes().size());
@@ -104,6 +108,13 @@ final class Membership {
         List<NodeEntry> peers = self.map().nodes();
         if (!peers.isEmpty())
             hello(peers.get(self.loop.random().nextInt(peers.size())).address());
+    }
+
+    /** Nodes are started one by one, so the first few seconds without a cluster are no news. */
+    private void complainIfLonely(long now) {
+        if (now - nextComplaintNs < 0) return;
+        nextComplaintNs = now + 6 * PATIENCE_NS;
+        LOG.warn("{}", self.formation.obstacle());
     }
 
     private void beat() {
