@@ -4,10 +4,12 @@ import io.driftwood.cli.admin.CommandException;
 import io.driftwood.cli.admin.Units;
 import io.driftwood.cli.bench.BenchCommand;
 import io.driftwood.cli.bench.DemoCommand;
+import io.driftwood.client.DriftwoodException;
 import io.driftwood.storage.StorageException;
 import io.driftwood.transport.Address;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -30,6 +32,7 @@ import picocli.CommandLine.Option;
             NodeCommand.class,
             CertsCommand.class,
             StatusCommand.class,
+            GetCommand.class,
             WhyCommand.class,
             OperatorCommands.Programs.class,
             OperatorCommands.Collect.class,
@@ -97,9 +100,12 @@ public final class Main {
         return CommandLine.ExitCode.USAGE;
     }
 
-    private static int failed(Exception thrown, CommandLine line) {
+    private static int failed(Exception wrapped, CommandLine line) {
+        Throwable thrown =
+                wrapped instanceof CompletionException && wrapped.getCause() != null ? wrapped.getCause() : wrapped;
         boolean explained = thrown instanceof CommandException
                 || thrown instanceof IllegalArgumentException
+                || thrown instanceof DriftwoodException
                 || thrown instanceof StorageException;
         if (explained) line.getErr().println("driftwood: " + thrown.getMessage());
         else thrown.printStackTrace(line.getErr());

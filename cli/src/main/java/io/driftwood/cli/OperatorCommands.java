@@ -2,13 +2,13 @@ package io.driftwood.cli;
 
 import io.driftwood.cli.admin.ClusterOptions;
 import io.driftwood.cli.admin.CommandException;
-import io.driftwood.cli.admin.Operator;
 import io.driftwood.cli.admin.StatusText;
 import io.driftwood.cli.admin.Units;
-import io.driftwood.platform.Link;
+import io.driftwood.client.Operator;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Verb;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
@@ -34,12 +34,12 @@ final class OperatorCommands {
         abstract void ask(Operator operator) throws InterruptedException;
 
         final void print(Operator operator, String arguments) {
-            System.out.println(operator.askText(verb, arguments));
+            System.out.println(new String(operator.ask(verb, arguments), StandardCharsets.UTF_8));
         }
 
         @Override
         public Integer call() throws InterruptedException {
-            try (Operator operator = cluster.connect(verb.isOperatorsOnly() ? Link.Role.OPERATOR : Link.Role.PROGRAM)) {
+            try (Operator operator = Operator.connect(cluster.options())) {
                 ask(operator);
             }
             return 0;
@@ -81,8 +81,8 @@ final class OperatorCommands {
 
         @Override
         void ask(Operator operator) {
-            System.out.print(StatusText.programs(
-                    Reader.of(operator.ask(Verb.PROGRAMS, "")).list(ClusterStatus.Program::read)));
+            System.out.print(
+                    StatusText.programs(Reader.of(operator.ask(Verb.PROGRAMS)).list(ClusterStatus.Program::read)));
         }
     }
 
@@ -98,7 +98,7 @@ final class OperatorCommands {
         @Override
         void ask(Operator operator) throws InterruptedException {
             ClusterStatus before = await(operator, patience, _ -> true);
-            operator.ask(Verb.COLLECT, "");
+            operator.collect();
             ClusterStatus after = await(
                     operator,
                     patience,

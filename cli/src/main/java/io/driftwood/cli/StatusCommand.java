@@ -4,9 +4,8 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.driftwood.cli.admin.ClusterOptions;
-import io.driftwood.cli.admin.Operator;
 import io.driftwood.cli.admin.StatusText;
-import io.driftwood.platform.Link;
+import io.driftwood.client.Operator;
 import io.driftwood.wire.ClusterStatus;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -28,7 +27,7 @@ final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws JsonProcessingException {
-        try (Operator operator = cluster.connect(Link.Role.PROGRAM)) {
+        try (Operator operator = Operator.connect(cluster.options())) {
             ClusterStatus status = operator.status();
             System.out.print(json ? json(status) : StatusText.of(status));
             boolean well =

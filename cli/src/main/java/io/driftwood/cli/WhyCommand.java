@@ -1,18 +1,12 @@
 package io.driftwood.cli;
 
 import io.driftwood.cli.admin.ClusterOptions;
-import io.driftwood.cli.admin.CommandException;
 import io.driftwood.cli.admin.Why;
-import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Operator;
-import io.driftwood.client.Options;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -30,14 +24,9 @@ final class WhyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         long ref = Refs.parse(text);
-        Options options = Options.seeds(cluster.seeds().toArray(String[]::new)).deadline(PATIENCE);
-        Path credentials = cluster.credentials();
-        try (Operator operator = Operator.connect(credentials == null ? options : options.credentials(credentials))) {
+        try (Operator operator = Operator.connect(cluster.options().deadline(PATIENCE))) {
             System.out.println(new Why(operator, afterFreshReports(operator)).explain(ref));
             return 0;
-        } catch (DriftwoodException | CompletionException e) {
-            throw new CommandException(
-                    String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage()));
         }
     }
 

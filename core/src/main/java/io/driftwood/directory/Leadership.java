@@ -146,7 +146,7 @@ public final class Leadership {
             case UNDRAIN -> commands.drain(ask, false);
             case FORGET -> commands.forget(ask);
             case RECOVER -> commands.recover(ask);
-            case REFERRERS -> ask.refuse("That is a question for a shard.");
+            case REFERRERS, OBJECT -> ask.refuse("That is a question for a shard.");
         }
     }
 

@@ -111,7 +111,7 @@ public final class Node implements Actor {
             }
             case ASK -> {
                 Ask ask = Ask.read(from, body);
-                if (ask != null && ask.verb() == Verb.REFERRERS) findReferrers(ask);
+                if (ask != null && (ask.verb() == Verb.REFERRERS || ask.verb() == Verb.OBJECT)) askShard(ask);
                 else if (ask != null) ask(ask, leadership);
             }
             default -> throw new MalformedException("a node does not take " + type);
@@ -129,7 +129,7 @@ public final class Node implements Actor {
         else membership.redirect(ask.from(), Refs.DIRECTORY);
     }
 
-    private void findReferrers(Ask ask) {
+    private void askShard(Ask ask) {
         Members members = membership.members();
         Shard shard = members == null ? null : members.ledShard(ask.number());
         if (shard == null) {
@@ -139,10 +139,16 @@ public final class Node implements Actor {
         try {
             long[] targets =
                     ask.arguments().stream().skip(1).mapToLong(Refs::parse).toArray();
-            shard.findReferrers(targets, found -> ask.answer(out -> out.list(found, Referrer::write)));
+            if (ask.verb() == Verb.OBJECT) showObject(ask, shard, targets);
+            else shard.findReferrers(targets, found -> ask.answer(out -> out.list(found, Referrer::write)));
         } catch (IllegalArgumentException e) {
             ask.refuse(String.valueOf(e.getMessage()));
         }
+    }
+
+    private static void showObject(Ask ask, Shard shard, long[] refs) {
+        if (refs.length == 1 && shard.contains(refs[0])) ask.answer(out -> shard.copyImage(refs[0], out));
+        else ask.refuse("There is no such object. It may have been freed.");
     }
 
     private void fromNode(Message type, int group, Link from, Reader body) {

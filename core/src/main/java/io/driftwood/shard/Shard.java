@@ -172,6 +172,11 @@ public final class Shard implements StateMachine {
         return edges;
     }
 
+    /** The shard must contain it. */
+    public void copyImage(long ref, Writer out) {
+        state.heap.copyImage(Refs.slot(ref), out);
+    }
+
     public long[] pins() {
         LongArrayList pins = new LongArrayList();
         state.forEachPin(pins::addLong);

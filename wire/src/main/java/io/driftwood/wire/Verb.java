@@ -30,7 +30,9 @@ public enum Verb {
      */
     RECOVER(true),
     /** {@code SHARD REF...}, asked of the shard's leader: answers a list of {@link Referrer}. It scans the shard. */
-    REFERRERS(true);
+    REFERRERS(true),
+    /** {@code SHARD REF}, asked of the shard's leader: answers the object's {@link Image}, without holding it. */
+    OBJECT(true);
 
     private final boolean operatorsOnly;
 

@@ -1,12 +1,12 @@
 package io.driftwood.cli.admin;
 
-import io.driftwood.platform.Link;
+import io.driftwood.client.Options;
 import io.driftwood.server.Certificates;
-import io.driftwood.transport.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -31,7 +31,7 @@ public final class ClusterOptions {
             names = "--credentials",
             paramLabel = "DIR",
             defaultValue = "${env:DRIFTWOOD_CREDENTIALS}",
-            description = "The operator or program directory from `certs`. Default: DRIFTWOOD_CREDENTIALS.")
+            description = "The operator directory from `certs`. Default: DRIFTWOOD_CREDENTIALS.")
     private @Nullable Path credentials;
 
     @Option(
@@ -60,8 +60,12 @@ public final class ClusterOptions {
         return Files.exists(local) ? local : null;
     }
 
-    public Operator connect(Link.Role role) {
-        Path found = credentials();
-        return new Operator(seeds(), found == null ? Credentials.NONE : Credentials.ofToken(found), role);
+    public Options options() {
+        return options(seeds(), credentials());
+    }
+
+    public static Options options(List<String> seeds, @Nullable Path credentials) {
+        Options options = Options.seeds(seeds).deadline(Duration.ofSeconds(10));
+        return credentials == null ? options : options.credentials(credentials);
     }
 }

@@ -62,14 +62,9 @@ public final class Why {
     }
 
     private CompletableFuture<byte[]> ask(ClusterStatus.Group shard, List<String> targets) {
-        ClusterStatus.Node leader = status.nodes().stream()
-                .filter(node -> node.id() == shard.leader())
-                .findFirst()
-                .orElseThrow(
-                        () -> new CommandException("shard " + shard.id() + " has no leader, and may hold the answer"));
         String[] arguments = Stream.concat(Stream.of(String.valueOf(shard.id())), targets.stream())
                 .toArray(String[]::new);
-        return operator.askNodeAsync(leader.address(), Verb.REFERRERS, arguments);
+        return operator.askNodeAsync(Leaders.address(status, shard.id()), Verb.REFERRERS, arguments);
     }
 
     private String path(Referrer root, long end) {

@@ -47,6 +47,10 @@ public final class ClusterPlan {
         return this;
     }
 
+    public int basePort() {
+        return basePort;
+    }
+
     /** Takes ports that are free now, at a random place in the range, with room to add a node or two. */
     public ClusterPlan freePorts(int lowest, int highest) {
         int count = 2 * (nodes + SPARE_NODES);

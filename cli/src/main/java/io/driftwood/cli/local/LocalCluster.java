@@ -2,11 +2,11 @@ package io.driftwood.cli.local;
 
 import io.driftwood.cli.admin.ClusterOptions;
 import io.driftwood.cli.admin.CommandException;
-import io.driftwood.cli.admin.Operator;
 import io.driftwood.cli.admin.StatusText;
-import io.driftwood.platform.Link;
+import io.driftwood.client.Operator;
+import io.driftwood.client.Options;
+import io.driftwood.client.RefusedException;
 import io.driftwood.server.Certificates;
-import io.driftwood.transport.Credentials;
 import io.driftwood.wire.ClusterStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -53,9 +53,7 @@ public final class LocalCluster implements AutoCloseable {
         Files.write(seedsFile, seeds());
         if (plan.tls && !isSecured())
             Certificates.make(plan.directory.resolve(ClusterOptions.CREDENTIALS_DIRECTORY), Duration.ofDays(3650));
-        Path operators = credentials(Certificates.OPERATOR);
-        operator = new Operator(
-                seeds(), operators == null ? Credentials.NONE : Credentials.ofToken(operators), Link.Role.OPERATOR);
+        operator = Operator.connect(ClusterOptions.options(seeds(), credentials(Certificates.OPERATOR)));
     }
 
     /** Starts every node, on whatever data the directory has, and returns when the cluster has settled. */
@@ -167,6 +165,13 @@ public final class LocalCluster implements AutoCloseable {
         return credentials(Certificates.PROGRAM);
     }
 
+    /** How a program connects to it. */
+    public Options options() {
+        Options options = Options.seeds(seeds());
+        Path credentials = programCredentials();
+        return credentials == null ? options : options.credentials(credentials);
+    }
+
     private boolean isSecured() {
         return Files.exists(plan.directory.resolve(ClusterOptions.CREDENTIALS_DIRECTORY));
     }
@@ -271,7 +276,7 @@ public final class LocalCluster implements AutoCloseable {
                 ClusterStatus status = status();
                 if (condition.test(status)) return status;
                 seen = StatusText.of(status);
-            } catch (CommandException e) {
+            } catch (RefusedException e) {
                 seen = e.getMessage();
             }
             if (System.nanoTime() - deadlineNs > 0)

@@ -1,0 +1,71 @@
+package io.driftwood.cli;
+
+import io.driftwood.cli.admin.ClusterOptions;
+import io.driftwood.cli.admin.CommandException;
+import io.driftwood.cli.admin.ObjectText;
+import io.driftwood.cli.admin.Table;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Operator;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.wire.Refs;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "get", description = "Shows an object or a named root, or lists the roots.")
+final class GetCommand implements Runnable {
+    private static final int PAGE = 1000;
+
+    @Parameters(arity = "0..1", paramLabel = "ROOT|REF", description = "A root's name, or shard:slot:generation.")
+    private @Nullable String what;
+
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Override
+    public void run() {
+        String name = what;
+        if (name == null) asProgram(GetCommand::listRoots);
+        else if (name.matches("\\d+:\\d+:\\d+")) show(Refs.parse(name));
+        else asProgram(scope -> showRoot(scope, name));
+    }
+
+    private void asProgram(Consumer<Scope> work) {
+        Duration brief = Duration.ofSeconds(10);
+        try (Driftwood heap = Driftwood.connect(
+                        cluster.options().name("driftwood get").lease(brief).connectTimeout(brief));
+                Scope scope = heap.scope()) {
+            work.accept(scope);
+        }
+    }
+
+    private static void listRoots(Scope scope) {
+        var table = new Table("ROOT", "OBJECT");
+        for (List<String> page = scope.listRoots("", PAGE);
+                !page.isEmpty();
+                page = scope.listRoots(page.getLast(), PAGE)) {
+            for (String name : page) {
+                Ref target = scope.getRoot(name);
+                if (target != null) table.row(name, Refs.format(target.id()));
+            }
+        }
+        System.out.print(table);
+    }
+
+    private void showRoot(Scope scope, String name) {
+        Ref target = scope.getRoot(name);
+        if (target == null) throw new CommandException("there is no root named '" + name + "'");
+        show(target.id());
+    }
+
+    private void show(long ref) {
+        try (Operator operator = Operator.connect(cluster.options())) {
+            System.out.print(ObjectText.of(operator, ref));
+        }
+    }
+}
