@@ -38,3 +38,10 @@ shard forced on with two nodes never got a third; the planner now brings every s
 
 Found by `FrameFuzzTest.damagedFramesToAClient`. The client took the question off its list and then decoded the answer.
 If decoding threw, nothing knew of the call any more, so not even its deadline ended it. It now fails with the reason.
+
+## Chains of forwarders grew for ever
+
+Torture found 207 forwarders behind 12 objects that migrated often, and calls refused because "the object keeps moving".
+The fault was in the design. A copy could move on before its own move had shortened the way from home; the second
+move's compare-and-set then came first and failed, and after that every later one did. The model had the same race, but
+counted forwarders as reachable and so saw nothing wrong. A copy now cannot move while it is still pinned.

@@ -101,6 +101,11 @@ final class Arrivals {
         return arrival == null ? Refs.NULL : arrival.copy();
     }
 
+    /** Whether this is a copy whose source has not finished with it. */
+    boolean isArriving(long ref) {
+        return sources.values().stream().anyMatch(source -> source.arrivals.containsValue(new Arrival(ref, true)));
+    }
+
     void forEachPin(LongConsumer pin) {
         for (Source source : sources.values()) {
             for (Arrival arrival : source.arrivals.values()) if (arrival.pinned()) pin.accept(arrival.copy());

@@ -332,6 +332,9 @@ final class Interpreter {
         if (destination == heap.shard()) return;
         if (destination == Refs.DIRECTORY || destination > Refs.MAX_SHARD)
             throw new Failure("there is no shard " + destination);
+        // T4. If the next move began before the last had shortened the way from home, its own compare-and-set there
+        // could come first and fail, and then so would every later one: the chain of forwarders would grow for ever.
+        if (state.arrivals.isArriving(heap.refAt(slot))) throw new Failure(Outcome.FROZEN);
         if (!state.departures.start(slot, home, destination)) throw new Failure(Outcome.BUSY);
     }
 }
