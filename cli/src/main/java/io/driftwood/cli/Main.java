@@ -34,6 +34,7 @@ import picocli.CommandLine.Option;
             StatusCommand.class,
             GetCommand.class,
             WhyCommand.class,
+            SimulateCommand.class,
             OperatorCommands.Programs.class,
             OperatorCommands.Collect.class,
             OperatorCommands.Drain.class,

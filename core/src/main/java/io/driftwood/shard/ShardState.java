@@ -44,8 +44,8 @@ final class ShardState implements Owner {
     }
 
     void applyHeader(Reader entry) {
+        witness.applying(heap.shard(), entries + 1, entry.array(), entry.position(), entry.remaining());
         entries++;
-        witness.applying(heap.shard(), entries, entry.array(), entry.position(), entry.remaining());
         int epoch = entry.u8();
         if (epoch > heap.epoch()) {
             heap.raiseEpoch(epoch);

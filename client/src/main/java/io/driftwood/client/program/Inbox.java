@@ -193,7 +193,7 @@ final class Inbox {
         Take() {
             super(9);
             op(Op.TAKE);
-            ref(channel, Use.TARGET);
+            ref(Inbox.this.channel, Use.TARGET);
         }
 
         @Override

@@ -1,0 +1,89 @@
+package io.driftwood.cli;
+
+import io.driftwood.simulator.Simulation.Detail;
+import io.driftwood.simulator.Swarm;
+import io.driftwood.simulator.faults.Fault;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "simulate",
+        description = "Runs nodes and programs under faults, in virtual time, and checks every promise.")
+final class SimulateCommand implements Callable<Integer> {
+    @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run (default: ${DEFAULT-VALUE}).")
+    private long seeds = 1000;
+
+    @Option(names = "--from", paramLabel = "S", description = "The first of them (default: ${DEFAULT-VALUE}).")
+    private long from = 1;
+
+    @Option(names = "--seed", paramLabel = "S", description = "Runs only this one.")
+    private @Nullable Long seed;
+
+    @Option(
+            names = "--trace",
+            description = "With --seed: prints every fault, call, cycle and free, and the nodes' logs.")
+    private boolean trace;
+
+    @Option(names = "--frames", description = "With --seed: prints every frame too.")
+    private boolean frames;
+
+    @Option(
+            names = "--faults",
+            split = ",",
+            paramLabel = "KIND",
+            completionCandidates = Kinds.class,
+            description =
+                    "The kinds that seeds draw from: all (the default), none, or some of ${COMPLETION-CANDIDATES}.")
+    private List<String> faults = new ArrayList<>();
+
+    @Option(names = "--without", split = ",", paramLabel = "KIND", description = "Kinds to leave out.")
+    private List<String> without = new ArrayList<>();
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "How many seeds run at once (default: one for each core).")
+    private int threads = Runtime.getRuntime().availableProcessors();
+
+    @Option(
+            names = "--max-failures",
+            paramLabel = "N",
+            description = "Stops after so many (default: ${DEFAULT-VALUE}).")
+    private long maxFailures = 100;
+
+    static final class Kinds implements Iterable<String> {
+        @Override
+        public Iterator<String> iterator() {
+            return Arrays.stream(Fault.values()).map(Fault::word).iterator();
+        }
+    }
+
+    @Override
+    public Integer call() throws InterruptedException {
+        if (seeds < 1 || threads < 1) throw new IllegalArgumentException("--seeds and --threads must be at least 1");
+        Detail detail = frames ? Detail.FRAMES : trace ? Detail.EVENTS : Detail.NONE;
+        if (seed == null && detail != Detail.NONE) throw new IllegalArgumentException("a trace needs --seed");
+        System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", detail == Detail.NONE ? "off" : "debug");
+        System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
+        System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
+        Swarm swarm = new Swarm(chosenFaults(), System.out);
+        boolean passed = seed != null ? swarm.replay(seed, detail) : swarm.explore(from, seeds, threads, maxFailures);
+        return passed ? 0 : 1;
+    }
+
+    private Set<Fault> chosenFaults() {
+        Set<Fault> chosen = EnumSet.noneOf(Fault.class);
+        if (faults.isEmpty() || faults.equals(List.of("all"))) chosen.addAll(EnumSet.allOf(Fault.class));
+        else if (!faults.equals(List.of("none"))) faults.forEach(word -> chosen.add(Fault.of(word)));
+        without.forEach(word -> chosen.remove(Fault.of(word)));
+        return chosen;
+    }
+}

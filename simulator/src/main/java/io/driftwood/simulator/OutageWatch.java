@@ -1,0 +1,58 @@
+package io.driftwood.simulator;
+
+import io.driftwood.shard.Shard;
+import io.driftwood.simulator.check.Ghosts;
+import io.driftwood.simulator.check.Oracle;
+import io.driftwood.simulator.check.Promptness;
+import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.world.World;
+import io.driftwood.wire.CycleStatus;
+import org.agrona.collections.LongArrayList;
+
+/** Judges the cycles of a clean outage. Old objects, and the absent shard's, may wait; new garbage may not. */
+final class OutageWatch implements Cluster.CycleListener {
+    /** Parties may be found absent one by one, and the storm may have left a horizon behind. */
+    private static final int MAX_HORIZONS = 4;
+
+    private final World world;
+    private final Cluster cluster;
+    private final Ghosts ghosts;
+    private final Oracle oracle;
+    private final int absentShard;
+    private Promptness promptness;
+    private LongArrayList old = new LongArrayList();
+    private long horizon;
+    private int horizons;
+
+    OutageWatch(World world, Cluster cluster, Ghosts ghosts, Oracle oracle, int absentShard) {
+        this.world = world;
+        this.cluster = cluster;
+        this.ghosts = ghosts;
+        this.oracle = oracle;
+        this.absentShard = absentShard;
+        this.promptness = new Promptness(world, "partial");
+    }
+
+    @Override
+    public void completed(boolean full) {
+        CycleStatus cycle = cluster.cycle();
+        if (full || cycle == null || cycle.horizon().isNone()) return;
+        if (cycle.horizon().id() != horizon) {
+            horizon = cycle.horizon().id();
+            if (++horizons > MAX_HORIZONS) world.fail("horizons keep breaking in a clean outage", cluster.describe());
+            promptness = new Promptness(world, "partial");
+            old = ghosts.objects();
+            return;
+        }
+        LongArrayList exempt = new LongArrayList();
+        exempt.addAll(old);
+        Shard absent = ghosts.shard(absentShard);
+        if (absent != null) for (long ref : absent.objects()) exempt.addLong(ref);
+        promptness.cycleCompleted(oracle.garbageButBlanks(exempt));
+        world.count("cycles: partial, in a clean outage");
+    }
+
+    boolean hasSeenEnough() {
+        return promptness.cycles() > Promptness.PROMISED_CYCLES;
+    }
+}

@@ -1,0 +1,192 @@
+package io.driftwood.simulator;
+
+import static io.driftwood.simulator.check.Promptness.PROMISED_CYCLES;
+import static io.driftwood.simulator.world.World.MS;
+import static io.driftwood.simulator.world.World.SECOND;
+
+import io.driftwood.shard.Shard;
+import io.driftwood.simulator.check.Ghosts;
+import io.driftwood.simulator.check.Oracle;
+import io.driftwood.simulator.check.Promptness;
+import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.cluster.Machine;
+import io.driftwood.simulator.faults.Fault;
+import io.driftwood.simulator.faults.Nemesis;
+import io.driftwood.simulator.workload.Program;
+import io.driftwood.simulator.workload.Workload;
+import io.driftwood.simulator.world.Dice;
+import io.driftwood.simulator.world.Net;
+import io.driftwood.simulator.world.Weather;
+import io.driftwood.simulator.world.World;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.agrona.collections.LongArrayList;
+
+/** One seed's run: a storm of faults under load, then healing, and then the promises that only a calm can show. */
+public final class Simulation {
+    /** In virtual time. Nothing that is merely slow takes so long. */
+    private static final long PATIENCE_NS = 40 * SECOND;
+
+    private static final long LOOK_EVERY_NS = 20 * MS;
+
+    private final World world;
+    private final Scenario scenario;
+    private final Ghosts ghosts;
+    private final Cluster cluster;
+    private final Workload workload;
+    private final Oracle oracle;
+    private final Nemesis nemesis;
+
+    /** How much of an account is kept. It makes no difference to the run. */
+    public enum Detail {
+        NONE,
+        /** Faults, calls, cycles and frees. */
+        EVENTS,
+        /** And every frame that arrives. */
+        FRAMES
+    }
+
+    private Simulation(World world, Dice dice, Set<Fault> faults, Detail detail) {
+        this.world = world;
+        scenario = Scenario.draw(dice.split(), faults);
+        Net net = new Net(world, dice.split(), Weather.fair(scenario.latencyNs()));
+        ghosts = new Ghosts(world, scenario.tuning().collector());
+        cluster = new Cluster(world, net, dice.split(), scenario.tuning(), ghosts, scenario.nodes());
+        workload = new Workload(world, net, dice.split(), cluster, ghosts, scenario.habits());
+        oracle = new Oracle(world, ghosts, workload);
+        nemesis = new Nemesis(world, net, dice.split(), cluster, workload, scenario.faults(), scenario.latencyNs());
+        oracle.tapSweeps(nemesis::sweeping);
+        if (detail == Detail.FRAMES) net.tapArrivals(frame -> world.log("    " + frame));
+    }
+
+    /**
+     * @param faults the kinds that the seed may draw from
+     * @param account takes each line of what happens
+     */
+    public static Result run(long seed, Set<Fault> faults, Detail detail, Consumer<String> account) {
+        World world = new World(detail == Detail.NONE ? null : account);
+        Simulation simulation = new Simulation(world, new Dice(seed), faults, detail);
+        try {
+            simulation.run();
+        } catch (RuntimeException | AssertionError crash) {
+            world.crashed(crash);
+        } finally {
+            simulation.cluster.close();
+            simulation.ghosts.close();
+        }
+        return new Result(seed, world.violation(), world.hash(), world.events(), world.nowNs(), world.counts());
+    }
+
+    private void run() {
+        if (world.logging()) world.log(scenario.toString());
+        storm();
+        heal();
+        if (scenario.faults().contains(Fault.CLEAN_OUTAGE)) cleanOutage();
+        collectUnderLoad();
+        audit();
+        if (world.violation() == null) workload.checkHistories();
+        collectTheRest();
+    }
+
+    private void storm() {
+        if (!scenario.stormWhileForming())
+            await("the cluster does not form", () -> cluster.map().rootShard() != 0);
+        world.log("THE STORM BEGINS");
+        nemesis.begin();
+        world.runFor(scenario.stormNs());
+    }
+
+    private void heal() {
+        if (world.violation() != null) return;
+        world.log("EVERYTHING HEALS");
+        nemesis.heal();
+        await("the cluster does not repair itself", cluster::isRepaired);
+        await("programs do not rejoin or expire", this::evictTheDead);
+    }
+
+    /** Returns whether the directory now lists just the programs that are running. */
+    private boolean evictTheDead() {
+        List<Program> programs = workload.programs();
+        if (programs.stream().anyMatch(program -> program.id() == 0)) return false;
+        boolean clean = true;
+        for (int id : cluster.livePrograms()) {
+            if (programs.stream().anyMatch(program -> program.id() == id)) continue;
+            nemesis.evict(id);
+            clean = false;
+        }
+        return clean && programs.stream().noneMatch(Program::hasExpired);
+    }
+
+    /** Q1 to Q4: with a party absent, cycles go on, and garbage born since the horizon goes as promptly as ever. */
+    private void cleanOutage() {
+        if (world.violation() != null) return;
+        world.log("A CLEAN OUTAGE BEGINS");
+        OutageWatch watch = new OutageWatch(world, cluster, ghosts, oracle, nemesis.beginCleanOutage());
+        cluster.onCycle(watch);
+        await("cycles stop in a clean outage", watch::hasSeenEnough);
+        cluster.onCycle(_ -> {});
+        heal();
+    }
+
+    private void collectUnderLoad() {
+        Promptness promptness = new Promptness(world, "complete");
+        cluster.onCycle(full -> {
+            if (full) promptness.cycleCompleted(oracle.garbageButBlanks(new LongArrayList()));
+        });
+        await("cycles do not complete under load", () -> evictTheDead() && promptness.cycles() >= PROMISED_CYCLES);
+    }
+
+    private void audit() {
+        if (world.violation() != null) return;
+        world.log("THE LOAD STOPS");
+        workload.stop();
+        await("a call never ends", workload::isIdle);
+        if (world.violation() == null) workload.audit();
+        await("the audit makes no progress", workload::isAudited);
+    }
+
+    /** With every program gone, each member must hold exactly what the roots and the tickets lead to. */
+    private void collectTheRest() {
+        ghosts.compareAlways();
+        await("programs do not close", () -> {
+            workload.programs().forEach(Program::close);
+            for (Program program : workload.programs()) if (program.id() == 0) program.die(false);
+            return evictTheDead() && cluster.livePrograms().length == 0;
+        });
+        Promptness promptness = new Promptness(world, "complete");
+        cluster.onCycle(_ -> promptness.cycleCompleted(oracle.garbage(new LongArrayList())));
+        await("a pin is never removed", () -> ghosts.pins().stream().allMatch(workload::mayBePinned));
+        await("garbage stays", () -> oracle.garbage(new LongArrayList()).isEmpty());
+        Set<String> agreed = new HashSet<>();
+        await("a member does not catch up", () -> haveAllAgreed(agreed));
+    }
+
+    /** Cycles never stop, so members need not all agree at the same moment. */
+    private boolean haveAllAgreed(Set<String> agreed) {
+        boolean all = true;
+        for (int id : cluster.openShards()) {
+            Shard ghost = ghosts.shard(id);
+            for (Machine machine : cluster.membersOf(id)) {
+                Shard member = machine.shard(id);
+                boolean isExact = member != null
+                        && ghost != null
+                        && member.digest() == ghost.digest()
+                        && member.stats().objects() == ghost.objects().length;
+                if (isExact) agreed.add(machine + "/" + id);
+                all &= agreed.contains(machine + "/" + id);
+            }
+        }
+        return all;
+    }
+
+    private void await(String complaint, BooleanSupplier goal) {
+        long endNs = world.nowNs() + PATIENCE_NS;
+        while (world.violation() == null && !goal.getAsBoolean()) {
+            if (world.nowNs() >= endNs) world.fail(complaint, cluster.describe() + workload.describe());
+            world.runFor(LOOK_EVERY_NS);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package io.driftwood.simulator;
+
+import io.driftwood.simulator.Simulation.Detail;
+import io.driftwood.simulator.faults.Fault;
+import io.driftwood.simulator.world.Violation;
+import java.io.PrintStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+
+/** Runs many seeds, each in one thread, and says what failed and what was exercised. */
+public final class Swarm {
+    /** One seed in so many is run twice, to catch anything that does not come from the seed. */
+    private static final int REPEAT_EVERY = 32;
+
+    private static final int ACCOUNT_LINES = 60;
+    private static final long STACK_BYTES = 16 << 20;
+
+    private final Set<Fault> faults;
+    private final PrintStream out;
+    private final Map<String, TreeSet<Long>> failures = new TreeMap<>();
+    private final Map<String, Long> counts = new TreeMap<>();
+    private long runs;
+    private long failed;
+    private long events;
+    private long virtualNs;
+
+    public Swarm(Set<Fault> faults, PrintStream out) {
+        this.faults = faults;
+        this.out = out;
+        for (Fault fault : faults) if (fault.isBlow()) counts.put("fault: " + fault.word(), 0L);
+    }
+
+    /** Returns whether every seed passed. It takes no more seeds once so many have failed. */
+    public boolean explore(long firstSeed, long seeds, int threads, long maxFailures) throws InterruptedException {
+        long startNs = System.nanoTime();
+        AtomicLong next = new AtomicLong(firstSeed);
+        List<Thread> workers = new ArrayList<>();
+        for (int i = 0; i < threads; i++) {
+            workers.add(Thread.ofPlatform().stackSize(STACK_BYTES).start(() -> {
+                for (long seed = next.getAndIncrement(); seed - firstSeed < seeds; seed = next.getAndIncrement()) {
+                    if (add(runChecked(seed)) >= maxFailures) return;
+                }
+            }));
+        }
+        for (Thread worker : workers) worker.join();
+        summarize((System.nanoTime() - startNs) / 1e9, threads);
+        return failures.isEmpty() && runs == seeds;
+    }
+
+    private Result runChecked(long seed) {
+        Result result = Simulation.run(seed, faults, Detail.NONE, _ -> {});
+        if (result.violation() != null || seed % REPEAT_EVERY != 0) return result;
+        long again = Simulation.run(seed, faults, Detail.NONE, _ -> {}).hash();
+        if (again == result.hash()) return result;
+        var violation = new Violation("the same seed ran differently", "", result.virtualNs(), null);
+        return new Result(seed, violation, again, result.events(), result.virtualNs(), result.counts());
+    }
+
+    private synchronized long add(Result result) {
+        runs++;
+        events += result.events();
+        virtualNs += result.virtualNs();
+        result.counts().forEach((event, times) -> counts.merge(event, times, Long::sum));
+        Violation violation = result.violation();
+        if (violation != null) {
+            failed++;
+            if (!failures.containsKey(violation.kind()))
+                out.printf("seed %d fails: %s%n", result.seed(), violation.kind());
+            failures.computeIfAbsent(violation.kind(), _ -> new TreeSet<>()).add(result.seed());
+        }
+        if (runs % 10_000 == 0) out.printf("%,d seeds, %,d failed%n", runs, failed);
+        return failed;
+    }
+
+    private void summarize(double seconds, int threads) {
+        counts.forEach((event, times) -> out.printf("%,14d  %s%n", times, event));
+        failures.values().stream().map(TreeSet::first).min(Long::compare).ifPresent(seed -> replay(seed, Detail.NONE));
+        failures.forEach((kind, seeds) -> out.printf(
+                "FAILED %,d: %s; seeds %s%n",
+                seeds.size(), kind, seeds.stream().limit(6).toList()));
+        out.printf(
+                "%,d seeds, %,d failed, in %.1f s on %d threads. A seed took %.0f ms, for %.1f virtual seconds and %,d events.%n",
+                runs, failed, seconds, threads, 1e3 * seconds * threads / runs, virtualNs / 1e9 / runs, events / runs);
+    }
+
+    /** Runs one seed. With no detail asked for, a failure shows its faults and its last moments. */
+    public boolean replay(long seed, Detail detail) {
+        ArrayDeque<String> last = new ArrayDeque<>();
+        List<String> earlier = new ArrayList<>();
+        Result result = detail != Detail.NONE
+                ? Simulation.run(seed, faults, detail, out::println)
+                : Simulation.run(seed, faults, Detail.EVENTS, line -> {
+                    last.add(line);
+                    if (last.size() <= ACCOUNT_LINES) return;
+                    String dropped = last.remove();
+                    if (earlier.isEmpty() || dropped.matches(".* ms  [A-Z]{3}.*|.* A CLEAN.*")) earlier.add(dropped);
+                });
+        Violation violation = result.violation();
+        if (violation == null) {
+            out.printf("seed %d passes: %,d events, trace hash %016x%n", seed, result.events(), result.hash());
+            return true;
+        }
+        earlier.forEach(out::println);
+        if (!earlier.isEmpty()) out.println("           ...");
+        last.forEach(out::println);
+        if (violation.cause() != null) violation.cause().printStackTrace(out);
+        out.printf("seed %d fails at %.3f ms: %s%n", seed, violation.atNs() / 1e6, violation.kind());
+        out.printf("To see all of it: ./driftwood simulate --seed %d%s --trace [--frames]%n", seed, faultsOption());
+        return false;
+    }
+
+    private String faultsOption() {
+        if (faults.size() == Fault.values().length) return "";
+        return " --faults "
+                + (faults.isEmpty() ? "none" : faults.stream().map(Fault::word).collect(Collectors.joining(",")));
+    }
+}

@@ -1,0 +1,193 @@
+package io.driftwood.simulator.check;
+
+import io.driftwood.collector.CollectorSettings;
+import io.driftwood.platform.Loop;
+import io.driftwood.replication.Group;
+import io.driftwood.shard.Shard;
+import io.driftwood.shard.ShardContext;
+import io.driftwood.shard.Witness;
+import io.driftwood.simulator.world.World;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Routes;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy of every shard that no fault can touch. It applies each entry just before the first member to do so, and so is
+ * the committed state. A member that later applies something else under that number has lost a committed entry.
+ */
+public final class Ghosts implements AutoCloseable {
+    private final World world;
+    private final ShardContext context;
+    private final Map<Integer, Ghost> ghosts = new TreeMap<>();
+    private int digestEvery = 16;
+    private long entries;
+    private Witness watcher = Witness.NONE;
+
+    private static final class Ghost {
+        final Shard shard;
+        final IntArrayList entryHashes = new IntArrayList();
+
+        /** What the digest was just before some of the entries. */
+        final Map<Long, Long> digests = new HashMap<>();
+
+        Ghost(Shard shard) {
+            this.shard = shard;
+        }
+    }
+
+    public Ghosts(World world, CollectorSettings settings) {
+        this.world = world;
+        Witness relay = new Witness() {
+            @Override
+            public void freeing(long ref, boolean locally) {
+                watcher.freeing(ref, locally);
+            }
+        };
+        Routes nowhere = new Routes(_ -> {
+            throw new AssertionError("a ghost sends nothing");
+        });
+        this.context = new ShardContext(new Stillness(), nowhere, settings, relay);
+    }
+
+    /** The watcher is told of each free once, when it is first applied. */
+    public void watch(Witness frees) {
+        watcher = frees;
+    }
+
+    /** Compares members with the ghost at every entry from now on, and not only at some. */
+    public void compareAlways() {
+        digestEvery = 1;
+    }
+
+    /** What a node's shards must tell. It can find them, except while they are being loaded. */
+    public Witness witnessOf(String node, IntFunction<@Nullable Shard> members) {
+        return new Witness() {
+            @Override
+            public void applying(int shard, long count, byte[] entry, int offset, int length) {
+                Ghost ghost = ghosts.computeIfAbsent(shard, id -> new Ghost(new Shard(new Bystander(id), context)));
+                int hash = Arrays.hashCode(Arrays.copyOfRange(entry, offset, offset + length));
+                if (count == ghost.entryHashes.size() + 1) {
+                    if (count % digestEvery == 0) ghost.digests.put(count, ghost.shard.digest());
+                    ghost.entryHashes.addInt(hash);
+                    entries++;
+                    ghost.shard.apply(new Reader().wrap(entry, offset, length));
+                } else if (count > ghost.entryHashes.size() || ghost.entryHashes.getInt((int) count - 1) != hash) {
+                    world.fail(
+                            "a committed entry was lost",
+                            node + " applies another entry " + count + " of shard " + shard);
+                }
+                Long digest = ghost.digests.get(count);
+                Shard member = digest == null ? null : members.apply(shard);
+                if (digest != null && member != null && !digest.equals(member.digest()))
+                    world.fail("members disagree", node + " differs before entry " + count + " of shard " + shard);
+            }
+
+            @Override
+            public void freeing(long ref, boolean locally) {
+                if (contains(ref)) world.fail("members disagree", "only " + node + " frees " + Refs.format(ref));
+            }
+        };
+    }
+
+    /** How many entries have been committed, in all shards. */
+    public long entries() {
+        return entries;
+    }
+
+    public @Nullable Shard shard(int id) {
+        Ghost ghost = ghosts.get(id);
+        return ghost == null ? null : ghost.shard;
+    }
+
+    public boolean contains(long ref) {
+        Shard shard = shard(Refs.shard(ref));
+        return shard != null && shard.contains(ref);
+    }
+
+    long[] edges(long ref) {
+        Shard shard = shard(Refs.shard(ref));
+        return shard == null ? new long[0] : shard.edges(ref);
+    }
+
+    public LongArrayList objects() {
+        LongArrayList all = new LongArrayList();
+        for (Ghost ghost : ghosts.values()) for (long ref : ghost.shard.objects()) all.addLong(ref);
+        return all;
+    }
+
+    public LongArrayList pins() {
+        LongArrayList all = new LongArrayList();
+        for (Ghost ghost : ghosts.values()) for (long ref : ghost.shard.pins()) all.addLong(ref);
+        return all;
+    }
+
+    @Override
+    public void close() {
+        for (Ghost ghost : ghosts.values()) ghost.shard.close();
+    }
+
+    /** A member that never leads. */
+    private record Bystander(int id) implements Group {
+        @Override
+        public boolean isLeading() {
+            return false;
+        }
+
+        @Override
+        public long term() {
+            return 0;
+        }
+
+        @Override
+        public int leaderNode() {
+            return 0;
+        }
+
+        @Override
+        public int epoch() {
+            return 0;
+        }
+
+        @Override
+        public boolean canPropose() {
+            return false;
+        }
+
+        @Override
+        public void propose(byte[] entry, int length) {
+            throw new AssertionError("only a leader proposes");
+        }
+
+        @Override
+        public void confirm(Runnable task) {
+            throw new AssertionError("only a leader is confirmed");
+        }
+    }
+
+    /** Applying an entry must depend on neither time nor luck. */
+    private static final class Stillness implements Loop {
+        @Override
+        public long nanoTime() {
+            return 0;
+        }
+
+        @Override
+        public void schedule(long delayNs, Runnable task) {
+            throw new AssertionError("a follower set a timer");
+        }
+
+        @Override
+        public RandomGenerator random() {
+            throw new AssertionError("a follower drew a random number");
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.driftwood.simulator.check;
+
+import io.driftwood.shard.Witness;
+import io.driftwood.simulator.world.World;
+import io.driftwood.wire.Refs;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Sees the whole cluster at one instant, and so knows what is reachable without any protocol. Messages in channels are
+ * edges, and migrations are pins and edges. A reference in a reply is checked when the reply arrives.
+ */
+public final class Oracle implements Witness {
+    private final World world;
+    private final Ghosts ghosts;
+    private final Holders holders;
+
+    /** Each reachable object, and what it was reached from: another object, or a holder. */
+    private Map<Long, Object> reached = Map.of();
+
+    private long reachedAtEntry = -1;
+    private IntConsumer onSweep = _ -> {};
+
+    public Oracle(World world, Ghosts ghosts, Holders holders) {
+        this.world = world;
+        this.ghosts = ghosts;
+        this.holders = holders;
+        ghosts.watch(this);
+    }
+
+    /** The listener is given the shard, whenever one commits part of a sweep. */
+    public void tapSweeps(IntConsumer listener) {
+        onSweep = listener;
+    }
+
+    @Override
+    public void freeing(long ref, boolean locally) {
+        if (reachedAtEntry != ghosts.entries()) {
+            reachedAtEntry = ghosts.entries();
+            reached = trace(new LongArrayList());
+            if (!locally) onSweep.accept(Refs.shard(ref));
+        }
+        String collection = locally ? "a local collection" : "a sweep";
+        if (world.logging()) world.log(collection + " frees " + Refs.format(ref));
+        world.count(locally ? "freed: by a local collection" : "freed: by a sweep");
+        if (reached.containsKey(ref)) world.fail(collection + " freed a live object", path(reached, ref));
+    }
+
+    /** The stored objects that neither the roots nor the exempt objects lead to. */
+    public LongArrayList garbage(LongArrayList exempt) {
+        Map<Long, Object> live = trace(exempt);
+        LongArrayList garbage = new LongArrayList();
+        ghosts.objects().forEachOrderedLong(ref -> {
+            if (!live.containsKey(ref)) garbage.addLong(ref);
+        });
+        return garbage;
+    }
+
+    /** The same while programs run. The library keeps a stock of blanks, which the workload's books cannot show. */
+    public LongArrayList garbageButBlanks(LongArrayList exempt) {
+        LongArrayList garbage = garbage(exempt);
+        garbage.removeIfLong(ref -> ghosts.edges(ref).length == 0);
+        return garbage;
+    }
+
+    private Map<Long, Object> trace(LongArrayList exempt) {
+        Map<Long, Object> from = new HashMap<>();
+        LongArrayList found = new LongArrayList();
+        holders.forEachHeld((holder, ref) -> visit(ref, holder, from, found));
+        ghosts.pins().forEachOrderedLong(ref -> visit(ref, "a pin", from, found));
+        follow(from, found);
+        for (int i = 0; i < found.size(); i++) {
+            if (!ghosts.contains(found.getLong(i)))
+                world.fail("a freed object is reachable", path(from, found.getLong(i)));
+        }
+        // Garbage may well point to what has been freed, so these are not checked.
+        found.clear();
+        exempt.forEachOrderedLong(ref -> visit(ref, "an exempt object", from, found));
+        follow(from, found);
+        return from;
+    }
+
+    private void follow(Map<Long, Object> from, LongArrayList found) {
+        for (int i = 0; i < found.size(); i++) {
+            Long holder = found.get(i);
+            for (long edge : ghosts.edges(holder)) visit(edge, holder, from, found);
+        }
+    }
+
+    private static void visit(long ref, Object holder, Map<Long, Object> from, LongArrayList found) {
+        if (ref != Refs.NULL && from.putIfAbsent(ref, holder) == null) found.addLong(ref);
+    }
+
+    private static String path(Map<Long, Object> from, long ref) {
+        StringBuilder path = new StringBuilder();
+        Object step = ref;
+        while (step instanceof Long object) {
+            path.insert(0, " -> " + Refs.format(object));
+            step = from.get(object);
+        }
+        return step + path.toString();
+    }
+}

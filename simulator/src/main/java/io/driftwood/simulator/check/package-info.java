@@ -1,0 +1,2 @@
+/** The judges: linearizability, the reachability oracle, and the promptness of collection. */
+package io.driftwood.simulator.check;

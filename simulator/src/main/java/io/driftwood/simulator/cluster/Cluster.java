@@ -1,0 +1,217 @@
+package io.driftwood.simulator.cluster;
+
+import io.driftwood.collector.Fence;
+import io.driftwood.directory.Directory;
+import io.driftwood.node.Node;
+import io.driftwood.platform.Link;
+import io.driftwood.replication.MemberStatus;
+import io.driftwood.simulator.check.Ghosts;
+import io.driftwood.simulator.world.Dice;
+import io.driftwood.simulator.world.Net;
+import io.driftwood.simulator.world.World;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.CycleStatus;
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The machines, and the latest that any member of the directory has applied. */
+public final class Cluster implements AutoCloseable {
+    private static final int SEEDS = 3;
+
+    final World world;
+    final Tuning tuning;
+    final Ghosts ghosts;
+    private final Net net;
+    private final Dice dice;
+    private final List<Machine> machines = new ArrayList<>();
+    private final Map<String, Machine> byAddress = new HashMap<>();
+    private ClusterMap map = ClusterMap.EMPTY;
+    private Fence expired = Fence.NONE;
+    private long fullCycles;
+    private long partialCycles;
+    private CycleListener listener = _ -> {};
+
+    /** Hears of each cycle as the directory first counts it. */
+    public interface CycleListener {
+        void completed(boolean full);
+    }
+
+    public Cluster(World world, Net net, Dice dice, Tuning tuning, Ghosts ghosts, int nodes) {
+        this.world = world;
+        this.net = net;
+        this.dice = dice;
+        this.tuning = tuning;
+        this.ghosts = ghosts;
+        for (int i = 0; i < nodes; i++) addMachine();
+    }
+
+    /** The node starts in a moment. */
+    public Machine addMachine() {
+        Machine machine = new Machine(this, net.addHost("n" + (machines.size() + 1), Link.Role.NODE), dice.split());
+        machines.add(machine);
+        byAddress.put(machine.host().address(), machine);
+        world.after(dice.below(10 * World.MS), machine::start);
+        return machine;
+    }
+
+    public List<String> seeds() {
+        return machines.stream()
+                .limit(SEEDS)
+                .map(machine -> machine.host().address())
+                .toList();
+    }
+
+    /** All but those that are gone for good. */
+    public List<Machine> machines() {
+        return machines.stream().filter(machine -> !machine.isGone()).toList();
+    }
+
+    public Tuning tuning() {
+        return tuning;
+    }
+
+    void observe(Node node) {
+        if (node.map().version() > map.version()) map = node.map();
+        Directory directory = node.directory();
+        if (directory == null) return;
+        Fence programs = directory.programs();
+        if (isNews(programs)) {
+            expired = expired.and(programs);
+            if (world.logging()) world.log("the live programs are " + Arrays.toString(expired.live()));
+        }
+        if (directory.cycles().full() > fullCycles) {
+            fullCycles = directory.cycles().full();
+            completed(true);
+        }
+        if (directory.cycles().partial() > partialCycles) {
+            partialCycles = directory.cycles().partial();
+            completed(false);
+        }
+    }
+
+    private boolean isNews(Fence programs) {
+        if (programs.highest() != expired.highest()) return programs.highest() > expired.highest();
+        return programs.live().length < expired.live().length;
+    }
+
+    private void completed(boolean full) {
+        world.log(full ? "a full cycle is complete" : "a partial cycle is complete");
+        world.count(full ? "cycles: full" : "cycles: partial");
+        listener.completed(full);
+    }
+
+    public void onCycle(CycleListener next) {
+        listener = next;
+    }
+
+    public long fullCycles() {
+        return fullCycles;
+    }
+
+    public boolean hasExpired(int program) {
+        return expired.excludes(program);
+    }
+
+    public int[] livePrograms() {
+        return expired.live();
+    }
+
+    public ClusterMap map() {
+        return map;
+    }
+
+    public int[] openShards() {
+        return map.shards().stream()
+                .filter(ClusterMap.ShardEntry::open)
+                .mapToInt(ClusterMap.ShardEntry::id)
+                .toArray();
+    }
+
+    /** Of those that believe they lead the group, the one with the highest term. */
+    public @Nullable Machine leaderOf(int group) {
+        Machine leader = null;
+        for (Machine machine : machines) {
+            if (machine.termLeading(group) > (leader == null ? -1 : leader.termLeading(group))) leader = machine;
+        }
+        return leader;
+    }
+
+    public @Nullable CycleStatus cycle() {
+        Machine coordinator = leaderOf(Refs.DIRECTORY);
+        Node node = coordinator == null ? null : coordinator.node();
+        return node == null ? null : node.cycle();
+    }
+
+    /** The machines that should have a member of the group. */
+    public List<Machine> membersOf(int group) {
+        int[] nodes = group == Refs.DIRECTORY
+                ? map.directory()
+                : map.shards().stream()
+                        .filter(shard -> shard.id() == group)
+                        .flatMapToInt(shard -> IntStream.of(shard.nodes()))
+                        .toArray();
+        return map.nodes().stream()
+                .filter(node -> IntStream.of(nodes).anyMatch(id -> id == node.id()))
+                .map(node -> byAddress.get(node.address()))
+                .toList();
+    }
+
+    /** Whether every group has all its members, running and caught up, so that any one disk could be lost. */
+    public boolean isRepaired() {
+        return map.rootShard() != 0 && groups().allMatch(this::isRepaired);
+    }
+
+    private IntStream groups() {
+        return IntStream.concat(
+                IntStream.of(Refs.DIRECTORY),
+                map.shards().stream().filter(shard -> shard.nodes().length > 0).mapToInt(ClusterMap.ShardEntry::id));
+    }
+
+    private boolean isRepaired(int group) {
+        boolean settled = false;
+        for (Machine machine : membersOf(group)) {
+            MemberStatus member = machine.member(group);
+            if (member == null || !member.caughtUp()) return false;
+            settled |= member.settled();
+        }
+        return settled;
+    }
+
+    /** How things stand, for the account of a run that is stuck. */
+    public String describe() {
+        StringBuilder text = new StringBuilder();
+        groups().forEach(group -> {
+            text.append("\n  group ").append(group).append(" should be on ").append(membersOf(group));
+            for (Machine machine : machines) {
+                MemberStatus member = machine.member(group);
+                if (member != null)
+                    text.append("\n    ").append(machine).append(' ').append(member);
+            }
+        });
+        for (Machine machine : machines) {
+            Node node = machine.node();
+            text.append("\n  ").append(machine).append(' ').append(node == null ? "is down" : node.health());
+        }
+        CycleStatus cycle = cycle();
+        if (cycle == null) return text + "\n  there is no coordinator";
+        return text
+                + "\n  cycle %d has been in %s for %d ms, and waits for shards %s and programs %s"
+                        .formatted(
+                                cycle.cycle(),
+                                cycle.phase(),
+                                cycle.phaseMs(),
+                                Arrays.toString(cycle.waitingForShards()),
+                                Arrays.toString(cycle.waitingForPrograms()));
+    }
+
+    @Override
+    public void close() {
+        for (Machine machine : machines) machine.destroy();
+    }
+}

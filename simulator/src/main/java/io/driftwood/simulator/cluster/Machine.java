@@ -1,0 +1,136 @@
+package io.driftwood.simulator.cluster;
+
+import io.driftwood.node.Node;
+import io.driftwood.node.NodeSettings;
+import io.driftwood.replication.Group;
+import io.driftwood.replication.MemberStatus;
+import io.driftwood.shard.Shard;
+import io.driftwood.simulator.disk.SimulatedDisk;
+import io.driftwood.simulator.world.Dice;
+import io.driftwood.simulator.world.Host;
+import io.driftwood.simulator.world.SimulatedProcess;
+import org.jspecify.annotations.Nullable;
+
+/** A host with a disk, on which a node runs, dies and runs again. */
+public final class Machine {
+    private final Cluster cluster;
+    private final Host host;
+    private final Dice dice;
+    private SimulatedDisk disk;
+    private @Nullable SimulatedProcess process;
+    private @Nullable Node node;
+    private boolean gone;
+
+    Machine(Cluster cluster, Host host, Dice dice) {
+        this.cluster = cluster;
+        this.host = host;
+        this.dice = dice;
+        this.disk = new SimulatedDisk(dice.split());
+    }
+
+    /** Does nothing if the node is running, or gone for good. */
+    public void start() {
+        if (node != null || gone) return;
+        cluster.world.log(this + " starts");
+        Tuning tuning = cluster.tuning;
+        var settings = new NodeSettings(
+                host.address(),
+                host.toString(),
+                cluster.seeds(),
+                tuning.memoryLimitBytes(),
+                tuning.directory(),
+                tuning.collector(),
+                tuning.replication(),
+                tuning.storage());
+        SimulatedProcess loop = host.start(dice);
+        process = loop;
+        slowDown(1, 1);
+        Node started = new Node(
+                settings,
+                loop,
+                loop,
+                disk.mount(loop),
+                io.driftwood.node.Host.NONE,
+                cluster.ghosts.witnessOf(toString(), this::shard));
+        node = started;
+        loop.begin(started, () -> cluster.observe(started));
+        started.start();
+    }
+
+    /** @param powerLost whether peers meet silence, rather than closed connections */
+    public void crash(boolean powerLost) {
+        if (node == null || process == null) return;
+        process.kill(powerLost);
+        disk.crash();
+        node.close();
+        node = null;
+        process = null;
+    }
+
+    /** Lets the node hand over what it leads, and ends it when it says so. */
+    public void stop(Runnable stopped) {
+        Node stopping = node;
+        if (stopping == null || process == null) return;
+        process.run(() -> stopping.stopGracefully(() -> cluster.world.after(0, () -> {
+            if (node != stopping) return;
+            crash(false);
+            stopped.run();
+        })));
+    }
+
+    public void destroy() {
+        crash(true);
+        gone = true;
+    }
+
+    /** Multiplies the usual times of turns and of the disk. */
+    public void slowDown(int turns, int diskOperations) {
+        if (process != null) process.turnNs(turns * cluster.tuning.turnNs());
+        long diskNs = diskOperations * cluster.tuning.diskNs();
+        disk.setLatencyNs(diskNs / 4, diskNs);
+    }
+
+    public SimulatedDisk disk() {
+        return disk;
+    }
+
+    /** Only while the node is down. */
+    public void replaceDisk(SimulatedDisk other) {
+        disk = other;
+    }
+
+    public Host host() {
+        return host;
+    }
+
+    public @Nullable SimulatedProcess process() {
+        return process;
+    }
+
+    public @Nullable Node node() {
+        return node;
+    }
+
+    public boolean isGone() {
+        return gone;
+    }
+
+    public @Nullable Shard shard(int id) {
+        return node == null ? null : node.shard(id);
+    }
+
+    public @Nullable MemberStatus member(int group) {
+        return node == null ? null : node.member(group);
+    }
+
+    /** The term in which it believes that it leads the group, or -1. */
+    long termLeading(int id) {
+        Group group = node == null ? null : node.group(id);
+        return group != null && group.isLeading() ? group.term() : -1;
+    }
+
+    @Override
+    public String toString() {
+        return host.toString();
+    }
+}

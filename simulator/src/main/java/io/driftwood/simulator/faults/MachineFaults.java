@@ -1,0 +1,177 @@
+package io.driftwood.simulator.faults;
+
+import static io.driftwood.simulator.world.World.MS;
+import static io.driftwood.simulator.world.World.SECOND;
+
+import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.cluster.Console;
+import io.driftwood.simulator.cluster.Machine;
+import io.driftwood.simulator.disk.SimulatedDisk;
+import io.driftwood.simulator.world.Dice;
+import io.driftwood.simulator.world.SimulatedProcess;
+import io.driftwood.simulator.world.World;
+import io.driftwood.wire.Verb;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Crashes, and what happens to disks. They stay within what the cluster promises to survive by itself (R4): one lost,
+ * old or corrupt disk at a time, and no crash while a node that is gone for good has yet to be replaced.
+ */
+final class MachineFaults {
+    private static final int MAX_MACHINES = 7;
+
+    private final World world;
+    private final Dice dice;
+    private final Cluster cluster;
+    private final Console console;
+    private final Wounds wounds;
+    private final Map<Machine, SimulatedDisk> oldDisks = new HashMap<>();
+    private boolean awaitsReplacement;
+
+    /** Its node is running, and may not have noticed. */
+    private @Nullable Machine rotting;
+
+    private int stopping;
+    private int added;
+
+    MachineFaults(World world, Dice dice, Cluster cluster, Console console, Wounds wounds) {
+        this.world = world;
+        this.dice = dice;
+        this.cluster = cluster;
+        this.console = console;
+        this.wounds = wounds;
+    }
+
+    private boolean mayCrash(Machine victim) {
+        if (awaitsReplacement && cluster.isRepaired()) awaitsReplacement = false;
+        return !awaitsReplacement && victim.node() != null;
+    }
+
+    private boolean mayLoseDisk(Machine victim) {
+        return mayCrash(victim) && rotting == null && cluster.isRepaired();
+    }
+
+    boolean crash(Machine victim, long durationNs) {
+        if (!mayCrash(victim)) return false;
+        takeDown(victim, "crashes", durationNs);
+        return true;
+    }
+
+    private void takeDown(Machine victim, String how, long durationNs) {
+        victim.crash(dice.chance(50));
+        wounds.add(victim + " " + how, durationNs, victim::start);
+    }
+
+    boolean restart(Machine victim, long durationNs) {
+        if (!mayCrash(victim)) return false;
+        stopping++;
+        var node = victim.node();
+        victim.stop(() -> {});
+        wounds.add(victim + " is stopped", durationNs, () -> {
+            stopping--;
+            if (victim.node() == node) victim.crash(false);
+            victim.start();
+        });
+        return true;
+    }
+
+    boolean powerCut(Machine any, long durationNs) {
+        if (!mayCrash(any)) return false;
+        for (Machine machine : cluster.machines()) {
+            machine.crash(true);
+            wounds.add(machine + " has no power", dice.below(durationNs), machine::start);
+        }
+        return true;
+    }
+
+    boolean emptyDisk(Machine victim, long durationNs) {
+        if (!mayLoseDisk(victim)) return false;
+        takeDown(victim, "crashes and loses its disk", durationNs);
+        victim.disk().wipe();
+        return true;
+    }
+
+    /** The first blow only takes the copy that a later one goes back to. */
+    boolean oldDisk(Machine victim, long durationNs) {
+        if (!oldDisks.containsKey(victim) || !mayLoseDisk(victim)) {
+            for (Machine machine : cluster.machines())
+                oldDisks.computeIfAbsent(machine, _ -> machine.disk().copy());
+            return false;
+        }
+        takeDown(victim, "crashes and goes back to an old disk", durationNs);
+        victim.replaceDisk(oldDisks.remove(victim));
+        return true;
+    }
+
+    boolean corrupt(Machine victim, long durationNs) {
+        if (!mayLoseDisk(victim)) return false;
+        for (int bits = dice.oneOf(1, 1, 5); bits > 0; bits--) victim.disk().rot();
+        rotting = victim;
+        wounds.add(victim + " runs on a corrupt disk", dice.chance(50) ? 0 : durationNs, () -> {
+            rotting = null;
+            takeDown(victim, "crashes", dice.below(300 * MS));
+        });
+        return true;
+    }
+
+    boolean spoilDisk(Machine victim, boolean full, long durationNs) {
+        SimulatedDisk disk = victim.disk();
+        if (full) disk.setFull(true);
+        else disk.setFailing(true);
+        wounds.add(victim + (full ? " has a full disk" : " cannot write"), durationNs, () -> {
+            if (full) disk.setFull(false);
+            else disk.setFailing(false);
+        });
+        return true;
+    }
+
+    boolean destroy(Machine victim) {
+        boolean isReplacedInTime = cluster.tuning().directory().graceNs() <= 5 * SECOND;
+        // Three seeds are all that a new node or program knows, so one of them has to stay.
+        boolean isLastSeed = cluster.machines().stream()
+                .noneMatch(other ->
+                        other != victim && cluster.seeds().contains(other.host().address()));
+        if (!isReplacedInTime || isLastSeed || stopping > 0 || added >= 2 || !mayLoseDisk(victim)) return false;
+        if (cluster.machines().stream().anyMatch(machine -> machine.node() == null)) return false;
+        world.log("FAULT: " + victim + " is gone for good");
+        victim.destroy();
+        awaitsReplacement = true;
+        if (cluster.machines().size() < 3 || dice.chance(30)) join();
+        return true;
+    }
+
+    boolean join() {
+        if (added >= 2 || cluster.machines().size() >= MAX_MACHINES) return false;
+        added++;
+        world.log("FAULT: " + cluster.addMachine() + " joins");
+        return true;
+    }
+
+    boolean drain(Machine victim, long durationNs) {
+        if (cluster.machines().size() < 4) return false;
+        String address = victim.host().address();
+        console.ask(Verb.DRAIN, address);
+        wounds.add(victim + " is drained", durationNs, () -> console.ask(Verb.UNDRAIN, address));
+        return true;
+    }
+
+    boolean pause(String who, @Nullable SimulatedProcess process, long durationNs) {
+        if (process == null || process.isPaused()) return false;
+        process.pause();
+        wounds.add(who + " is paused", durationNs, process::resume);
+        return true;
+    }
+
+    boolean slow(Machine victim, long durationNs) {
+        int turns = dice.oneOf(1, 10, 40);
+        int disk = dice.oneOf(1, 10, 60);
+        victim.slowDown(turns, disk);
+        wounds.add(
+                victim + " has turns " + turns + " and a disk " + disk + " times as slow",
+                durationNs,
+                () -> victim.slowDown(1, 1));
+        return true;
+    }
+}

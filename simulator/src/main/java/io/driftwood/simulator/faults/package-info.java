@@ -1,0 +1,2 @@
+/** Everything that goes wrong in a run, and when. */
+package io.driftwood.simulator.faults;

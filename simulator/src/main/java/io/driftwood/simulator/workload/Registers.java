@@ -1,0 +1,117 @@
+package io.driftwood.simulator.workload;
+
+import io.driftwood.client.AsyncScope;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Ref;
+import io.driftwood.simulator.check.History;
+import io.driftwood.simulator.check.History.Kind;
+import io.driftwood.simulator.world.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A few numbers that every program fights over while they migrate. No two writes or additions use the same value, so
+ * one that runs twice, or after being refused, leaves a history that no order explains.
+ */
+final class Registers {
+    /** The search for an order is exponential in the calls that overlap. */
+    private static final int MAX_UNANSWERED = 6;
+
+    private static final List<Kind> KINDS =
+            List.of(Kind.GET, Kind.GET, Kind.GET, Kind.SET, Kind.SWAP, Kind.COMPARE_AND_SET, Kind.ADD, Kind.ADD);
+
+    private final World world;
+    private final Fixtures fixtures;
+    private final int migratePercent;
+    private final List<Register> registers = List.of(new Register("register 1"), new Register("register 2"));
+
+    private static final class Register {
+        final String root;
+        final History history = new History();
+        long latest;
+        int unanswered;
+        boolean audited;
+
+        Register(String root) {
+            this.root = root;
+        }
+    }
+
+    Registers(World world, Fixtures fixtures, int migratePercent) {
+        this.world = world;
+        this.fixtures = fixtures;
+        this.migratePercent = migratePercent;
+    }
+
+    void play(Program program) {
+        Register register = program.dice.pick(registers);
+        Ref ref = find(program, register);
+        if (ref == null) return;
+        if (program.dice.chance(migratePercent)) {
+            program.start(
+                    new Call<>("migrate a register", scope -> scope.async().migrate(ref, program.somewhere()), ref));
+        } else {
+            call(
+                    program,
+                    register,
+                    ref,
+                    register.unanswered < MAX_UNANSWERED ? program.dice.pick(KINDS) : Kind.GET,
+                    () -> {});
+        }
+    }
+
+    private @Nullable Ref find(Program program, Register register) {
+        return fixtures.find(
+                program,
+                register.root,
+                scope -> scope.async().allocate(program.somewhere(), Draft.of().longs(0)));
+    }
+
+    private void call(Program program, Register register, Ref ref, Kind kind, Runnable done) {
+        long expected = register.latest;
+        long value = program.dice.nextInt(1, 1_000_000_000);
+        History.Call entry = register.history.begin(program.toString(), kind, expected, value);
+        int writes = kind == Kind.GET ? 0 : 1;
+        register.unanswered += writes;
+        program.start(new Call<>("register " + kind, scope -> send(scope.async(), ref, kind, expected, value), ref)
+                .whenDone(old -> {
+                    entry.answered(kind == Kind.SET ? 0 : old);
+                    register.unanswered -= writes;
+                    register.latest = kind == Kind.SET || kind == Kind.SWAP ? value : old;
+                    done.run();
+                })
+                .whenRefused(_ -> {
+                    entry.refused();
+                    register.unanswered -= writes;
+                }));
+    }
+
+    private static CompletableFuture<Long> send(AsyncScope heap, Ref ref, Kind kind, long expected, long value) {
+        return switch (kind) {
+            case GET -> heap.getLong(ref, 0);
+            case SET -> heap.setLong(ref, 0, value).thenApply(_ -> 0L);
+            case SWAP -> heap.swapLong(ref, 0, value);
+            case COMPARE_AND_SET -> heap.compareAndExchangeLong(ref, 0, expected, value);
+            case ADD -> heap.getAndAdd(ref, 0, value);
+        };
+    }
+
+    /** Takes a step towards a last read of each, which shows any write that was lost. True if all are done. */
+    boolean audit(Program auditor) {
+        for (Register register : registers) {
+            if (register.audited || register.history.size() == 0) continue;
+            Ref ref = find(auditor, register);
+            if (ref != null) call(auditor, register, ref, Kind.GET, () -> register.audited = true);
+            return false;
+        }
+        return true;
+    }
+
+    void check() {
+        for (Register register : registers) {
+            if (!register.history.isLinearizable())
+                world.fail("a register is not linearizable", register.root + register.history.whereItFails());
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.driftwood.simulator.world;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Reader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a connection. It is harsher than TCP: a frame on an outgoing link reaches whichever process has the
+ * address when it arrives, even one that was born after the frame was sent.
+ */
+final class SimulatedLink implements Link {
+    private static final long CONNECT_TIMEOUT_NS = World.SECOND;
+
+    final SimulatedProcess owner;
+    final Host peer;
+
+    /** When the latest frame that kept its place in line arrives. */
+    long lastArrivalNs;
+
+    private final boolean outgoing;
+    private final List<byte[]> queue = new ArrayList<>();
+    private @Nullable SimulatedLink otherEnd;
+    private int queuedBytes;
+    private boolean connected;
+    private boolean connecting;
+
+    private SimulatedLink(SimulatedProcess owner, Host peer, @Nullable SimulatedLink caller) {
+        this.owner = owner;
+        this.peer = peer;
+        this.otherEnd = caller;
+        this.outgoing = caller == null;
+        this.connected = !outgoing;
+    }
+
+    static SimulatedLink outgoing(SimulatedProcess owner, Host peer) {
+        return new SimulatedLink(owner, peer, null);
+    }
+
+    @Override
+    public Role role() {
+        return peer.role;
+    }
+
+    @Override
+    public boolean send(byte[] frame, int offset, int length) {
+        if (length > MAX_FRAME_BYTES) throw new AssertionError("a frame is too long");
+        if (!isConnected() && !outgoing) return false;
+        if (queue.isEmpty()) owner.flushLater(this);
+        queue.add(Arrays.copyOfRange(frame, offset, offset + length));
+        queuedBytes += length;
+        return true;
+    }
+
+    @Override
+    public boolean isConnected() {
+        if (outgoing && !connected && !connecting) {
+            connecting = true;
+            peer.net.world.after(peer.net.roundTripNs(), this::connect);
+        }
+        return connected;
+    }
+
+    @Override
+    public int queuedBytes() {
+        return queuedBytes;
+    }
+
+    void flush() {
+        peer.net.transmit(this, queue);
+        queue.clear();
+        queuedBytes = 0;
+    }
+
+    private void connect() {
+        if (!connecting || !owner.isAlive()) return;
+        Net net = peer.net;
+        SimulatedProcess listener = peer.process;
+        boolean reached = net.reaches(owner.host, peer) && net.reaches(peer, owner.host);
+        if (reached && listener != null && !listener.isPaused()) {
+            accept(listener);
+            return;
+        }
+        boolean refused = reached && listener == null && peer.refuses;
+        net.world.after(refused ? 20 * World.MS : net.dice.below(CONNECT_TIMEOUT_NS), () -> {
+            if (!connecting) return;
+            connecting = false;
+            tellOwner();
+        });
+    }
+
+    private SimulatedLink accept(SimulatedProcess listener) {
+        SimulatedLink back = otherEnd;
+        if (back == null || back.owner != listener || !back.connected) {
+            back = new SimulatedLink(listener, owner.host, this);
+            otherEnd = back;
+            listener.callers.add(this);
+            owner.host.traffic().connections++;
+            peer.traffic().connections++;
+        }
+        connected = true;
+        connecting = false;
+        return back;
+    }
+
+    /** Breaks an outgoing link's connection, and tells both ends. */
+    void reset() {
+        SimulatedLink back = otherEnd;
+        if (back == null || !connected) return;
+        connected = false;
+        back.connected = false;
+        back.owner.callers.remove(this);
+        peer.net.world.after(peer.net.roundTripNs(), () -> {
+            tellOwner();
+            back.tellOwner();
+        });
+    }
+
+    private void tellOwner() {
+        owner.run(() -> owner.actor().disconnected(this));
+    }
+
+    /** Hands a frame that was sent on this link to the far end, if anyone is there. */
+    void deliver(byte[] frame) {
+        SimulatedProcess listener = peer.process;
+        SimulatedLink end = !outgoing ? otherEnd : listener == null ? null : accept(listener);
+        if (end != null) end.owner.run(() -> end.owner.actor().receive(end, Reader.of(frame)));
+    }
+
+    @Override
+    public String toString() {
+        return owner.host + " -> " + peer;
+    }
+}

@@ -1,0 +1,156 @@
+package io.driftwood.simulator.world;
+
+import io.driftwood.platform.Actor;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.Network;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a node or a program: its loop and its links. A turn takes time, so events fall into batches. */
+public final class SimulatedProcess implements Loop, Network {
+    final Host host;
+
+    /** The links that others have connected to this process, to be told when it dies. */
+    final List<SimulatedLink> callers = new ArrayList<>();
+
+    private final World world;
+    private final Dice dice;
+    private final Dice luck;
+    private final long clockOriginNs;
+    private final Map<String, SimulatedLink> links = new HashMap<>();
+    private final List<SimulatedLink> unflushed = new ArrayList<>();
+    private final List<Runnable> heldUp = new ArrayList<>();
+    private final Runnable endTurn = this::endTurn;
+    private Runnable afterTurn = () -> {};
+    private @Nullable Actor actor;
+    private boolean alive = true;
+    private boolean paused;
+    private boolean inTurn;
+    private long turnNs = 50 * World.US;
+
+    SimulatedProcess(Host host, Dice dice) {
+        this.host = host;
+        this.world = host.net.world;
+        this.dice = dice.split();
+        this.luck = dice.split();
+        // No two clocks agree, and half of them are negative.
+        this.clockOriginNs = dice.nextLong() >> 8;
+    }
+
+    /** @param afterTurn lets a checker look at the actor after each of its turns */
+    public void begin(Actor actor, Runnable afterTurn) {
+        this.actor = actor;
+        this.afterTurn = afterTurn;
+        wake();
+    }
+
+    @Override
+    public long nanoTime() {
+        return clockOriginNs + world.nowNs();
+    }
+
+    @Override
+    public void schedule(long delayNs, Runnable task) {
+        world.after(delayNs, () -> run(task));
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return luck;
+    }
+
+    @Override
+    public Link link(String address) {
+        return links.computeIfAbsent(address, to -> SimulatedLink.outgoing(this, host.net.host(to)));
+    }
+
+    /** Runs the task as part of a turn: now, or when a pause ends, or never if the process has died. */
+    public void run(Runnable task) {
+        if (!alive) return;
+        if (paused) {
+            heldUp.add(task);
+            return;
+        }
+        task.run();
+        beginTurn();
+    }
+
+    /** Asks for a turn. */
+    public void wake() {
+        run(() -> {});
+    }
+
+    private void beginTurn() {
+        if (inTurn) return;
+        inTurn = true;
+        world.after(1 + dice.below(turnNs), endTurn);
+    }
+
+    private void endTurn() {
+        if (!alive) return;
+        if (paused) {
+            heldUp.add(() -> inTurn = false);
+            return;
+        }
+        inTurn = false;
+        boolean more = actor().endTurn();
+        for (SimulatedLink link : unflushed) link.flush();
+        unflushed.clear();
+        if (more) beginTurn();
+        afterTurn.run();
+    }
+
+    void flushLater(SimulatedLink link) {
+        unflushed.add(link);
+    }
+
+    Actor actor() {
+        return Objects.requireNonNull(actor);
+    }
+
+    /** The most that a turn takes. With small slices, long turns make marking and checkpoints slow. */
+    public void turnNs(long most) {
+        turnNs = most;
+    }
+
+    public void pause() {
+        paused = true;
+    }
+
+    public void resume() {
+        paused = false;
+        List<Runnable> tasks = List.copyOf(heldUp);
+        heldUp.clear();
+        tasks.forEach(this::run);
+    }
+
+    /** @param silently as when the power fails, so that no peer is told */
+    public void kill(boolean silently) {
+        if (!alive) return;
+        alive = false;
+        host.process = null;
+        host.refuses = !silently;
+        if (silently) return;
+        resetConnections();
+    }
+
+    /** Breaks every connection to and from this process. Those who opened them will connect again. */
+    public void resetConnections() {
+        List.copyOf(callers).forEach(SimulatedLink::reset);
+        links.keySet().stream().sorted().map(links::get).toList().forEach(SimulatedLink::reset);
+    }
+
+    public boolean isAlive() {
+        return alive;
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+}

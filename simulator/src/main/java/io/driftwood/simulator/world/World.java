@@ -1,0 +1,129 @@
+package io.driftwood.simulator.world;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run's clock and queue of events, and the account of what happened in it. */
+public final class World {
+    public static final long US = 1_000;
+    public static final long MS = 1_000_000;
+    public static final long SECOND = 1_000_000_000;
+
+    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final Map<String, Long> counts = new HashMap<>();
+    private final @Nullable Consumer<String> account;
+    private long maxEvents = 5_000_000;
+    private long nowNs;
+    private long scheduled;
+    private long hash;
+    private @Nullable Violation violation;
+
+    private record Event(long atNs, long order, Runnable task) implements Comparable<Event> {
+        @Override
+        public int compareTo(Event other) {
+            return atNs != other.atNs ? Long.compare(atNs, other.atNs) : Long.compare(order, other.order);
+        }
+    }
+
+    /** @param account takes each line of the account, or null to keep none */
+    public World(@Nullable Consumer<String> account) {
+        this.account = account;
+    }
+
+    public long nowNs() {
+        return nowNs;
+    }
+
+    public void after(long delayNs, Runnable task) {
+        events.add(new Event(nowNs + Math.max(0, delayNs), scheduled++, task));
+    }
+
+    /** Runs until the goal is met, the time is up or something is violated. Returns whether the goal was met. */
+    public boolean runUntil(BooleanSupplier goal, long limitNs) {
+        long endNs = nowNs + limitNs;
+        while (violation == null && !goal.getAsBoolean()) {
+            Event next = events.peek();
+            if (next == null || next.atNs > endNs) {
+                nowNs = endNs;
+                return false;
+            }
+            events.remove();
+            nowNs = next.atNs;
+            try {
+                next.task.run();
+            } catch (RuntimeException | Error crash) {
+                crashed(crash);
+            }
+            if (scheduled > maxEvents) fail("the run spins", "over " + maxEvents + " events");
+        }
+        return violation == null;
+    }
+
+    public void runFor(long durationNs) {
+        runUntil(() -> false, durationNs);
+    }
+
+    public void allowEvents(long most) {
+        maxEvents = most;
+    }
+
+    public long events() {
+        return scheduled;
+    }
+
+    /** Ends the run after this event. It does not throw, because production code in between might catch that. */
+    public void fail(String kind, String detail) {
+        if (violation != null) return;
+        violation = new Violation(kind, detail, nowNs, null);
+        log("VIOLATION: " + kind + ": " + detail);
+    }
+
+    public void crashed(Throwable crash) {
+        if (violation != null) return;
+        Throwable cause = crash;
+        while (cause.getCause() != null) cause = cause.getCause();
+        String message = String.valueOf(cause.getMessage()).replaceAll("-?\\d+", "N");
+        violation = new Violation(cause.getClass().getSimpleName() + ": " + message, crash.toString(), nowNs, crash);
+        log("VIOLATION: " + crash);
+    }
+
+    public @Nullable Violation violation() {
+        return violation;
+    }
+
+    /** Whether an account is kept. Ask first where building the line would cost. */
+    public boolean logging() {
+        return account != null;
+    }
+
+    public void log(String line) {
+        if (account != null) account.accept(String.format(Locale.ROOT, "%10.3f ms  %s", nowNs / 1e6, line));
+    }
+
+    /** Folds something that happened into the run's hash, which the same seed must always reproduce. */
+    public void mix(long value) {
+        hash = Long.rotateLeft((hash ^ value ^ nowNs) * 0x9E3779B97F4A7C15L, 29);
+    }
+
+    public long hash() {
+        return hash;
+    }
+
+    /** Counts an event, so that those which never happen show. */
+    public void count(String event) {
+        count(event, 1);
+    }
+
+    public void count(String event, long times) {
+        counts.merge(event, times, Long::sum);
+    }
+
+    public Map<String, Long> counts() {
+        return counts;
+    }
+}
