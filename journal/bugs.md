@@ -45,3 +45,14 @@ Torture found 207 forwarders behind 12 objects that migrated often, and calls re
 The fault was in the design. A copy could move on before its own move had shortened the way from home; the second
 move's compare-and-set then came first and failed, and after that every later one did. The model had the same race, but
 counted forwarders as reachable and so saw nothing wrong. A copy now cannot move while it is still pinned.
+## A level-up went on from an old log after a member had been replaced
+
+Acknowledged writes were lost, with only one bad disk. Found by `RandomFaultsTest` (seed 30530, one of 25,000). Of the
+three members in a laggard's roster, one came back with an old disk and one had been replaced and had deleted its copy,
+so none knew of the member that had the writes. A member that deletes its copy now keeps a tombstone that says what was
+committed and where ([restart-safety.md](restart-safety.md)).
+
+## A group with no majority could fill its nodes' disks
+
+Found by reading. Its last entries can't be committed, so no checkpoint covers them, and they kept the shared log from
+being trimmed while other groups wrote on. They are now written again at the head of the log (`GroupLog.repeat`).

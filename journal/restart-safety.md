@@ -49,14 +49,22 @@ same instant, with the logs that they reported. Every committed entry was on two
 all were asked. So the latest log has it. A grant is a vote, so a term has one claimant; and an identity that has
 granted a later claim refuses the earlier leader.
 
-Each detail below answers a way to lose data. They were found by argument, and then planted to see a test fail.
+Each detail below answers a way to lose data. All but the tombstone were found by argument, and then planted to
+see a test fail.
 
 | detail | without it | caught by |
 |---|---|---|
 | wait for all, not a majority | the only good copy is the absent one | 45 of 300 seeds, and five scripts |
 | ask the nodes of every roster that may be uncommitted | a stale leader's roster excuses the node that has the latest entries | a script; no seed |
-| an empty member's placement is asked too | two members that were replaced long ago revive the group with a third that has deleted its copy | a script; no seed |
+| a member that deletes its copy keeps a tombstone | see below | 1 of 25,000 seeds, and now a script |
 | ask learners too | one may have been promoted, in an entry that only it and the lost disk have | not planted |
+
+**Deleting is forgetting too.** The argument first missed that. A member lags in a roster {A, B, C}; the group replaces
+C with D, and C deletes its copy; then A returns with an old disk. A, B and C all report, one disk is lost, and none of
+them has heard of D. The first defence was to ask the nodes of C's placement as well. But a placement is a wish, and
+can move on again: seed 30530 lost 380 writes that way. Now C keeps a *tombstone* of about a hundred bytes: what its
+last leader had committed, and the roster then. No level-up starts from a log that is behind a tombstone. The placement
+is still asked, in case the tombstone's disk has been lost since.
 
 Two first drafts were wrong. In one, a member promised itself to whichever survey had asked last; two surveys that
 crossed could then both succeed. Terms order them. In the other, the new roster was written first and an election came

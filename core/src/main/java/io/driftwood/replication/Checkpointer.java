@@ -1,8 +1,12 @@
 package io.driftwood.replication;
 
 import io.driftwood.storage.CheckpointWriter;
+import io.driftwood.storage.EntryCallback;
 import io.driftwood.storage.StoredCheckpoint;
+import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one member's log bounded: writes checkpoints between turns, and lets go of the entries that they cover. */
@@ -13,10 +17,13 @@ final class Checkpointer {
     /** With this much copied on write and waiting in memory, a checkpoint is no longer throttled. */
     private static final int HURRY_BYTES = 4 << 20;
 
+    private static final int MAX_REPEAT_BYTES = 32 << 20;
+
     private final Context context;
     private final Ledger log;
     private @Nullable CheckpointWriter writer;
     private StateMachine.@Nullable Checkpoint source;
+    private @Nullable Repeat repeating;
     private long retryAtNs;
 
     /** From 1 to 1.25, so that the members of a group do not all slow down at once. */
@@ -52,10 +59,45 @@ final class Checkpointer {
             source = machine.beginCheckpoint();
             spread = context.random().nextDouble(1, 1.25);
         }
+        if (squeezed && appliedIndex == from && log.baseIndex() == from) repeatUncommitted();
         // Some log is kept behind the checkpoint, so that a member that was away briefly needs no whole copy.
         long spare = squeezed ? from : keeping(thresholdBytes / 2, maxEntries / 2);
         long forFollowers = Math.max(wantedIndex, keeping(3 * thresholdBytes, 2 * maxEntries));
         log.release(Math.min(from, Math.min(spare, forFollowers)));
+    }
+
+    /**
+     * A group with no majority can't commit its last few entries, so no checkpoint covers them. Left where they are,
+     * they would keep all that the node's other groups have logged since, until the disk was full.
+     */
+    private void repeatUncommitted() {
+        if (repeating != null
+                || log.lastIndex() == log.baseIndex()
+                || !context.storage().hasRoom()) return;
+        if (log.bytes(log.baseIndex(), log.lastIndex()) > MAX_REPEAT_BYTES) return;
+        repeating = new Repeat();
+        for (long index = log.baseIndex() + 1; index <= log.lastIndex(); index++) log.read(index, repeating);
+    }
+
+    private final class Repeat implements EntryCallback {
+        private final long from = log.baseIndex();
+        private final long to = log.lastIndex();
+        private final int lastTerm = log.lastTerm();
+        private final List<byte[]> contents = new ArrayList<>();
+
+        @Override
+        public void read(Reader entry) {
+            contents.add(entry.rest());
+            if (repeating != this || contents.size() < to - from) return;
+            repeating = null;
+            if (log.checkpointIndex() == from && log.lastIndex() == to && log.lastTerm() == lastTerm)
+                log.repeat(contents);
+        }
+
+        @Override
+        public void failed(String why) {
+            if (repeating == this) repeating = null;
+        }
     }
 
     /** The lowest base that leaves the log within both limits. */
@@ -102,5 +144,6 @@ final class Checkpointer {
         if (writer != null) writer.abandon();
         source = null;
         writer = null;
+        repeating = null;
     }
 }

@@ -4,7 +4,6 @@ import io.driftwood.storage.CheckpointReader;
 import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.Reader;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 
 /** Streams a leader's checkpoint to a member that its log no longer reaches (R3). */
 final class CopySender {
@@ -58,7 +57,7 @@ final class CopySender {
         Reader chunk = reader.poll();
         String failure = reader.failure();
         if (chunk != null) {
-            add(Arrays.copyOfRange(chunk.array(), chunk.position(), chunk.position() + chunk.remaining()), false);
+            add(chunk.rest(), false);
         } else if (failure != null) {
             member.log().damaged(failure);
         } else if (reader.isDone()) {

@@ -3,7 +3,6 @@ package io.driftwood.replication;
 import io.driftwood.storage.EntryCallback;
 import io.driftwood.wire.Reader;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +33,7 @@ final class Cursor {
 
         @Override
         public void read(Reader entry) {
-            bytes = Arrays.copyOfRange(entry.array(), entry.position(), entry.position() + entry.remaining());
+            bytes = entry.rest();
         }
 
         @Override

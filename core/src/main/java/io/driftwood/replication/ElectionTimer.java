@@ -65,11 +65,6 @@ final class ElectionTimer {
         standIn(jittered(electionNs / 3 << Math.min(elections++, 4)));
     }
 
-    /** Lets the preferred founder, which may hear of the group a little later, be its first leader. */
-    void defer() {
-        standAtNs += electionNs;
-    }
-
     void voted() {
         if (leader == null) standAtNs = Math.max(standAtNs, context.nowNs() + jittered(electionNs / 3));
     }
@@ -80,7 +75,8 @@ final class ElectionTimer {
     }
 
     private void standIn(long delayNs) {
-        standAtNs = context.nowNs() + delayNs + (member.isWillingToLead() ? 0 : 2 * electionNs);
+        boolean fit = member.isWillingToLead() && !member.replica().isLoading();
+        standAtNs = context.nowNs() + delayNs + (fit ? 0 : 2 * electionNs);
     }
 
     private long jittered(long delayNs) {

@@ -76,6 +76,10 @@ final class EntryIndex {
         return pairs[slot(index)];
     }
 
+    void handle(long index, long handle) {
+        pairs[slot(index)] = handle;
+    }
+
     /** The bytes of the entries after {@code from}, up to and including {@code to}, as far as they are still here. */
     long bytes(long from, long to) {
         return bytesThrough(Math.clamp(to, base, last)) - bytesThrough(Math.clamp(from, base, last));

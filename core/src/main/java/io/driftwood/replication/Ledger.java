@@ -10,6 +10,7 @@ import io.driftwood.storage.Storage;
 import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
@@ -31,6 +32,10 @@ final class Ledger {
     private final TreeMap<Long, Roster> rosters = new TreeMap<>();
 
     private Roster roster = Roster.NONE;
+
+    /** What the group had committed when this node last left it. */
+    private Cut tombstone = Cut.START;
+
     private long term;
     private long commitIndex;
     private long durableIndex;
@@ -45,6 +50,7 @@ final class Ledger {
         if (stored.state().length > 0) {
             Reader state = Reader.of(stored.state());
             term = state.i64();
+            tombstone = Cut.read(state);
             while (state.hasMore()) noted.put(state.i64(), Roster.read(state));
         }
         startAt(cut(stored.checkpoint()));
@@ -86,6 +92,7 @@ final class Ledger {
     /** The rosters are repeated in the state record, so that recovery needs to read no entry. */
     private void saveState() {
         Writer state = new Writer().i64(term);
+        tombstone.write(state);
         rosters.tailMap(checkpointIndex(), false).forEach((index, each) -> each.write(state.i64(index)));
         stored.setState(state.toArray());
         writtenPosition = storage.position();
@@ -240,6 +247,17 @@ final class Ledger {
         stored.release(through);
     }
 
+    /** Writes the entries after the checkpoint again, at the head of the node's log. None is left before it. */
+    void repeat(List<byte[]> contents) {
+        List<GroupLog.Copy> copies = new ArrayList<>();
+        for (byte[] bytes : contents) {
+            long index = baseIndex() + copies.size() + 1;
+            copies.add(new GroupLog.Copy(termAt(index), tagAt(index), bytes));
+        }
+        long[] handles = stored.repeat(copies);
+        for (int i = 0; i < handles.length; i++) entries.handle(baseIndex() + i + 1, handles[i]);
+    }
+
     boolean holdsUpTrimming() {
         return storage.oldestGroup() == stored;
     }
@@ -254,7 +272,25 @@ final class Ledger {
         return damage;
     }
 
-    void drop() {
-        stored.drop();
+    /** The latest place that is known here to be committed. */
+    Cut committed() {
+        Cut own = cutAt(commitIndex);
+        return own.isAfter(tombstone) ? own : tombstone;
+    }
+
+    /**
+     * Comes before deleting a copy. R4 counts on each committed entry being on two disks, of which one may be lost. If
+     * the other had simply forgotten it, members with older logs could level up without it.
+     */
+    void remember(Cut committed) {
+        if (!committed.isAfter(tombstone)) return;
+        tombstone = committed;
+        saveState();
+    }
+
+    /** Deletes all but the tombstone, and that too if the group itself is gone. */
+    void delete(boolean abandoned) {
+        if (abandoned || tombstone.index() == 0) stored.drop();
+        else if (!isEmpty()) resetTo(null);
     }
 }

@@ -107,7 +107,10 @@ final class LevelUp {
         verdict = null;
         Report leader = reports.get(leaderNode());
         if (leader != null) {
-            if (isRemoved(own, leader)) member.removed();
+            if (isRemoved(own, leader)) {
+                log.remember(leader.committed());
+                member.removed();
+            }
             return;
         }
         Verdict found = Verdict.of(reports, member.fenceEpoch(), member.placement());
@@ -136,7 +139,8 @@ final class LevelUp {
         TreeMap<Integer, Identity> others = new TreeMap<>();
         int count = 0;
         for (Report report : reports.values()) {
-            count = Math.max(count, Math.max(Terms.count(report.term()), report.lastTerm()));
+            count = Math.max(
+                    count, Math.max(Terms.count(report.term()), report.end().term()));
             if (!found.needed().contains(report.node())) continue;
             if (!report.isFrozen()) return;
             if (report.node() != context.node()) others.put(report.node(), report.from());

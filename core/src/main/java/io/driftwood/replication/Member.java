@@ -63,7 +63,6 @@ final class Member implements Group {
         log.append(1, 1, Entry.tag(Entry.ROSTER, 0), roster.array(), 0, roster.length());
         log.commit(1);
         follower = new Follower(this);
-        if (!founders.getFirst().equals(identity)) follower.timer().defer();
     }
 
     void skipTo(long term) {
@@ -261,9 +260,8 @@ final class Member implements Group {
                 identity,
                 log.term(),
                 standing,
-                log.lastTerm(),
-                log.lastIndex(),
-                log.roster(),
+                log.cutAt(log.lastIndex()),
+                log.committed(),
                 log.possibleMembers(),
                 placement,
                 founder);

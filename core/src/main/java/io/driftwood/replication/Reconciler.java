@@ -157,8 +157,12 @@ final class Reconciler {
             return leader.feeds().stream().filter(this::canLead).findFirst().orElse(null);
         }
         // No objects are "on" the directory's leader, and a new one starts the collector's cycle again.
-        if (member.id() == Refs.DIRECTORY || member.placement() == null) return null;
-        boolean steady = context.nowNs() - unsteadyNs >= context.settings().steadyNs();
-        return steady ? feedOn(leader, placed.getFirst()) : null;
+        Placement placement = member.placement();
+        if (member.id() == Refs.DIRECTORY || placement == null) return null;
+        Feed preferred = feedOn(leader, placed.getFirst());
+        // A group that is not in use yet has no calls to disturb.
+        boolean steady = !placement.founders().isEmpty()
+                || context.nowNs() - unsteadyNs >= context.settings().steadyNs();
+        return steady && preferred != null && canLead(preferred) ? preferred : null;
     }
 }

@@ -42,6 +42,10 @@ final class Replica {
         return appliedIndex;
     }
 
+    boolean isLoading() {
+        return loading != null;
+    }
+
     /** Whether it could lead without a noticeable wait. */
     boolean isReady() {
         return machine() != null && log.bytes(appliedIndex, log.commitIndex()) <= 16 * SLICE_BYTES;

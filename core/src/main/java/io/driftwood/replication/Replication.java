@@ -20,6 +20,8 @@ public final class Replication {
     /** How many entries the node's logs may have between checkpoints, at 16 bytes of heap each. */
     private static final int MAX_ENTRIES = 1 << 19;
 
+    private static final long WORK_NS = 500_000;
+
     private final Context context;
     private final Function<Group, StateMachine> newMachine;
     private final Int2ObjectHashMap<Placement> placements = new Int2ObjectHashMap<>();
@@ -30,6 +32,7 @@ public final class Replication {
     private final IntHashSet spent = new IntHashSet();
 
     private List<StateMachine> machines = List.of();
+    private int worker;
     private boolean handingOver;
 
     /**
@@ -77,7 +80,8 @@ public final class Replication {
         if (!member.isFrozen() || member.term() != 0 || !member.identity().equals(context.process()))
             spent.add(member.id());
         member.close();
-        member.log().drop();
+        Placement placement = placements.get(member.id());
+        member.log().delete(placement != null && placement.nodes().isEmpty());
         byGroup.remove(member.id());
         members.remove(member);
     }
@@ -144,8 +148,23 @@ public final class Replication {
         for (int i = 0; i < members.size(); i++) more |= members.get(i).speak();
         context.storage().flush(); // Followers apply while the disk works.
         if (context.pacer().isTick()) reviewLogs();
-        for (int i = 0; i < members.size(); i++) more |= members.get(i).work();
+        more |= work();
         context.pacer().endTurn();
+        return more;
+    }
+
+    /** Gives the members a slice each, in rotation, until the turn has been long enough. */
+    private boolean work() {
+        Pacer pacer = context.pacer();
+        pacer.look();
+        long endNs = pacer.nowNs() + WORK_NS;
+        boolean more = false;
+        for (int left = members.size(); left > 0; left--) {
+            if (pacer.nowNs() > endNs) return true;
+            worker = (worker + 1) % members.size();
+            more |= members.get(worker).work();
+            pacer.look();
+        }
         return more;
     }
 

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How one member stands, in answer to a survey (R4).
  *
+ * @param end the end of its log
+ * @param committed the latest place that it knows to be committed, even if it has since deleted its copy
  * @param possibleMembers the nodes that may have acknowledged entries which this log lacks
  * @param founder its placement names its process as a founder
  */
@@ -16,16 +18,12 @@ record Report(
         Identity from,
         long term,
         Standing standing,
-        int lastTerm,
-        long lastIndex,
-        Roster roster,
+        Cut end,
+        Cut committed,
         List<Integer> possibleMembers,
         @Nullable Placement placement,
         boolean founder) {
-    /** Raft's order of logs, with the epoch before all. */
-    static final Comparator<Report> BY_LOG = Comparator.comparingInt((Report report) -> report.roster.epoch())
-            .thenComparingInt(Report::lastTerm)
-            .thenComparingLong(Report::lastIndex);
+    static final Comparator<Report> BY_LOG = Comparator.comparing(Report::end, Cut.ORDER);
 
     enum Standing {
         /** This identity has never voted or acknowledged, so its log is just as it found it. */
@@ -40,8 +38,12 @@ record Report(
         return from.node();
     }
 
+    Roster roster() {
+        return end.roster();
+    }
+
     boolean isEmpty() {
-        return lastIndex == 0;
+        return end.index() == 0;
     }
 
     boolean isFrozen() {
@@ -53,7 +55,8 @@ record Report(
     }
 
     void write(Writer out) {
-        roster.write(out.code(standing).i32(lastTerm).i64(lastIndex));
+        end.write(out.code(standing));
+        committed.write(out);
         writePlacement(placement, out.list(possibleMembers, (node, to) -> to.i32(node)));
         out.bool(founder);
     }
@@ -63,9 +66,8 @@ record Report(
                 header.from(),
                 header.term(),
                 in.oneOf(Standing.values()),
-                in.i32(),
-                in.i64(),
-                Roster.read(in),
+                Cut.read(in),
+                Cut.read(in),
                 in.list(Reader::i32),
                 readPlacement(in),
                 in.bool());

@@ -27,7 +27,11 @@ record Verdict(Report best, SortedSet<Integer> needed, List<Integer> missing, St
         boolean forced = best.roster().epoch() < epoch;
         SortedSet<Integer> needed = new TreeSet<>(List.of(best.node()));
         String obstacle;
-        if (!forced) {
+        Cut committed = committed(reports);
+        if (committed.isAfter(best.end()) && committed.roster().epoch() >= epoch) {
+            needed.addAll(Roster.nodes(committed.roster().members()));
+            obstacle = "entry " + committed.index() + " was committed, and no member that has answered has it";
+        } else if (!forced) {
             obstacle = levelUpObstacle(reports, best, needed);
         } else if (placement == null || placement.epoch() != epoch) {
             obstacle = "waiting to hear where epoch " + epoch + " is placed";
@@ -45,6 +49,10 @@ record Verdict(Report best, SortedSet<Integer> needed, List<Integer> missing, St
         return new Verdict(best, needed, missing, obstacle, forced);
     }
 
+    private static Cut committed(Map<Integer, Report> reports) {
+        return reports.values().stream().map(Report::committed).max(Cut.ORDER).orElseThrow();
+    }
+
     /** Adds the nodes that an ordinary level-up needs, and says what else stands in its way. */
     private static String levelUpObstacle(Map<Integer, Report> reports, Report best, SortedSet<Integer> needed) {
         if (best.isEmpty()) return "no member that has answered has any of its data";
@@ -55,7 +63,7 @@ record Verdict(Report best, SortedSet<Integer> needed, List<Integer> missing, St
             if (report == null || !report.isEmpty()) continue;
             Placement placement = report.placement();
             if (placement == null) return "node " + node + " has no data, and has not heard where the group is placed";
-            // It may have deleted its copy because the group moved on, and then the best log here is long out of date.
+            // It may have left the group long ago, and then lost its tombstone with its disk.
             needed.addAll(placement.nodes());
             boolean voted = Roster.nodes(best.roster().voters()).contains(node);
             if (voted && placement.founders().isEmpty()) lost.add(node);
@@ -97,8 +105,12 @@ record Verdict(Report best, SortedSet<Integer> needed, List<Integer> missing, St
         List<Integer> gone = Roster.nodes(best.roster().voters()).stream()
                 .filter(node -> !reports.containsKey(node) || reports.get(node).isEmpty())
                 .toList();
-        String from = "It went on from entry " + best.lastIndex() + " of term " + best.lastTerm() + ", on node "
-                + best.node() + ". ";
+        String from = "It went on from entry " + best.end().index() + " of term "
+                + best.end().term() + ", on node " + best.node() + ". ";
+        Cut committed = committed(reports);
+        if (committed.isAfter(best.end()))
+            return from + "Later writes, up to entry " + committed.index()
+                    + " at least, were acknowledged and are lost.";
         return gone.size() < best.roster().majority()
                 ? from + "Too few voters were gone to have acknowledged a later write, so unless a disk was old, none"
                         + " was lost."

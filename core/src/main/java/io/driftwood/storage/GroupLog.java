@@ -93,6 +93,30 @@ public final class GroupLog {
         return handle;
     }
 
+    /** An entry, as it was appended. */
+    public record Copy(long term, int kind, byte[] bytes) {}
+
+    /**
+     * Writes all the entries after the checkpoint again, releases those before, and returns the new handles. So a group
+     * that can't checkpoint its last entries holds no old segment. Appending them again would not do: that truncates
+     * first, and a crash could keep just the truncation.
+     */
+    public long[] repeat(List<Copy> entries) {
+        long first = checkpointIndex() + 1;
+        Invariants.check(first + entries.size() - 1 == lastIndex, "all entries after the checkpoint are repeated");
+        SharedLog log = prepare();
+        long[] handles = new long[entries.size()];
+        spans.clear();
+        for (int i = 0; i < handles.length; i++) {
+            Copy entry = entries.get(i);
+            handles[i] = log.add(
+                    LogFormat.REPEAT, entry.kind, id, first + i, entry.term, entry.bytes, 0, entry.bytes.length);
+            note(first + i, handles[i]);
+        }
+        storage.trim();
+        return handles;
+    }
+
     private void note(long index, long handle) {
         long sequence = Segment.sequenceOf(handle);
         if (spans.isEmpty() || spans.getLast().sequence != sequence) spans.addLast(new Span(sequence, index));

@@ -25,6 +25,9 @@ final class LogFormat {
 
     static final int DROP = 3;
 
+    /** An entry again. A run of these from the checkpoint to the last entry replaces the originals. */
+    static final int REPEAT = 4;
+
     private final Format format = new Format();
 
     record BatchHeader(Segment segment, int offset, int length) {}

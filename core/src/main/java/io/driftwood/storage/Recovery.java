@@ -31,6 +31,7 @@ final class Recovery {
     /** A group as replayed so far. Its entries are consecutive, and end at {@code lastIndex} if there are any. */
     static final class Found {
         final ArrayDeque<LogEntry> entries = new ArrayDeque<>();
+        final List<LogEntry> repeated = new ArrayList<>();
         Summary summary;
         long lastIndex;
 
@@ -50,6 +51,14 @@ final class Recovery {
             if (entry.index() != lastIndex + 1) throw new MalformedException("an entry is out of order");
             entries.addLast(entry);
             lastIndex++;
+        }
+
+        void repeat(LogEntry entry) {
+            if (entry.index() == summary.checkpointIndex() + 1) repeated.clear();
+            repeated.add(entry);
+            if (entry.index() != lastIndex) return;
+            entries.clear();
+            entries.addAll(repeated);
         }
     }
 
@@ -133,10 +142,12 @@ final class Recovery {
     private void apply(ByteBuffer buffer, int at, long position) {
         int group = LogFormat.group(buffer, at);
         switch (LogFormat.type(buffer, at)) {
-            case LogFormat.ENTRY -> {
+            case LogFormat.ENTRY, LogFormat.REPEAT -> {
                 Found found = groups.get(group);
                 if (found == null) throw new MalformedException("an entry belongs to no group");
-                found.apply(LogFormat.entry(buffer, at, position));
+                LogEntry entry = LogFormat.entry(buffer, at, position);
+                if (LogFormat.type(buffer, at) == LogFormat.ENTRY) found.apply(entry);
+                else found.repeat(entry);
             }
             case LogFormat.SUMMARY -> {
                 byte[] payload = new byte[LogFormat.payloadBytes(buffer, at)];

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.MemoryDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,33 @@ class ReplicationTest {
         assertTrue(cluster.history.acknowledged > 4000 && cluster.history.reads > 4000);
         assertTrue(cluster.node(1).storage().logBytes() < 150_000);
         assertEquals(0, cluster.history.restores, "no checkpoint made a follower need a copy");
+    }
+
+    @Test
+    void aGroupWithNoMajorityDoesNotKeepTheNodesLogFromBeingTrimmed() {
+        cluster.run(1000);
+        cluster.isolate(1);
+        cluster.node(2).pause(true);
+        cluster.run(1000);
+        long last = status(1).lastIndex();
+        assertTrue(last > status(1).appliedIndex());
+        TestNode node = cluster.node(1);
+        for (int i = 0; i < 100; i++) {
+            node.deliver(_ -> {
+                GroupLog other = node.storage().group(7);
+                other.append(1, 1, 0, new byte[20_000], 0, 20_000);
+                other.drop();
+            });
+            cluster.run(100);
+        }
+        assertTrue(
+                node.storage().logBytes() < 300_000, "bytes: " + node.storage().logBytes());
+
+        cluster.nodes.forEach(each -> each.restartWith(each.copyOfDisk()));
+        assertEquals(last, status(1).lastIndex());
+        cluster.cuts.clear();
+        cluster.settle();
+        cluster.awaitWrite();
     }
 
     @Test
@@ -227,13 +255,15 @@ class ReplicationTest {
     }
 
     @Test
-    void theGroupMovesAndLeavesNothingBehind() {
+    void theGroupMovesAndLeavesNoDataBehind() {
         cluster.run(2000);
         cluster.place(0, 4, 5, 6);
         assertTrue(longestGapMs(8000) < 30);
         assertTrue(cluster.isSettled() && cluster.node(4).isLeading());
-        for (int node = 1; node <= 3; node++)
-            assertEquals(List.of(), cluster.node(node).storage().groups());
+        for (int node = 1; node <= 3; node++) {
+            GroupLog left = cluster.node(node).storage().group(Cluster.GROUP);
+            assertTrue(left.lastIndex() == 0 && left.checkpoint() == null);
+        }
         assertEquals(3, cluster.history.openMachines);
     }
 
@@ -247,6 +277,27 @@ class ReplicationTest {
         for (int node : new int[] {1, 2, 4})
             cluster.node(node).restartWith(cluster.node(node).copyOfDisk());
         cluster.settle();
+    }
+
+    @Test
+    void aMemberThatDeletedItsCopyRemembersThatThereIsALaterOne() {
+        cluster.run(500);
+        MemoryDisk old = cluster.node(1).copyOfDisk();
+        cluster.isolate(2);
+        cluster.place(0, 1, 2, 4);
+        cluster.await("deletion", () -> cluster.node(3).status() == null);
+        cluster.run(500);
+        cluster.nodes.forEach(TestNode::crash);
+        cluster.cuts.clear();
+        // Only node 4 has the latest writes, and neither an old log nor the placement names it.
+        cluster.place(0, 1, 2, 3);
+        cluster.node(1).restartWith(old);
+        cluster.node(2).start();
+        cluster.node(3).start();
+        assertNoWrites();
+        assertEquals(List.of(4), status(2).waitingFor());
+        cluster.node(4).start();
+        cluster.awaitWrite();
     }
 
     @Test

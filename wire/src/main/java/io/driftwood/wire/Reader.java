@@ -92,6 +92,11 @@ public final class Reader {
         return Arrays.copyOfRange(array, at, at + length);
     }
 
+    /** A copy of all that is left. */
+    public byte[] rest() {
+        return Arrays.copyOfRange(array, skip(remaining()), limit);
+    }
+
     public String string() {
         return new String(bytes(), StandardCharsets.UTF_8);
     }
