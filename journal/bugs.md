@@ -56,3 +56,25 @@ committed and where ([restart-safety.md](restart-safety.md)).
 
 Found by reading. Its last entries can't be committed, so no checkpoint covers them, and they kept the shared log from
 being trimmed while other groups wrote on. They are now written again at the head of the log (`GroupLog.repeat`).
+
+## Every receive was rejected
+
+`receive` failed with "null is not an object". Found by the simulator's first run. Inside `Inbox.Take`, a field inherited
+from `Request` hid the inbox's own `channel`, so the take named channel 0.
+
+## A shard that went silent just after answering was never found absent
+
+One cycle waited for it for ever, and no partial cycle began. Found by the simulator's clean outage, in 2% of seeds.
+Silence was counted from a round's first question, and any answer ended it, even a late one to an earlier round. Repeats
+did not start the count again; now they do.
+
+## A sender's messages were received out of order
+
+Found by the simulator, in 6 of 1,000 seeds. With two takes in flight and the first one's reply lost, the second's
+message was handed over first. A program now settles a shard's writes in the order that they ran.
+
+## A good ticket was called a bad argument
+
+Found by the simulator. The program had just confirmed its map with a node that was itself behind, so it took the
+ticket's shard for one that does not exist. Tickets and probes now go to the object's home as handles do, and are at
+worst refused.

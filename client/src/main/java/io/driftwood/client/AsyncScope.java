@@ -196,7 +196,7 @@ public final class AsyncScope {
         if (Refs.shard(id) == Refs.DIRECTORY || Refs.isName(id))
             throw new BadArgumentException(id + " is not an object's id");
         Call call = call().begin(Op.PROBE);
-        call.where(Where.shard(Refs.shard(id)));
+        call.where(new Where(Where.Kind.HOME, id));
         call.ops.i64(id);
         return call.send(call.expect((self, in) -> Presence.read(in) != Presence.GONE));
     }

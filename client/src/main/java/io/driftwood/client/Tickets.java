@@ -5,6 +5,7 @@ import io.driftwood.client.program.Where;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.time.Duration;
 
@@ -33,7 +34,8 @@ final class Tickets {
         Reader in = Reader.of(ticket);
         if (ticket.length != BYTES || in.i64() != call.owner.engine.cluster())
             throw new BadArgumentException("these bytes are not a ticket of this cluster");
-        call.where(Where.shard(in.u16()));
+        // The shard exists, even if this program's map is too old to show it.
+        call.where(new Where(Where.Kind.HOME, Refs.of(in.u16(), 0, 0)));
         call.begin(Op.REDEEM_TICKET).ops.i64(in.i64());
         return call.send(call.expect(Call::readRef));
     }

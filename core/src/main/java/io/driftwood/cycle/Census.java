@@ -40,11 +40,13 @@ final class Census {
 
     /** Starts a round, and counts silence from it. */
     Round ask(Command command, int[] shards, IntToLongFunction verdictTerms, Consumer<Map<Integer, Answer>> done) {
-        long nowNs = loop.nanoTime();
-        for (int shard : shards) unansweredSinceNs.putIfAbsent(shard, nowNs);
-        Round asked = new Round(relay, command, this::heard, done);
-        asked.start(shards, verdictTerms, nowNs);
-        return asked;
+        Round started = new Round(relay, command, this::asked, this::heard, done);
+        started.start(shards, verdictTerms, loop.nanoTime());
+        return started;
+    }
+
+    private void asked(int shard) {
+        unansweredSinceNs.putIfAbsent(shard, loop.nanoTime());
     }
 
     private void heard(Answer answer) {

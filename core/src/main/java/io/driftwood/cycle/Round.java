@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 
 /** One command to a set of shards, repeated to the silent ones until each has answered once. */
@@ -13,6 +14,7 @@ final class Round {
     private final Relay relay;
     private final Command command;
     private final Map<Integer, Relay.Target> waiting = new TreeMap<>();
+    private final IntConsumer asked;
     private final Consumer<Answer> heard;
     private final Consumer<Map<Integer, Answer>> done;
     private final Map<Integer, Answer> answers = new TreeMap<>();
@@ -20,12 +22,19 @@ final class Round {
     private boolean isCancelled;
 
     /**
+     * @param asked gets each shard whenever it is asked
      * @param heard gets every answer as it comes
      * @param done gets the first answer of each shard, once all have come
      */
-    Round(Relay relay, Command command, Consumer<Answer> heard, Consumer<Map<Integer, Answer>> done) {
+    Round(
+            Relay relay,
+            Command command,
+            IntConsumer asked,
+            Consumer<Answer> heard,
+            Consumer<Map<Integer, Answer>> done) {
         this.relay = relay;
         this.command = command;
+        this.asked = asked;
         this.heard = heard;
         this.done = done;
     }
@@ -34,12 +43,15 @@ final class Round {
         for (int shard : shards)
             waiting.put(shard, new Relay.Target(shard, relay.routes().leader(shard), verdictTerms.applyAsLong(shard)));
         askedAtNs = nowNs;
+        waiting.keySet().forEach(asked::accept);
         relay.ask(command, List.copyOf(waiting.values()), this::accept);
     }
 
     void repeatIfOlder(long ageNs, long nowNs) {
         if (waiting.isEmpty() || isCancelled || nowNs - askedAtNs < ageNs) return;
         askedAtNs = nowNs;
+        // Q1: a late answer to another round may have ended its silence, which must be counted afresh.
+        waiting.keySet().forEach(asked::accept);
         relay.askAgain(command, List.copyOf(waiting.values()), this::accept);
     }
 

@@ -187,9 +187,7 @@ final class Lane {
 
     void replied(Link from, Reader in) {
         long number = in.i64();
-        Frame frame = null;
-        for (int i = 0; i < frames.size() && frame == null; i++)
-            if (frames.get(i).number == number) frame = frames.get(i);
+        Frame frame = answerable(number);
         // Otherwise it is a ping's answer, a repeat, or the late answer to a read that was given up.
         if (frame != null) {
             checkReply(in, frame.requests.size());
@@ -199,6 +197,20 @@ final class Lane {
         }
         heard(from);
         if (frame != null) settle(frame, in);
+    }
+
+    /**
+     * T2: writes are settled in the order that they ran, or a later take could hand over its message first. One whose
+     * reply comes early is sent again after the one before it.
+     */
+    private @Nullable Frame answerable(long number) {
+        boolean afterWrite = false;
+        for (int i = 0; i < frames.size(); i++) {
+            Frame frame = frames.get(i);
+            if (frame.number == number) return frame.writes && afterWrite ? null : frame;
+            afterWrite |= frame.writes;
+        }
+        return null;
     }
 
     /** Before anything changes, so that a malformed reply is as if it had never come. */
