@@ -1,6 +1,5 @@
 package io.driftwood.freight;
 
-import io.driftwood.client.typed.Graph;
 import io.driftwood.client.typed.Handle;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -25,25 +24,20 @@ final class Blueprint {
             Handle<Leg> haul,
             Handle<Leg> delivery,
             Handle<Hold> hold) {
-        static Parts declare(Graph graph, Sites.Layout at) {
+        static Parts declare(Builder builder) {
             return new Parts(
-                    graph.declare(Shipment.class, at.shipment()),
-                    graph.declare(Route.class, at.route()),
-                    graph.declare(Leg.class, at.pickup()),
-                    graph.declare(Leg.class, at.haul()),
-                    graph.declare(Leg.class, at.delivery()),
-                    graph.declare(Hold.class, at.hold()));
+                    builder.declare(Shipment.class, Part.SHIPMENT),
+                    builder.declare(Route.class, Part.ROUTE),
+                    builder.declare(Leg.class, Part.PICKUP),
+                    builder.declare(Leg.class, Part.HAUL),
+                    builder.declare(Leg.class, Part.DELIVERY),
+                    builder.declare(Hold.class, Part.HOLD));
         }
 
         Handle<?> any(RandomGenerator random) {
             List<Handle<?>> all = List.of(shipment, route, pickup, haul, delivery, hold);
             return all.get(random.nextInt(all.size()));
         }
-    }
-
-    /** Something that gives new objects their fields. */
-    interface Pen {
-        <T extends Record> void define(Handle<T> object, T value);
     }
 
     private Blueprint(OrderBook book, long orderNumber, long id, long version, long history, RandomGenerator random) {
@@ -70,13 +64,15 @@ final class Blueprint {
         return Seal.of(orderNumber, version, plan, 0, 0, 0, 0);
     }
 
-    void draw(Pen pen, Handle<Order> order, Parts parts) {
-        pen.define(parts.shipment, shipment(order, parts));
-        pen.define(parts.route, route(parts));
-        pen.define(parts.pickup, leg(parts.route, 0));
-        pen.define(parts.haul, leg(parts.route, 1));
-        pen.define(parts.delivery, leg(parts.route, 2));
-        pen.define(parts.hold, hold(parts.shipment));
+    Parts draw(Builder builder, Handle<Order> order) {
+        Parts parts = Parts.declare(builder);
+        builder.define(parts.shipment, shipment(order, parts));
+        builder.define(parts.route, route(parts));
+        builder.define(parts.pickup, leg(parts.route, 0));
+        builder.define(parts.haul, leg(parts.route, 1));
+        builder.define(parts.delivery, leg(parts.route, 2));
+        builder.define(parts.hold, hold(parts.shipment));
+        return parts;
     }
 
     Order order(Handle<Shipment> shipment) {

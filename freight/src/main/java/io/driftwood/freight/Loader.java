@@ -44,17 +44,16 @@ public final class Loader {
     }
 
     private static void load(OrderBook book, Sites sites, long from, long to) {
-        int shard = book.orders().pageNear(from).homeShard();
+        int shard = book.shardOf(from);
         RandomGenerator random = new SplittableRandom(Seal.mix(book.workload().seed(), ~from));
         try (TypedScope scope = book.scope()) {
             Graph graph = scope.graph();
             List<Handle<Order>> orders = new ArrayList<>();
             for (long number = from; number < to; number++) {
                 Handle<Order> order = graph.declare(Order.class, shard);
-                Blueprint.Parts parts = Blueprint.Parts.declare(graph, sites.choose(shard, random));
                 Blueprint blueprint = Blueprint.first(book, number, random);
+                Blueprint.Parts parts = blueprint.draw(new InSteps(scope, graph, sites.choose(shard, random)), order);
                 graph.define(order, blueprint.order(parts.shipment()));
-                blueprint.draw(graph::define, order, parts);
                 orders.add(order);
             }
             graph.commit();

@@ -145,6 +145,11 @@ public final class OrderBook implements AutoCloseable {
         return orders;
     }
 
+    /** An order lives with its page of the index, and never moves. */
+    int shardOf(long order) {
+        return orders.pageNear(order).homeShard();
+    }
+
     int pickTerminal(RandomGenerator random) {
         return (int) terminalZipf.next(random);
     }

@@ -4,7 +4,6 @@ import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Result;
-import io.driftwood.client.typed.Graph;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.TypedBatch;
 import io.driftwood.client.typed.TypedScope;
@@ -20,6 +19,7 @@ public final class Planner {
 
     private final OrderBook book;
     private final Share seat;
+    private final Build build;
     private final Ledger ledger = new Ledger();
     private final AtomicLong plansMade = new AtomicLong();
     private final long startNs = System.nanoTime();
@@ -33,8 +33,14 @@ public final class Planner {
 
     private record Rotation(long turn, Sites sites) {}
 
-    /** A new plan in the heap, and the batch with which to publish it. */
-    private record Built(Plan old, Blueprint blueprint, Blueprint.Parts parts, TypedBatch last) {
+    /** How a plan that spans shards is written. journal/building-a-plan.md compares them. */
+    public enum Build {
+        STEPS,
+        RESERVED
+    }
+
+    /** A new plan, which its builder has yet to commit. */
+    private record Drawn(Plan old, Blueprint blueprint, Blueprint.Parts parts, Builder builder) {
         Proposal proposal(int tag, long startNs) {
             return new Proposal(
                     old.order().handle(),
@@ -50,6 +56,11 @@ public final class Planner {
 
     /** @param seat which of the book's planners this is */
     public Planner(OrderBook book, Share seat) {
+        this(book, seat, Build.RESERVED);
+    }
+
+    public Planner(OrderBook book, Share seat, Build build) {
+        this.build = build;
         this.book = book;
         this.seat = seat;
         rotation = rotate(0);
@@ -77,16 +88,18 @@ public final class Planner {
     public Replan replan(long order, long plan, boolean migrate) {
         try (TypedScope scope = book.scope()) {
             RandomGenerator random = randomFor(plan);
-            Built built = build(scope, order, plan, random);
-            boolean won = publish(built.last, built.proposal(0, 0));
-            if (migrate) migrate(scope, built.parts.any(random), random);
-            return new Replan(order, built.old.id(), plan, won);
+            Drawn drawn = draw(scope, order, plan, random);
+            boolean won = publish(drawn.builder.commitAlmost(), drawn.proposal(0, 0));
+            if (migrate) migrate(scope, drawn.parts.any(random), random);
+            return new Replan(order, drawn.old.id(), plan, won);
         }
     }
 
     /** Does all of a replan but its compare-and-set, which is for another planner to {@link #publish}. */
     public Proposal propose(TypedScope scope, long order, long plan, int tag, long startNs) {
-        return build(scope, order, plan, randomFor(plan)).proposal(tag, startNs);
+        Drawn drawn = draw(scope, order, plan, randomFor(plan));
+        drawn.builder.commit();
+        return drawn.proposal(tag, startNs);
     }
 
     /** Says whether the proposal won. */
@@ -94,15 +107,13 @@ public final class Planner {
         return publish(scope.batch(), proposal);
     }
 
-    private Built build(TypedScope scope, long order, long plan, RandomGenerator random) {
+    private Drawn draw(TypedScope scope, long order, long plan, RandomGenerator random) {
+        Sites.Layout layout = sites().choose(book.shardOf(order), random);
+        Builder builder =
+                build == Build.STEPS ? new InSteps(scope, scope.graph(), layout) : new ReservedAhead(scope, layout);
         Plan old = read(scope, order);
         Blueprint blueprint = Blueprint.after(book, old, plan, random);
-        Graph graph = scope.graph();
-        Blueprint.Parts parts =
-                Blueprint.Parts.declare(graph, sites().choose(old.order().shard(), random));
-        blueprint.draw(graph::define, old.order().handle(), parts);
-        graph.commit();
-        return new Built(old, blueprint, parts, scope.batch());
+        return new Drawn(old, blueprint, blueprint.draw(builder, old.order().handle()), builder);
     }
 
     private Plan read(TypedScope scope, long order) {

@@ -19,8 +19,26 @@ final class Sites {
 
     private final int[] nodeOfShard;
 
-    /** Where the six objects of one plan go. */
-    record Layout(int shipment, int route, int pickup, int haul, int delivery, int hold) {}
+    /** Where an order is, and where the objects of its next plan go. */
+    static final class Layout {
+        private final int[] shards = new int[Part.ALL.size()];
+        private int remotelyLinked;
+
+        int shard(Part part) {
+            return shards[part.ordinal()];
+        }
+
+        /** Whether its parent or one of its children is on another shard. */
+        boolean hasRemoteLink(Part part) {
+            return (remotelyLinked & 1 << part.ordinal()) != 0;
+        }
+
+        private void put(Part part, int shard) {
+            shards[part.ordinal()] = shard;
+            if (shard != shard(part.parent()))
+                remotelyLinked |= 1 << part.ordinal() | 1 << part.parent().ordinal();
+        }
+    }
 
     Sites(List<Node> nodes, long turn, boolean scatter) {
         List<Node> serving = new ArrayList<>(nodes);
@@ -41,15 +59,10 @@ final class Sites {
     }
 
     Layout choose(int orderShard, RandomGenerator random) {
-        int shipment = below(orderShard, orderShard, random);
-        int route = below(shipment, orderShard, random);
-        return new Layout(
-                shipment,
-                route,
-                below(route, orderShard, random),
-                below(route, orderShard, random),
-                below(route, orderShard, random),
-                below(shipment, orderShard, random));
+        Layout layout = new Layout();
+        layout.put(Part.ORDER, orderShard);
+        for (Part part : Part.NEW) layout.put(part, below(layout.shard(part.parent()), orderShard, random));
+        return layout;
     }
 
     /** A shard on another node, if there is one. */

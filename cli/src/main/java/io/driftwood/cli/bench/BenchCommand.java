@@ -114,7 +114,7 @@ public final class BenchCommand implements Callable<Integer> {
                 found *= BACK_OFF;
         }
         Trial last = trials.removeLast();
-        return new Report(job.workload(), nodes, options.allPlanners(), limitMs, trials, last, job.finish());
+        return new Report(job.workload(), nodes, options, limitMs, trials, last, job.finish());
     }
 
     private double search(Job job) throws InterruptedException {

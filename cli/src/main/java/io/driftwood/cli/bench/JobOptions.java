@@ -3,6 +3,7 @@ package io.driftwood.cli.bench;
 import io.driftwood.cli.admin.CommandException;
 import io.driftwood.cli.admin.Units;
 import io.driftwood.cli.local.ClusterPlan;
+import io.driftwood.freight.Planner;
 import io.driftwood.freight.Workload;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,6 +43,9 @@ final class JobOptions {
 
     @Option(names = "--scatter", description = "Puts remote objects on uniformly random nodes.")
     boolean scatter;
+
+    @Option(names = "--build", paramLabel = "HOW", description = "Plans are built in `steps`, or `reserved` (default).")
+    Planner.Build build = Planner.Build.RESERVED;
 
     @Option(names = "--chain", paramLabel = "N", description = "Adds a chain of N objects with 30%% of links remote.")
     long chain;

@@ -12,6 +12,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
@@ -21,7 +22,13 @@ import java.util.stream.Stream;
  * @param earlier the trials that led up to this one
  */
 record Report(
-        Workload workload, int nodes, int planners, double limitMs, List<Trial> earlier, Trial trial, Verdict verdict) {
+        Workload workload,
+        int nodes,
+        JobOptions options,
+        double limitMs,
+        List<Trial> earlier,
+        Trial trial,
+        Verdict verdict) {
     private static final double MIN_REMOTE_SHARE = 0.27;
     private static final double MIN_SPANNING_SHARE = 0.75;
 
@@ -53,7 +60,12 @@ record Report(
                 .put("reachable_at_end", verdict.reachable())
                 .put("stored_at_end", verdict.stored())
                 .put("nodes", nodes)
-                .put("planners", planners)
+                .put("planners", options.allPlanners())
+                .put("build", options.build.name().toLowerCase(Locale.ROOT))
+                .put("tls", options.tls)
+                .put("node_cores", options.nodeCores)
+                .put("planner_cores", options.plannerCores)
+                .put("chain", options.chain)
                 .set("workload", mapper.valueToTree(workload));
         var search = json.putArray("search");
         for (Trial probe : earlier) {

@@ -52,7 +52,7 @@ final class Clerk {
         this.schema = schema;
         this.seat = seat;
         this.reports = reports;
-        planner = new Planner(book, new Share(seat.index(), seat.of()));
+        planner = new Planner(book, new Share(seat.index(), seat.of()), Planner.Build.valueOf(seat.build()));
     }
 
     /** Its threads run for as long as the process does. */

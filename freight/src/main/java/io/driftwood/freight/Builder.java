@@ -1,0 +1,18 @@
+package io.driftwood.freight;
+
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.TypedBatch;
+
+/** Gets one plan's six objects into the heap, on the shards of its {@link Sites.Layout}. */
+interface Builder {
+    /** A handle on one of the objects, for the others to point to. */
+    <T extends Record> Handle<T> declare(Class<T> type, Part part);
+
+    <T extends Record> void define(Handle<T> object, T value);
+
+    /** Writes them all. */
+    void commit();
+
+    /** Writes all but what can wait for the returned batch, which is on the order's shard. */
+    TypedBatch commitAlmost();
+}

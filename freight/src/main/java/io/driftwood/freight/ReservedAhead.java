@@ -1,0 +1,90 @@
+package io.driftwood.freight;
+
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.TypedBatch;
+import io.driftwood.client.typed.TypedScope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Uses a reserved blank for each object that another shard will point to, so that every link is known from the start.
+ * One round then writes the other shards, and the order's own goes in the batch that publishes the plan.
+ */
+final class ReservedAhead implements Builder {
+    private final TypedScope scope;
+    private final Sites.Layout layout;
+    private final CompletableFuture<List<Ref>> blanks;
+    private int blanksUsed;
+
+    /** One for each shard, beginning with the order's. */
+    private final List<TypedBatch> batches = new ArrayList<>(3);
+
+    // By part.
+    private final TypedBatch[] batchOf = new TypedBatch[Part.ALL.size()];
+    private final Handle<?>[] handles = new Handle<?>[Part.ALL.size()];
+
+    /** Asks for the blanks and does not wait. They come from the client's pools while the old plan is being read. */
+    ReservedAhead(TypedScope scope, Sites.Layout layout) {
+        this.scope = scope;
+        this.layout = layout;
+        List<Place> places = new ArrayList<>(Part.NEW.size());
+        for (Part part : Part.NEW) {
+            if (layout.hasRemoteLink(part)) places.add(Place.onShard(layout.shard(part)));
+        }
+        blanks = scope.raw().async().reserve(places.toArray(Place[]::new));
+        batchFor(Part.ORDER);
+    }
+
+    /** Parts must be declared in their order. */
+    @Override
+    public <T extends Record> Handle<T> declare(Class<T> type, Part part) {
+        TypedBatch batch = batchFor(part);
+        Handle<T> handle = layout.hasRemoteLink(part) ? Handle.of(type, nextBlank()) : batch.declare(type);
+        handles[part.ordinal()] = handle;
+        return handle;
+    }
+
+    @Override
+    public <T extends Record> void define(Handle<T> object, T value) {
+        int part = 0;
+        while (handles[part] != object) part++;
+        if (layout.hasRemoteLink(Part.ALL.get(part))) batchOf[part].fill(object, value);
+        else batchOf[part].allocate(object, value);
+    }
+
+    @Override
+    public void commit() {
+        boolean usesOrdersShard = Part.NEW.stream().anyMatch(part -> batchOf[part.ordinal()] == batches.getFirst());
+        TypedBatch.commitAll(usesOrdersShard ? batches : batches.subList(1, batches.size()));
+    }
+
+    @Override
+    public TypedBatch commitAlmost() {
+        TypedBatch.commitAll(batches.subList(1, batches.size()));
+        return batches.getFirst();
+    }
+
+    private TypedBatch batchFor(Part part) {
+        int first = 0;
+        while (layout.shard(Part.ALL.get(first)) != layout.shard(part)) first++;
+        if (first == part.ordinal()) {
+            batchOf[first] = scope.batch(Place.onShard(layout.shard(part)));
+            batches.add(batchOf[first]);
+        }
+        batchOf[part.ordinal()] = batchOf[first];
+        return batchOf[first];
+    }
+
+    private Ref nextBlank() {
+        try {
+            return blanks.join().get(blanksUsed++);
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof DriftwoodException failure ? failure : e;
+        }
+    }
+}
