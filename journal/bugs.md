@@ -78,3 +78,16 @@ message was handed over first. A program now settles a shard's writes in the ord
 Found by the simulator. The program had just confirmed its map with a node that was itself behind, so it took the
 ticket's shard for one that does not exist. Tickets and probes now go to the object's home as handles do, and are at
 worst refused.
+
+## One failed checkpoint could mark a node's disk as bad for good
+
+Found by reading the status of a node whose tmpfs had been filled. The storage reported trouble until the next
+checkpoint succeeded, and the directory takes members away from a node that reports trouble, so there might never be a
+next. Only the log and the named records, which retry by themselves, now count as the node's trouble.
+
+## A program that moved garbage could stop every member of a shard
+
+Found by Jazzer in `FrameFuzzTest.plausibleRequestsToANode`, after 218 inputs. A program that asked to migrate an object
+that it did not hold, between TRACE and SWEEP, froze an unmarked object. The sweep then broke an invariant, and since it
+was in the log, did so on every member. The client library never does this, but a node must not depend on that. A move
+that begins after TRACE now spares its object for that cycle, and a local collection skips a moving object.

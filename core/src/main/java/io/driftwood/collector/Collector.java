@@ -72,6 +72,14 @@ public final class Collector {
         removed(PIN, ref);
     }
 
+    /**
+     * T4: a move begins. If its program holds the object, the mark finds it anyway. But a rogue one may move garbage
+     * after TRACE has taken the pins, and a sweep that met a moving object would stop every member.
+     */
+    public void departing(int slot) {
+        if (state.phase == Phase.TRACING || state.phase == Phase.SWEEPING) state.bornSinceArm.set(slot);
+    }
+
     private void keep(long ref) {
         if (state.phase.isMarking() && state.keep(ref) && leader != null) leader.marker.seeded(Refs.slot(ref));
     }
@@ -168,6 +176,7 @@ public final class Collector {
             int slot = Refs.slot(ref);
             // L5, again: a cycle may have begun since the leader looked.
             if (!heap.contains(ref) || !state.mayFreeLocally(slot)) continue;
+            if (heap.isFrozen(slot)) continue; // a rogue program has since moved what it did not hold
             // L5. A program may have read one of its fields after reporting, and only then let go of it.
             if (state.guards(slot)) removedAll(slot);
             counters.freedLocally++;

@@ -48,6 +48,7 @@ final class Departures {
         long id = (long) heap.epoch() << 48 | ++started;
         moves.put(id, new Move(id, heap.refAt(slot), home, destination));
         heap.setFrozen(slot, true);
+        collector.departing(slot);
         // The copy will point to these from another shard, and no program will send a notice of that.
         for (int field = Image.refs(heap.header(slot)) - 1; field >= 0; field--)
             collector.export(heap.get(slot, Image.refOffset(field)));

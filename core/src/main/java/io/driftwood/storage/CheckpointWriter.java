@@ -110,7 +110,7 @@ public final class CheckpointWriter {
             store.giveBack(written);
             if (why != null) {
                 failure = why;
-                store.health.report(Health.Part.CHECKPOINT, why);
+                store.health.report(Health.Part.CHECKPOINTS, why);
             }
             settle();
         });
@@ -126,7 +126,7 @@ public final class CheckpointWriter {
             store.files.giveBack(name, group);
         } else {
             long bytes = pageOffset + pageFilled;
-            store.health.report(Health.Part.CHECKPOINT, null);
+            store.health.report(Health.Part.CHECKPOINTS, null);
             // The file may have held a far larger checkpoint before.
             store.disk.shrink(name, 2 * (pageOffset + store.pageBytes), _ -> {});
             var file = new CheckpointFile(name, salt, bytes, chunks, index, term, metadata);

@@ -1,6 +1,7 @@
 package io.driftwood.storage;
 
 import java.util.EnumMap;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,34 +11,27 @@ final class Health {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
     enum Part {
-        LOG("the log, so this node acknowledges nothing"),
-        RECORD("the node's records"),
-        CHECKPOINT("a checkpoint");
-
-        private final String what;
-
-        Part(String what) {
-            this.what = what;
-        }
+        LOG,
+        RECORDS,
+        CHECKPOINTS
     }
 
-    private final EnumMap<Part, String> troubles = new EnumMap<>(Part.class);
+    private final EnumMap<Part, String> failures = new EnumMap<>(Part.class);
 
     void report(Part part, @Nullable String failure) {
         if (failure == null) {
-            if (troubles.remove(part) != null) LOG.info("The disk takes writes again ({})", part);
-            return;
+            if (failures.remove(part) != null) LOG.info("The node's {} can be written again", words(part));
+        } else if (failures.put(part, failure) == null) {
+            LOG.error("The node's {} can't be written: {}", words(part), failure);
         }
-        String trouble = "cannot write " + part.what + ": " + failure;
-        if (troubles.put(part, trouble) == null) LOG.error("Disk trouble: {}", trouble);
     }
 
-    boolean isFailing(Part part) {
-        return troubles.containsKey(part);
+    private static String words(Part part) {
+        return part.name().toLowerCase(Locale.ROOT);
     }
 
     @Nullable
-    String worst() {
-        return troubles.isEmpty() ? null : troubles.values().iterator().next();
+    String failure(Part part) {
+        return failures.get(part);
     }
 }

@@ -107,7 +107,7 @@ final class NamedRecords {
 
         void write(int copy, Runnable then) {
             disk.write(Disk.Lane.BULK, file(copy), 0, buffer, true, (@Nullable String failure) -> {
-                health.report(Health.Part.RECORD, failure);
+                health.report(Health.Part.RECORDS, failure);
                 if (failure == null) then.run();
                 else loop.schedule(RETRY_NS, () -> write(copy, then));
             });

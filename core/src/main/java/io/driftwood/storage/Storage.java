@@ -106,12 +106,16 @@ public final class Storage {
 
     /** False while the disk is behind or failing. Appends are never refused, so whoever makes them must ask. */
     public boolean hasRoom() {
-        return log.pendingBytes() < settings.pendingBytes() && !health.isFailing(Health.Part.LOG);
+        return log.pendingBytes() < settings.pendingBytes() && health.failure(Health.Part.LOG) == null;
     }
 
-    /** Why writes are failing, for an operator, or null. The log and the records try again by themselves. */
+    /**
+     * Why the log or the records can't be written, or null. Both try again by themselves, so this passes with its cause.
+     * A checkpoint's failure is told only to its writer: no other may ever follow, to show that the disk is well again.
+     */
     public @Nullable String trouble() {
-        return health.worst();
+        String ofLog = health.failure(Health.Part.LOG);
+        return ofLog != null ? ofLog : health.failure(Health.Part.RECORDS);
     }
 
     /** About how much of the log can't be trimmed yet. */

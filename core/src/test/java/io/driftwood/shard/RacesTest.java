@@ -85,6 +85,16 @@ class RacesTest {
     }
 
     @Test
+    void t4AProgramThatMovesGarbageStopsNoMember() {
+        long garbage = rig.allocate();
+        rig.arm(1);
+        rig.trace(1);
+        rig.results(new Writer().code(Op.MIGRATE).i64(garbage).i64(garbage).u16(Rig.OTHER_SHARD));
+        sweep(1);
+        assertTrue(rig.follower.contains(garbage));
+    }
+
+    @Test
     void g4AHubHearsOnceAndALongChainNeedsNoRecursion() {
         long head = Refs.NULL;
         for (int i = 0; i < 200; i++) {
