@@ -218,9 +218,10 @@ public final class Scope implements AutoCloseable {
     }
 
     /**
-     * Takes the next message, or gives nothing if none comes in time. Each message is taken exactly once. One that arrives
-     * for a receive that was interrupted or cancelled, or whose scope has closed, is kept for this program's next receive.
-     * After an {@link OutcomeUnknownException}, the message, if any, is in its outcome.
+     * Takes the next message, or gives nothing if none comes in time. Each message is taken exactly once. One that
+     * arrives for a receive that was interrupted or cancelled, or whose scope has closed, has been taken by this program
+     * all the same, and is kept for its next receive. After an {@link OutcomeUnknownException}, the message, if any, is
+     * in the exception's outcome.
      */
     public Optional<Message> receive(Ref channel, Duration timeout) throws InterruptedException {
         return engine.awaitInterruptibly(blocking().receive(channel, timeout));

@@ -125,6 +125,19 @@ class ChannelsTest {
         }
     }
 
+    @Test
+    void aLaterTakeDoesNotHandOverItsMessageFirst() {
+        var first = scope.async().receive(channel, Duration.ofMinutes(1));
+        Sent earlier = stage.one(Message.WRITE);
+        var second = scope.async().receive(channel, Duration.ofMinutes(1));
+        Writer later = ok(found(id(1, 3), image()));
+        stage.reply(stage.one(Message.WRITE), later);
+        assertFalse(first.isDone());
+        stage.reply(earlier, MESSAGE);
+        assertEquals(1, result(first).orElseThrow().refCount());
+        assertEquals(0, result(second).orElseThrow().refCount());
+    }
+
     private CompletableFuture<Void> send(int number) {
         return scope.async().send(channel, new byte[] {(byte) number});
     }

@@ -19,6 +19,9 @@ final class Frame {
     long sentNs;
     int sendings;
 
+    /** A reply that came before that of an earlier WRITE, and waits for it. */
+    byte @Nullable [] earlyReply;
+
     /** It was outstanding when the current report began (G2). */
     boolean inReport;
 

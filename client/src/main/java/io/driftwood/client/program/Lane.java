@@ -9,6 +9,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -176,6 +177,7 @@ final class Lane {
         if (leader == null) return;
         boolean gap = false;
         for (Frame frame : frames) {
+            if (frame.earlyReply != null) continue;
             boolean lost = frame.sentTo != leader
                     || leader.queuedBytes() < MAX_LINK_BYTES && contact.isLost(frame.sentNs, frame.sendings);
             // A shard drops a WRITE that comes before the one that it follows.
@@ -187,29 +189,25 @@ final class Lane {
 
     void replied(Link from, Reader in) {
         long number = in.i64();
-        Frame frame = answerable(number);
+        Frame frame = null;
+        for (int i = 0; i < frames.size() && frame == null; i++)
+            if (frames.get(i).number == number) frame = frames.get(i);
         // Otherwise it is a ping's answer, a repeat, or the late answer to a read that was given up.
         if (frame != null) {
             checkReply(in, frame.requests.size());
             if (frame.sendings == 1) contact.measured(program.now() - frame.sentNs);
-            remove(frame);
-            loans.answered(frame.requests.size());
+            // T2: writes are settled in the order that they ran, or a later take could hand over its message first.
+            if (frame.writes && frame != firstWrite())
+                frame.earlyReply = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
+            else settle(frame, in);
+            for (Frame next = firstWrite(); next != null && next.earlyReply != null; next = firstWrite())
+                settle(next, Reader.of(next.earlyReply));
         }
         heard(from);
-        if (frame != null) settle(frame, in);
     }
 
-    /**
-     * T2: writes are settled in the order that they ran, or a later take could hand over its message first. One whose
-     * reply comes early is sent again after the one before it.
-     */
-    private @Nullable Frame answerable(long number) {
-        boolean afterWrite = false;
-        for (int i = 0; i < frames.size(); i++) {
-            Frame frame = frames.get(i);
-            if (frame.number == number) return frame.writes && afterWrite ? null : frame;
-            afterWrite |= frame.writes;
-        }
+    private @Nullable Frame firstWrite() {
+        for (int i = 0; i < frames.size(); i++) if (frames.get(i).writes) return frames.get(i);
         return null;
     }
 
@@ -223,6 +221,8 @@ final class Lane {
     }
 
     private void settle(Frame frame, Reader in) {
+        remove(frame);
+        loans.answered(frame.requests.size());
         program.report.beginReply(shard, frame);
         int served = 0;
         for (int i = 0; i < frame.requests.size(); i++) {

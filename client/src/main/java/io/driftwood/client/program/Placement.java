@@ -73,13 +73,16 @@ final class Placement {
             case NODE ->
                 byNode.containsKey(where.value())
                         ? Failure.refused("node " + where.value() + " leads no shard at present")
-                        : Failure.badArgument("the cluster has no node " + where.value());
-            case SHARD ->
-                program.atlas.isFresh()
-                        ? Failure.badArgument("the cluster has no open shard " + where.value())
-                        : Failure.refused("shard " + where.value() + " is not on the map, which may be out of date");
+                        : unknown("node " + where.value());
+            case SHARD -> unknown("open shard " + where.value());
             default -> Failure.refused("the cluster has no open shard");
         };
+    }
+
+    private Failure unknown(String what) {
+        return program.atlas.isFresh()
+                ? Failure.badArgument("the cluster has no " + what)
+                : Failure.refused("the map, which may be out of date, has no " + what);
     }
 
     private int pick(List<Integer> shards, int offset) {
