@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Nemesis {
     private static final List<String> PHASES = List.of("ARM", "ROOTS", "TRACE", "MARK", "SWEEP", "IDLE");
     private static final int AIM_MS = 1_500;
+    private static final int READY_MS = 10_000;
 
     private final Lab lab;
     private final Watcher watcher;
@@ -101,6 +102,7 @@ public final class Nemesis {
             // Overlapping faults leave gaps too: a cluster that is down all the time has nothing to get wrong.
             deal.strike().lastFor(500, alone ? 1_000 : 5_000);
             if (alone) watcher.await(Watcher::isWhole, going);
+            else if (deal.strike().random().nextBoolean()) watcher.await(ClusterStatus::ready, READY_MS);
         }
     }
 

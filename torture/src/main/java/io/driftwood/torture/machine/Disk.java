@@ -55,7 +55,11 @@ public final class Disk implements AutoCloseable {
     public void losePower() {
         Os.dropUnsyncedWrites(mountPoint);
         Os.run("umount", mountPoint);
-        Os.run("mount", "-o", "loop,noinit_itable", image, mountPoint);
+        // A mount namespace that was made meanwhile has a copy of the mount, which would keep the dead file system in
+        // memory. Removing the mount point takes it from them all.
+        Os.delete(mountPoint);
+        Os.run("mount", "-o", "loop,noinit_itable", image, Os.makeDirectory(mountPoint));
+        Os.run("touch", mountPoint);
     }
 
     /** Every write waits until {@link #thaw}. */
