@@ -66,7 +66,7 @@ final class Metrics {
         counter("cpu.seconds", process.cpuNs() / 1e9, "Processor time");
         gauge("resident.bytes", process.residentBytes(), "Resident memory");
         gauge("memory.limit.bytes", memoryLimitBytes, "The node's --memory");
-        gauge("longest.jvm.pause.seconds", process.longestJvmPauseNs() / 1e9, "The JVM's longest collection pause");
+        gauge("longest.jvm.pause.seconds", process.longestJvmPauseNs() / 1e9, "The JVM's longest pause");
     }
 
     private void cluster(ClusterStatus status) {

@@ -1,6 +1,5 @@
 package io.driftwood.server;
 
-import com.sun.management.GarbageCollectionNotificationInfo;
 import com.sun.management.OperatingSystemMXBean;
 import io.driftwood.node.Host;
 import io.driftwood.transport.EventLoop;
@@ -12,10 +11,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
-import javax.management.Notification;
-import javax.management.NotificationEmitter;
-import javax.management.openmbean.CompositeData;
 
 /** What this process has used. Figures that the system does not offer are 0. */
 final class ProcessMeter implements Host {
@@ -24,23 +19,12 @@ final class ProcessMeter implements Host {
 
     private final EventLoop loop;
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    private final AtomicLong longestPauseMs = new AtomicLong();
+    private final JavaHeap javaHeap = new JavaHeap();
     private long residentBytes = readResidentBytes();
     private long residentAtNs = System.nanoTime();
 
     ProcessMeter(EventLoop loop) {
         this.loop = loop;
-        for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
-            // Beans named for cycles time concurrent work, which stops nobody.
-            if (!collector.getName().contains("Cycles") && collector instanceof NotificationEmitter emitter)
-                emitter.addNotificationListener((notification, _) -> paused(notification), null, null);
-        }
-    }
-
-    /** The JVM gives the start and end in whole milliseconds, so a pause of microseconds reads as 0 or 1. */
-    private void paused(Notification notification) {
-        var info = GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData());
-        longestPauseMs.accumulateAndGet(info.getGcInfo().getDuration(), Math::max);
     }
 
     @Override
@@ -57,7 +41,7 @@ final class ProcessMeter implements Host {
                 traffic.packetsReceived(),
                 traffic.bytesSent(),
                 traffic.bytesReceived(),
-                Duration.ofMillis(longestPauseMs.get()).toNanos(),
+                Duration.ofMillis(javaHeap.longestPauseMs()).toNanos(),
                 traffic.longestTurnNs());
     }
 

@@ -1,0 +1,83 @@
+package io.driftwood.server;
+
+import com.sun.management.GarbageCollectionNotificationInfo;
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryUsage;
+import javax.management.Notification;
+import javax.management.NotificationEmitter;
+import javax.management.openmbean.CompositeData;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches the JVM's own collector. Left alone, ZGC fills all the heap that it is allowed; under a fixed soft limit, it
+ * collects without a break once the live data comes near that. So the soft limit follows the live data.
+ */
+final class JavaHeap {
+    private static final String SOFT_LIMIT = "SoftMaxHeapSize";
+    private static final long SPARE_BYTES = 48 << 20;
+
+    private final HotSpotDiagnosticMXBean flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    private final long leastLimitBytes =
+            Long.parseLong(flags.getVMOption(SOFT_LIMIT).getValue());
+    private final @Nullable Object safepoints = findSafepoints();
+    private long stoppedMs = readStoppedMs();
+    private long longestPauseMs;
+
+    JavaHeap() {
+        for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+            if (!(collector instanceof NotificationEmitter emitter)) continue;
+            boolean major = collector.getName().equals("ZGC Major Cycles");
+            emitter.addNotificationListener(
+                    (event, _) -> {
+                        longestPauseMs();
+                        if (major) collected(event);
+                    },
+                    null,
+                    null);
+        }
+    }
+
+    /**
+     * The most time in safepoints, with the wait for threads to reach them, between two looks. We look after each of the
+     * collector's pauses and at each heartbeat. The JVM counts in whole milliseconds, so it may be 2 ms out.
+     */
+    synchronized long longestPauseMs() {
+        long beforeMs = stoppedMs;
+        stoppedMs = readStoppedMs();
+        longestPauseMs = Math.max(longestPauseMs, stoppedMs - beforeMs);
+        return longestPauseMs;
+    }
+
+    /** The public beans leave out the wait, which is nearly all of a pause. Null unless node.options opens this one. */
+    private static @Nullable Object findSafepoints() {
+        try {
+            return Class.forName("sun.management.ManagementFactoryHelper")
+                    .getMethod("getHotspotRuntimeMBean")
+                    .invoke(null);
+        } catch (ReflectiveOperationException e) {
+            return null;
+        }
+    }
+
+    private long readStoppedMs() {
+        if (safepoints == null) return 0;
+        try {
+            Class<?> bean = Class.forName("sun.management.HotspotRuntimeMBean");
+            return (long) bean.getMethod("getSafepointSyncTime").invoke(safepoints)
+                    + (long) bean.getMethod("getTotalSafepointTime").invoke(safepoints);
+        } catch (ReflectiveOperationException e) {
+            return 0;
+        }
+    }
+
+    private void collected(Notification event) {
+        var info = GarbageCollectionNotificationInfo.from((CompositeData) event.getUserData());
+        // Only the old generation counts: the young one is mostly what was allocated while this collection ran.
+        MemoryUsage old = info.getGcInfo().getMemoryUsageAfterGc().get("ZGC Old Generation");
+        if (old == null) return;
+        long wanted = Math.max(leastLimitBytes, old.getUsed() * 3 / 2 + SPARE_BYTES);
+        flags.setVMOption(
+                SOFT_LIMIT, String.valueOf(Math.min(wanted, Runtime.getRuntime().maxMemory())));
+    }
+}
