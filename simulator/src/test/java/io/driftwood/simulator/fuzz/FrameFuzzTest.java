@@ -74,11 +74,13 @@ class FrameFuzzTest {
             var vandal = new Vandal(cluster);
             Driftwood bystander = cluster.await(cluster.connect(cluster.new Party(Link.Role.PROGRAM), OPTIONS));
             var dice = new SplittableRandom(Arrays.hashCode(input));
+            int perCycle = dice.nextInt(10, 100);
+            long paceNs = dice.nextBoolean() ? 5_000_000 : dice.nextInt(1_000_000, 2_000_000);
             for (int i = 0; i < Math.min(input.length, 600); i++) {
                 vandal.strike(dice);
                 if (i % 20 == 0) vandal.renew();
-                if (i % 50 == 49) cluster.await(bystander.operator().collectAsync());
-                cluster.run(5_000_000);
+                if (i % perCycle == 0) cluster.await(bystander.operator().collectAsync());
+                cluster.run(paceNs);
             }
             checkUnharmed(cluster);
         }
