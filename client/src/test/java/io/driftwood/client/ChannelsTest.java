@@ -42,11 +42,11 @@ class ChannelsTest {
         Sent first = stage.one(Message.WRITE);
         sends.add(send(2));
         Sent second = stage.one(Message.WRITE);
-        stage.reply(second, outcome(Outcome.CHANNEL_FULL));
+        stage.reply(first, outcome(Outcome.BUSY), outcome(Outcome.BUSY));
         sends.add(send(3));
         stage.pass(20);
         stage.none(Message.WRITE);
-        stage.reply(first, outcome(Outcome.BUSY), outcome(Outcome.BUSY));
+        stage.reply(second, outcome(Outcome.CHANNEL_FULL));
         List<Integer> delivered = new ArrayList<>();
         for (int ms = 0; ms < 20; ms++, stage.pass(1)) {
             for (Sent write : stage.take(Message.WRITE)) {
