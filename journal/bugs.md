@@ -91,3 +91,8 @@ Found by Jazzer in `FrameFuzzTest.plausibleRequestsToANode`, after 218 inputs. A
 that it did not hold, between TRACE and SWEEP, froze an unmarked object. The sweep then broke an invariant, and since it
 was in the log, did so on every member. The client library never does this, but a node must not depend on that. A move
 that begins after TRACE now spares its object for that cycle, and a local collection skips a moving object.
+## A cycle waited in ROOTS for ever
+
+No garbage was collected again, although every node and program was well. Found by the simulator, run with up to twelve
+nodes. A shard outgrew `owed` and gave up the cycle (G7) while programs were still reporting, so it acknowledged none of
+their marks; and in ROOTS the coordinator looked at the shards' answers only for silence. It now abandons the cycle.

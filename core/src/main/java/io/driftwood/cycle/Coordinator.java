@@ -4,6 +4,7 @@ import io.driftwood.collector.Answer;
 import io.driftwood.collector.CollectorSettings;
 import io.driftwood.collector.Command;
 import io.driftwood.collector.Fence;
+import io.driftwood.collector.Phase;
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.Horizon;
@@ -71,9 +72,18 @@ public final class Coordinator {
                 || IntStream.of(cycle.waitingForPrograms()).anyMatch(census::isProgramAbsent)) {
             cycle.abandon();
             failed("it is stuck on a party that is silent");
+        } else if (awaitsPrograms && hasAnyGivenUp(cycle)) {
+            cycle.abandon();
+            failed("a shard has left the cycle");
         } else {
             cycle.tick();
         }
+    }
+
+    /** G7: such a shard acknowledges no more marks, so the programs' reports would never come. */
+    private boolean hasAnyGivenUp(Cycle current) {
+        return census.latest(current.shards).stream()
+                .anyMatch(answer -> answer.cycle() == current.number && answer.phase() == Phase.GAVE_UP);
     }
 
     private void rest() {
