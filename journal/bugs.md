@@ -96,3 +96,8 @@ that begins after TRACE now spares its object for that cycle, and a local collec
 No garbage was collected again, although every node and program was well. Found by the simulator, run with up to twelve
 nodes. A shard outgrew `owed` and gave up the cycle (G7) while programs were still reporting, so it acknowledged none of
 their marks; and in ROOTS the coordinator looked at the shards' answers only for silence. It now abandons the cycle.
+## A forced recovery that was interrupted waited for the nodes that were gone
+
+Found by `RandomFaultsTest` (seed 34), once it forced recoveries. The survivor restarted before its new roster was
+committed, and the level-up that followed asked for the old roster's nodes too. Rosters of older epochs no longer count,
+and voters that have not yet received anything are not taken for lost disks.

@@ -196,11 +196,11 @@ final class Ledger {
         return rosters.size() - 1;
     }
 
-    /** The nodes of every roster that may be in force: the last that is known to be committed, and any after it. */
+    /** The nodes of every roster of this epoch that may be in force: the last known to be committed, and any after it. */
     List<Integer> possibleMembers() {
         TreeSet<Integer> nodes = new TreeSet<>();
         for (Roster each : rosters.tailMap(rosters.floorKey(commitIndex)).values())
-            nodes.addAll(Roster.nodes(each.members()));
+            if (each.epoch() == roster.epoch()) nodes.addAll(Roster.nodes(each.members()));
         return List.copyOf(nodes);
     }
 

@@ -68,7 +68,9 @@ record Verdict(Report best, SortedSet<Integer> needed, List<Integer> missing, St
             boolean voted = Roster.nodes(best.roster().voters()).contains(node);
             if (voted && placement.founders().isEmpty()) lost.add(node);
         }
-        return lost.size() < best.roster().majority()
+        // A forced recovery that was cut short leaves new voters that never had anything.
+        boolean begun = best.committed().roster().epoch() == best.roster().epoch();
+        return lost.size() < best.roster().majority() || !begun
                 ? ""
                 : "nodes " + lost + " have lost its data, so only an operator can make it go on";
     }

@@ -5,21 +5,22 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The one sequence of entries that every member must apply, and state machines that check themselves against it. */
 final class History {
-    private final List<Long> digests = new ArrayList<>(List.of(0L));
+    /** By epoch and count. */
+    private final Map<Long, Long> digests = new HashMap<>();
+
     private long leadingTerm;
     long acknowledged;
     long reads;
     int restores;
     int openMachines;
 
-    /** After a forced recovery, what came later is forgotten. */
+    /** After a forced recovery, what came later may be lost. */
     void rewindTo(long count) {
-        digests.subList((int) count + 1, digests.size()).clear();
         acknowledged = Math.min(acknowledged, count);
     }
 
@@ -49,8 +50,9 @@ final class History {
         public void apply(Reader entry) {
             assertTrue(restored == 0 || restored == CHUNKS, "nothing is applied to half a checkpoint");
             while (entry.hasMore()) digest = 31 * digest + entry.u8();
-            if (++count == digests.size()) digests.add(digest);
-            assertEquals(digests.get((int) count), digest, "R1: all members apply the same entries");
+            // By the term, since a new member may apply what an epoch kept before it has that epoch's roster.
+            long first = digests.computeIfAbsent((long) Terms.epoch(group.term()) << 32 | ++count, _ -> digest);
+            assertEquals(first, digest, "R1: all members apply the same entries");
             if (leading) acknowledged = Math.max(acknowledged, count);
         }
 

@@ -1,5 +1,6 @@
 package io.driftwood.replication;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.driftwood.storage.MemoryDisk;
@@ -30,24 +31,34 @@ class RandomFaultsTest {
         private final Cluster cluster;
         private final int members;
         private final List<MemoryDisk> oldDisks = new ArrayList<>();
+        private final boolean forces;
+        private final List<TestNode> gone = new ArrayList<>();
         private boolean diskLost;
 
         Run(int seed) {
             members = seed % 4 == 0 ? 5 : 3;
+            forces = seed % 3 == 1;
             cluster = new Cluster(seed, NODES, members, ReplicationSettings.SMALL);
             for (TestNode node : cluster.nodes) oldDisks.add(node.copyOfDisk());
         }
 
         void run() {
             for (int step = 0; step < 60; step++) {
+                if (forces && step == 25) force();
+                if (step == 35 && forces) welcomeBack();
                 fault(cluster.node(1 + cluster.random.nextInt(NODES)));
+                gone.forEach(TestNode::crash);
                 cluster.run(1 + cluster.random.nextInt(cluster.random.nextBoolean() ? 30 : 900));
             }
             heal();
             cluster.settle();
             cluster.awaitWrite();
             cluster.writing = false;
-            cluster.await("tidying", () -> cluster.history.openMachines == members && cluster.isSettled());
+            cluster.await(
+                    "tidying",
+                    () -> cluster.history.openMachines
+                                    == cluster.placement.nodes().size()
+                            && cluster.isSettled());
             cluster.run(1000);
             for (int node : cluster.placement.nodes()) {
                 History.Machine machine = cluster.node(node).machine();
@@ -76,8 +87,35 @@ class RandomFaultsTest {
             }
         }
 
+        /** A majority goes with writes that the rest lack, and comes back only after the group has been forced on. */
+        private void force() {
+            heal();
+            cluster.run(1000);
+            cluster.settle();
+            List<Integer> placed = cluster.placement.nodes();
+            List<Integer> next = new ArrayList<>(placed.subList(members / 2 + 1, members));
+            cluster.isolate(next.getFirst());
+            cluster.run(cluster.random.nextInt(500));
+            long survived = 0;
+            for (int node : next)
+                survived = Math.max(survived, requireNonNull(cluster.node(node).machine()).count);
+            for (int node : placed) if (!next.contains(node)) gone.add(cluster.node(node));
+            gone.forEach(TestNode::crash);
+            for (int node = 1; node <= NODES && next.size() < 3; node++) if (!placed.contains(node)) next.add(node);
+            cluster.history.rewindTo(survived);
+            cluster.place(new Placement(next, 1, List.of()));
+        }
+
+        private void welcomeBack() {
+            heal();
+            gone.forEach(TestNode::crash);
+            gone.clear();
+            cluster.settle();
+        }
+
         /** One at a time: the next only once the group has been whole again, and seen to work. */
         private void loseDisk(TestNode node) {
+            if (!gone.isEmpty()) return;
             if (diskLost) {
                 heal();
                 cluster.awaitWrite();
@@ -89,10 +127,11 @@ class RandomFaultsTest {
         }
 
         private void move() {
+            if (!gone.isEmpty()) return;
             List<Integer> nodes =
                     new ArrayList<>(IntStream.rangeClosed(1, NODES).boxed().toList());
             Collections.shuffle(nodes, new Random(cluster.random.nextLong()));
-            cluster.place(new Placement(nodes.subList(0, members), 0, List.of()));
+            cluster.place(new Placement(nodes.subList(0, members), cluster.placement.epoch(), List.of()));
         }
 
         private void heal() {
