@@ -1,4 +1,5 @@
 package io.driftwood.cli;
+import io.driftwood.simulator.Scale;
 
 import io.driftwood.simulator.Simulation.Detail;
 import io.driftwood.simulator.Swarm;
@@ -59,6 +60,9 @@ final class SimulateCommand implements Callable<Integer> {
             description = "Stops after so many (default: ${DEFAULT-VALUE}).")
     private long maxFailures = 100;
 
+    @Option(names = "--scale", paramLabel = "NODES", description = "Instead, counts each node's traffic in one cluster of this size.")
+    private @Nullable Integer scale;
+
     static final class Kinds implements Iterable<String> {
         @Override
         public Iterator<String> iterator() {
@@ -74,6 +78,7 @@ final class SimulateCommand implements Callable<Integer> {
         System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", detail == Detail.NONE ? "off" : "debug");
         System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
         System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
+        if (scale != null) return Scale.run(scale, seed == null ? from : seed, System.out) ? 0 : 1;
         Swarm swarm = new Swarm(chosenFaults(), System.out);
         boolean passed = seed != null ? swarm.replay(seed, detail) : swarm.explore(from, seeds, threads, maxFailures);
         return passed ? 0 : 1;

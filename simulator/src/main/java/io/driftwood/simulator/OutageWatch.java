@@ -23,6 +23,7 @@ final class OutageWatch implements Cluster.CycleListener {
     private LongArrayList old = new LongArrayList();
     private long horizon;
     private int horizons;
+    private long sweptBefore;
 
     OutageWatch(World world, Cluster cluster, Ghosts ghosts, Oracle oracle, int absentShard) {
         this.world = world;
@@ -42,8 +43,11 @@ final class OutageWatch implements Cluster.CycleListener {
             if (++horizons > MAX_HORIZONS) world.fail("horizons keep breaking in a clean outage", cluster.describe());
             promptness = new Promptness(world, "partial");
             old = ghosts.objects();
+            sweptBefore = oracle.swept();
             return;
         }
+        world.count("freed: in a clean outage", oracle.swept() - sweptBefore);
+        sweptBefore = oracle.swept();
         LongArrayList exempt = new LongArrayList();
         exempt.addAll(old);
         Shard absent = ghosts.shard(absentShard);

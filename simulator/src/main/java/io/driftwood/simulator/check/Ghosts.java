@@ -1,4 +1,5 @@
 package io.driftwood.simulator.check;
+import org.agrona.collections.Int2IntHashMap;
 
 import io.driftwood.collector.CollectorSettings;
 import io.driftwood.platform.Loop;
@@ -70,9 +71,11 @@ public final class Ghosts implements AutoCloseable {
 
     /** What a node's shards must tell. It can find them, except while they are being loaded. */
     public Witness witnessOf(String node, IntFunction<@Nullable Shard> members) {
+        Int2IntHashMap applied = new Int2IntHashMap(0);
         return new Witness() {
             @Override
             public void applying(int shard, long count, byte[] entry, int offset, int length) {
+                if (count > applied.put(shard, (int) count) + 1) world.count("members: went on from a checkpoint");
                 Ghost ghost = ghosts.computeIfAbsent(shard, id -> new Ghost(new Shard(new Bystander(id), context)));
                 int hash = Arrays.hashCode(Arrays.copyOfRange(entry, offset, offset + length));
                 if (count == ghost.entryHashes.size() + 1) {

@@ -21,6 +21,7 @@ public final class Oracle implements Witness {
     private Map<Long, Object> reached = Map.of();
 
     private long reachedAtEntry = -1;
+    private long swept;
     private IntConsumer onSweep = _ -> {};
 
     public Oracle(World world, Ghosts ghosts, Holders holders) {
@@ -42,10 +43,16 @@ public final class Oracle implements Witness {
             reached = trace(new LongArrayList());
             if (!locally) onSweep.accept(Refs.shard(ref));
         }
+        if (!locally) swept++;
         String collection = locally ? "a local collection" : "a sweep";
         if (world.logging()) world.log(collection + " frees " + Refs.format(ref));
         world.count(locally ? "freed: by a local collection" : "freed: by a sweep");
         if (reached.containsKey(ref)) world.fail(collection + " freed a live object", path(reached, ref));
+    }
+
+    /** How many objects sweeps have freed. */
+    public long swept() {
+        return swept;
     }
 
     /** The stored objects that neither the roots nor the exempt objects lead to. */

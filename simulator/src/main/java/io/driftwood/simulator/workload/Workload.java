@@ -24,7 +24,7 @@ import java.util.function.ObjLongConsumer;
 /** The programs of one run. Each that ends is replaced. */
 public final class Workload implements Holders {
     private static final long ROLL_CALL_NS = 200 * MS;
-    private static final int LONG_LEASE_MS = 600_000;
+    static final int LONG_LEASE_MS = 600_000;
 
     final World world;
     final Cluster cluster;
@@ -68,7 +68,7 @@ public final class Workload implements Holders {
         world.after(ROLL_CALL_NS, this::replaceTheEnded);
     }
 
-    private void launch(int leaseMs, long deadlineMs, Consumer<Program> connected) {
+    void launch(int leaseMs, long deadlineMs, Consumer<Program> connected) {
         Host host = net.addHost("p" + (programs.size() + 1), Link.Role.PROGRAM);
         Options options = Options.seeds(cluster.seeds())
                 .name(host.toString())

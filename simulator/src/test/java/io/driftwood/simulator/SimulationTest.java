@@ -1,0 +1,49 @@
+package io.driftwood.simulator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.simulator.Simulation.Detail;
+import io.driftwood.simulator.faults.Fault;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    private static final Set<Fault> ALL = EnumSet.allOf(Fault.class);
+
+    private final ByteArrayOutputStream printed = new ByteArrayOutputStream();
+    private final PrintStream out = new PrintStream(printed, true, StandardCharsets.UTF_8);
+
+    private String printed() {
+        return printed.toString(StandardCharsets.UTF_8);
+    }
+
+    @Test
+    void aShareOfTheSeedsPassesAndMeetsEveryRareEvent() throws InterruptedException {
+        int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
+        Swarm swarm = new Swarm(ALL, out);
+        assertTrue(swarm.explore(1, 1000, threads, 1), this::printed);
+        assertEquals(List.of(), swarm.unexercised());
+    }
+
+    @Test
+    void aSeedAlwaysRunsTheSameWayHoweverItIsWatched() {
+        for (long seed = 1; seed <= 5; seed++) assertEquals(hash(seed, Detail.NONE), hash(seed, Detail.FRAMES));
+        assertNotEquals(hash(1, Detail.NONE), hash(2, Detail.NONE));
+    }
+
+    private static long hash(long seed, Detail detail) {
+        return Simulation.run(seed, ALL, detail, _ -> {}).hash();
+    }
+
+    @Test
+    void aClusterOfThirtyNodesFormsWorksAndSurvivesFaults() {
+        assertTrue(Scale.run(30, 1, out), this::printed);
+    }
+}
