@@ -1,6 +1,6 @@
 package io.driftwood.cli;
-import io.driftwood.simulator.Scale;
 
+import io.driftwood.simulator.Scale;
 import io.driftwood.simulator.Simulation.Detail;
 import io.driftwood.simulator.Swarm;
 import io.driftwood.simulator.faults.Fault;
@@ -60,7 +60,10 @@ final class SimulateCommand implements Callable<Integer> {
             description = "Stops after so many (default: ${DEFAULT-VALUE}).")
     private long maxFailures = 100;
 
-    @Option(names = "--scale", paramLabel = "NODES", description = "Instead, counts each node's traffic in one cluster of this size.")
+    @Option(
+            names = "--scale",
+            paramLabel = "NODES",
+            description = "Instead, counts each node's traffic in one cluster of this size.")
     private @Nullable Integer scale;
 
     static final class Kinds implements Iterable<String> {

@@ -45,7 +45,14 @@ public final class Scale {
 
     private static final int PLANNERS_PER_100_NODES = 30;
     private static final long LATENCY_NS = 400 * US;
-    private static final Set<Message> OF_CYCLES = EnumSet.of(Message.CYCLE, Message.ROOTS, Message.REPORTED, Message.MARK, Message.MARK_ACK, Message.SHARD_MARK, Message.SHARD_MARK_ACK);
+    private static final Set<Message> OF_CYCLES = EnumSet.of(
+            Message.CYCLE,
+            Message.ROOTS,
+            Message.REPORTED,
+            Message.MARK,
+            Message.MARK_ACK,
+            Message.SHARD_MARK,
+            Message.SHARD_MARK_ACK);
 
     private final World world = new World(null);
     private final int nodes;
@@ -87,8 +94,13 @@ public final class Scale {
     }
 
     private void run() {
-        long formedNs = await("the cluster does not form", 250 * MS, () -> cluster.openShards().length >= nodes && cluster.isRepaired());
-        out.printf("%,d nodes formed in %.1f s. Counts are of both directions, and the busiest node is not the coordinator.%n", nodes, formedNs / 1e9);
+        long formedNs = await(
+                "the cluster does not form",
+                250 * MS,
+                () -> cluster.openShards().length >= nodes && cluster.isRepaired());
+        out.printf(
+                "%,d nodes formed in %.1f s. Counts are of both directions, and the busiest node is not the coordinator.%n",
+                nodes, formedNs / 1e9);
         out.printf("%-44s %10s %10s %12s%n", "", "median", "busiest", "coordinator");
         world.runFor(3 * SECOND);
         measureIdle();
@@ -125,10 +137,11 @@ public final class Scale {
     private void measureCycle() {
         collect();
         await("cycles do not rest", MS, () -> cycle().phase().equals("IDLE") && cycle().phaseMs() > 50);
-        Meter messages = meter(traffic -> OF_CYCLES.stream().mapToLong(traffic::frames).sum());
+        Meter messages =
+                meter(traffic -> OF_CYCLES.stream().mapToLong(traffic::frames).sum());
         long before = cluster.fullCycles();
         collect();
-        row("messages for each cycle", messages, cluster.fullCycles() - before);
+        row("messages for each cycle", messages, (double) (cluster.fullCycles() - before));
         out.printf("A cycle over %,d objects took %,d ms.%n", ghosts.objects().size(), cycle().lastCycleMs());
     }
 
@@ -140,7 +153,10 @@ public final class Scale {
         Machine coordinator = cluster.leaderOf(Refs.DIRECTORY);
         if (coordinator == null) return;
         List<Machine> directory = cluster.membersOf(Refs.DIRECTORY);
-        Set<Host> side = cluster.machines().stream().filter(machine -> !directory.contains(machine) && dice.chance(10)).map(Machine::host).collect(Collectors.toSet());
+        Set<Host> side = cluster.machines().stream()
+                .filter(machine -> !directory.contains(machine) && dice.chance(10))
+                .map(Machine::host)
+                .collect(Collectors.toSet());
         coordinator.crash(true);
         Runnable heal = net.cut((from, to) -> side.contains(from) != side.contains(to));
         long before = planners.replans();
@@ -150,16 +166,21 @@ public final class Scale {
         coordinator.start();
         long repairedNs = await("the cluster does not repair itself", 250 * MS, cluster::isRepaired);
         planners.work(0);
-        out.printf("With the coordinator killed and %d nodes cut off for 5 s, %d%% of replans were done. Repair took %.1f s.%n", side.size(), percent, repairedNs / 1e9);
+        out.printf(
+                "With the coordinator killed and %d nodes cut off for 5 s, %d%% of replans were done. Repair took %.1f s.%n",
+                side.size(), percent, repairedNs / 1e9);
     }
 
     /** Checking each free would take too long, but one that was wrong leaves a dangling reference. */
     private void checkHeap() {
         await("a call never ends", 100 * MS, workload::isIdle);
         for (int cycle = 0; cycle < 3; cycle++) collect();
-        int garbage = new Oracle(world, ghosts, workload).garbageButBlanks(new LongArrayList()).size();
+        int garbage = new Oracle(world, ghosts, workload)
+                .garbageButBlanks(new LongArrayList())
+                .size();
         if (garbage > 0) world.fail("garbage outlived three complete cycles", garbage + " objects");
-        if (world.violation() == null) out.println("Three cycles later all that is reachable is there, and no garbage is.");
+        if (world.violation() == null)
+            out.println("Three cycles later all that is reachable is there, and no garbage is.");
     }
 
     private void collect() {
@@ -185,7 +206,12 @@ public final class Scale {
     private record Meter(long[] atStart, ToLongFunction<Traffic> count) {}
 
     private Meter meter(ToLongFunction<Traffic> count) {
-        return new Meter(cluster.machines().stream().map(machine -> machine.host().traffic()).mapToLong(count).toArray(), count);
+        return new Meter(
+                cluster.machines().stream()
+                        .map(machine -> machine.host().traffic())
+                        .mapToLong(count)
+                        .toArray(),
+                count);
     }
 
     private void row(String name, Meter meter, double per) {
@@ -196,6 +222,8 @@ public final class Scale {
         long ofCoordinator = counts[cluster.machines().indexOf(coordinator)];
         counts[cluster.machines().indexOf(coordinator)] = 0;
         Arrays.sort(counts);
-        out.printf("%-44s %,10.1f %,10.1f %,12.1f%n", name, counts[nodes / 2] / per, counts[nodes - 1] / per, ofCoordinator / per);
+        out.printf(
+                "%-44s %,10.1f %,10.1f %,12.1f%n",
+                name, counts[nodes / 2] / per, counts[nodes - 1] / per, ofCoordinator / per);
     }
 }

@@ -103,7 +103,7 @@ public final class Simulation {
         if (world.violation() != null) return;
         world.log("EVERYTHING HEALS");
         nemesis.heal();
-        await("the cluster does not repair itself", cluster::isRepaired);
+        await("the cluster does not repair itself", nemesis::isRepaired);
         await("programs do not rejoin or expire", this::evictTheDead);
     }
 

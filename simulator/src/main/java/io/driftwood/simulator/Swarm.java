@@ -23,7 +23,22 @@ public final class Swarm {
     private static final long STACK_BYTES = 16 << 20;
 
     /** Shown even if they never happen, which would mean that the simulator has gone blunt. */
-    private static final List<String> RARE_EVENTS = List.of("calls: done after being unknown", "coordinator lost in ARM", "coordinator lost in ROOTS", "coordinator lost in TRACE", "coordinator lost in MARK", "coordinator lost in SWEEP", "cycles: partial", "cycles: partial, in a clean outage", "done: by a program that had expired", "failed: ChannelFullException", "failed: ExpiredException", "failed: HeapFullException", "freed: by a local collection", "freed: in a clean outage", "members: went on from a checkpoint");
+    private static final List<String> RARE_EVENTS = List.of(
+            "calls: done after being unknown",
+            "coordinator lost in ARM",
+            "coordinator lost in ROOTS",
+            "coordinator lost in TRACE",
+            "coordinator lost in MARK",
+            "coordinator lost in SWEEP",
+            "cycles: partial",
+            "cycles: partial, in a clean outage",
+            "done: by a program that had expired",
+            "failed: ChannelFullException",
+            "failed: ExpiredException",
+            "failed: HeapFullException",
+            "freed: by a local collection",
+            "freed: in a clean outage",
+            "members: went on from a checkpoint");
 
     private final Set<Fault> faults;
     private final PrintStream out;
@@ -43,7 +58,9 @@ public final class Swarm {
 
     /** The faults and rare events that no seed has met. */
     public synchronized List<String> unexercised() {
-        return counts.keySet().stream().filter(event -> counts.getOrDefault(event, 0L) == 0).toList();
+        return counts.keySet().stream()
+                .filter(event -> counts.getOrDefault(event, 0L) == 0)
+                .toList();
     }
 
     /** Returns whether every seed passed. It takes no more seeds once so many have failed. */

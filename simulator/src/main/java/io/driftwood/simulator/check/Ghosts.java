@@ -1,5 +1,4 @@
 package io.driftwood.simulator.check;
-import org.agrona.collections.Int2IntHashMap;
 
 import io.driftwood.collector.CollectorSettings;
 import io.driftwood.platform.Loop;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;

@@ -13,6 +13,8 @@ import io.driftwood.simulator.world.World;
 import io.driftwood.wire.Verb;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ final class MachineFaults {
     private final Console console;
     private final Wounds wounds;
     private final Map<Machine, SimulatedDisk> oldDisks = new HashMap<>();
+    private final Set<String> drained = new TreeSet<>();
     private boolean awaitsReplacement;
 
     /** Its node is running, and may not have noticed. */
@@ -152,9 +155,14 @@ final class MachineFaults {
     boolean drain(Machine victim, long durationNs) {
         if (cluster.machines().size() < 4) return false;
         String address = victim.host().address();
+        drained.add(address);
         console.ask(Verb.DRAIN, address);
         wounds.add(victim + " is drained", durationNs, () -> console.ask(Verb.UNDRAIN, address));
         return true;
+    }
+
+    void undrainAll() {
+        for (String address : drained) console.ask(Verb.UNDRAIN, address);
     }
 
     boolean pause(String who, @Nullable SimulatedProcess process, long durationNs) {

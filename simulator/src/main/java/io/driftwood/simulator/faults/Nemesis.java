@@ -59,6 +59,7 @@ public final class Nemesis {
     private final long gapNs;
     private final long longestNs;
     private final int stallPercent;
+    private final int strandPercent;
     private final int sweepAmbushPercent;
     private boolean raging;
     private @Nullable Message cue;
@@ -82,6 +83,7 @@ public final class Nemesis {
         this.gapNs = dice.oneOf(200, 600, 1500) * MS;
         this.longestNs = dice.oneOf(500, 1500, 3000) * MS;
         this.stallPercent = faults.contains(Fault.STALL) ? dice.oneOf(0, 3, 10) : 0;
+        this.strandPercent = faults.contains(Fault.STALL) ? dice.oneOf(0, 5, 15) : 0;
         this.sweepAmbushPercent = dice.oneOf(0, 0, 10, 30);
         net.tapSends(this::watch);
     }
@@ -118,6 +120,7 @@ public final class Nemesis {
         boolean isOfCycle = type == Message.CYCLE || type == Message.ROOTS || type == Message.SHARD_MARK;
         if (isOfCycle && wounds.size() < MAX_WOUNDS && dice.chance(stallPercent))
             network.stall(dice.spread(3 * MS, 100 * MS));
+        if (type == Message.MOVE && wounds.size() < MAX_WOUNDS && dice.chance(strandPercent)) strandMoves();
         if (type != cue || cuesToSkip-- > 0) return;
         cue = null;
         var host = dice.chance(50) ? frame.from() : frame.to();
@@ -126,6 +129,13 @@ public final class Nemesis {
                 .findAny()
                 .orElseGet(this::anyVictim);
         world.after(dice.below(4 * latencyNs), () -> strike(victim));
+    }
+
+    /** T4: the pins matter only if a move outlasts whole cycles, and the program that asked for it. */
+    private void strandMoves() {
+        network.stallEverywhere(dice.chance(50) ? Message.MOVE : Message.MOVE_ACK, dice.spread(100 * MS, SECOND));
+        if (faults.contains(Fault.PROGRAM_CLOSE) && dice.chance(60))
+            world.after(0, () -> workload.programs().forEach(Program::close));
     }
 
     /** The shard has just committed part of a sweep. */
@@ -198,6 +208,13 @@ public final class Nemesis {
             }
         }
         return true;
+    }
+
+    /** Whether the cluster has repaired itself. Until it has, the operator repeats commands that may have been lost. */
+    public boolean isRepaired() {
+        if (cluster.isRepaired()) return true;
+        machines.undrainAll();
+        return false;
     }
 
     /** As an operator does for a dead program with a long lease. */

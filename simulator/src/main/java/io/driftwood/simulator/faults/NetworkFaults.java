@@ -84,6 +84,10 @@ final class NetworkFaults {
         wounds.add(type + (inbound ? " to " : " from ") + hosts + " is held up", durationNs, net.stall(frames));
     }
 
+    void stallEverywhere(Message type, long durationNs) {
+        wounds.add(type + " is held up", durationNs, net.stall(frame -> frame.type() == type));
+    }
+
     void cut(Machine victim, long durationNs) {
         List<Host> side = new ArrayList<>(List.of(victim.host()));
         for (Host host : some(dice.oneOf(0, 30, 30))) if (host != victim.host()) side.add(host);

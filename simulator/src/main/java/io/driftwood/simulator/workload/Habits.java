@@ -35,7 +35,8 @@ public record Habits(
         int migratePercent,
         long deadlineMs) {
     /** For a run whose programs are started by something else. */
-    public static final Habits NO_GAMES = new Habits(0, 0, 0, 0, Integer.MAX_VALUE, 0, 0, 0, List.of(), List.of(), 0, 0, 0);
+    public static final Habits NO_GAMES =
+            new Habits(0, 0, 0, 0, Integer.MAX_VALUE, 0, 0, 0, List.of(), List.of(), 0, 0, 0);
 
     public static Habits draw(Dice dice) {
         List<Integer> moves = Stream.of(Move.values())

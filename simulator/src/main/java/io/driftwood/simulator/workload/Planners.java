@@ -19,14 +19,14 @@ public final class Planners {
 
     private final List<Program> planners = new ArrayList<>();
     private final int count;
- private final int[] shards;
+    private final int[] shards;
     private int orders;
     private long replans;
     private int shift;
 
     public Planners(Workload workload, int count) {
         this.count = count;
- this.shards = workload.cluster.openShards();
+        this.shards = workload.cluster.openShards();
         for (int i = 0; i < count; i++) {
             workload.launch(Workload.LONG_LEASE_MS, 5000, planner -> {
                 planners.add(planner);
@@ -36,7 +36,8 @@ public final class Planners {
     }
 
     private void makeOrder(Program planner) {
-        planner.start(new Call<>("make an order", scope -> scope.async().allocate(planner.somewhere(), Draft.of(0, 1, 0, 0)))
+        planner.start(new Call<>(
+                        "make an order", scope -> scope.async().allocate(planner.somewhere(), Draft.of(0, 1, 0, 0)))
                 .whenDone(order -> {
                     planner.keep(order);
                     orders++;
@@ -62,7 +63,8 @@ public final class Planners {
         planner.process().schedule(planner.dice.below(2 * meanGapNs), () -> {
             Ref order = planner.any();
             if (shift != ofShift || order == null) return;
-            planner.start(new Call<>("read a plan", scope -> scope.async().read(order, PLAN), order).whenDone(_ -> build(planner, order)));
+            planner.start(new Call<>("read a plan", scope -> scope.async().read(order, PLAN), order)
+                    .whenDone(_ -> build(planner, order)));
             next(planner, ofShift, meanGapNs);
         });
     }
@@ -70,26 +72,35 @@ public final class Planners {
     private void build(Program planner, Ref order) {
         Place home = Place.onShard(order.homeShard());
         // As the real planner does, it keeps to a few shards for a while, so that those requests share packets.
-        Place away = Place.onShard(shards[(planner.id() * shards.length / count + planner.dice.nextInt(3)) % shards.length]);
-        
+        Place away =
+                Place.onShard(shards[(planner.id() * shards.length / count + planner.dice.nextInt(3)) % shards.length]);
+
         int[] unfilled = {PLAN_OBJECTS};
-        planner.start(new Call<>("reserve", scope -> scope.async().reserve(home, home, home, away, away)).whenDone(blanks -> {
-            for (int i = 0; i < PLAN_OBJECTS; i++) {
-                Ref blank = blanks.get(i);
-                Ref first = blanks.getFirst();
-                Draft fields = Draft.of().refs(blanks.get((i + 1) % PLAN_OBJECTS)).longs(0, 0, 0, 0, 0, 0);
-                Ref[] kept = new Ref[1];
-                planner.start(new Call<Void>("fill", scope -> {
-                    kept[0] = scope.keep(first);
-                    return scope.async().fill(blank, fields);
-                }, blank).whenDone(_ -> {
-                    if (--unfilled[0] == 0) publish(planner, order, kept[0]);
+        planner.start(new Call<>("reserve", scope -> scope.async().reserve(home, home, home, away, away))
+                .whenDone(blanks -> {
+                    for (int i = 0; i < PLAN_OBJECTS; i++) {
+                        Ref blank = blanks.get(i);
+                        Ref first = blanks.getFirst();
+                        Draft fields = Draft.of()
+                                .refs(blanks.get((i + 1) % PLAN_OBJECTS))
+                                .longs(0, 0, 0, 0, 0, 0);
+                        Ref[] kept = new Ref[1];
+                        planner.start(new Call<Void>(
+                                        "fill",
+                                        scope -> {
+                                            kept[0] = scope.keep(first);
+                                            return scope.async().fill(blank, fields);
+                                        },
+                                        blank)
+                                .whenDone(_ -> {
+                                    if (--unfilled[0] == 0) publish(planner, order, kept[0]);
+                                }));
+                    }
                 }));
-            }
-        }));
     }
 
     private void publish(Program planner, Ref order, Ref plan) {
-        planner.start(new Call<>("publish", scope -> scope.async().setRef(order, 0, plan), order, plan).whenDone(_ -> replans++));
+        planner.start(new Call<>("publish", scope -> scope.async().setRef(order, 0, plan), order, plan)
+                .whenDone(_ -> replans++));
     }
 }

@@ -105,7 +105,7 @@ public final class Program {
                     if (world.logging()) world.log(this + " has done " + call + (value == null ? "" : ": " + value));
                     world.count("done: " + call.what);
                     if (hasExpired()) world.count("done: by a program that had expired");
-            if (call.overdue) world.count("calls: done after being unknown");
+                    if (call.overdue) world.count("calls: done after being unknown");
                     call.done.accept(value);
                     finish(call, scope);
                 },
