@@ -85,3 +85,10 @@ A closed loop of replans (a path read, six reserved objects filled in one batch 
 15 µs of that thread's time each, the workload's own code included. The machine was overloaded, so take these as rough.
 The profile was flat: nothing over 7%. Keeping an offset for each reference in a request, instead of a copy, and
 growing hands in smaller steps, cut allocation from 8.0 to 7.4 KB a replan.
+
+With the freight planner, which blocks a virtual thread for each replan, the loop was 28% of the planner's CPU samples,
+and a fifth of that was waking those threads. Boxing the keys of location hints was 5% of the loop, since the hottest
+objects are the ones that have migrated; they are now in a table of longs.
+
+Not settled: the windows of 8 READ and 16 WRITE frames for each shard. Windows of 1 and 2 sent a third as many packets,
+but the machine was too loaded for the latencies of those runs to mean anything.

@@ -1,34 +1,77 @@
 package io.driftwood.client.program;
 
-import java.util.LinkedHashMap;
+import io.driftwood.wire.Refs;
 
-/** Where migrated objects were last seen. A hint is not a root, and may name a forwarder or nothing at all (T4). */
+/**
+ * Where migrated objects were last seen. A hint is not a root, and may name a forwarder or nothing at all (T4).
+ *
+ * <p>There are two generations, and the older is dropped when the newer is full. So the latest hints always survive,
+ * which a batch relies on when it has just looked up each of its targets.
+ */
 final class Hints {
-    private static final int CAPACITY = 1 << 16;
+    static final int GENERATION = 1 << 15;
 
-    private final LinkedHashMap<Long, Long> locations = new LinkedHashMap<>();
-
-    /** Counts the hints in each bucket, so that the usual answer, "none", costs one small lookup. */
-    private int[] buckets = {};
+    private Table newer = new Table(1);
+    private Table older = new Table(1);
 
     /** The hint, or the reference itself. */
     long locationOf(long home) {
-        if (buckets.length == 0 || buckets[bucket(home)] == 0) return home;
-        Long location = locations.get(home);
-        return location == null ? home : location;
+        long location = newer.get(home);
+        if (location == Refs.NULL) location = older.get(home);
+        return location == Refs.NULL ? home : location;
     }
 
     void put(long home, long location) {
-        if (buckets.length == 0) buckets = new int[CAPACITY];
-        if (locations.put(home, location) == null) buckets[bucket(home)]++;
-        if (locations.size() > CAPACITY) forget(locations.keySet().iterator().next());
+        if (newer.size == GENERATION) {
+            older = newer;
+            newer = new Table(1);
+        } else if (newer.isFull()) {
+            newer = newer.doubled();
+        }
+        newer.put(home, location);
     }
 
     void forget(long home) {
-        if (locations.remove(home) != null) buckets[bucket(home)]--;
+        put(home, home);
     }
 
-    private static int bucket(long home) {
-        return (int) (Recent.mix(home) >>> 48);
+    /** Pairs of home and location, probed linearly. Every request looks here, so nothing is boxed. */
+    private static final class Table {
+        final long[] pairs;
+        final int bits;
+        int size;
+
+        Table(int bits) {
+            this.bits = bits;
+            pairs = new long[2 << bits];
+        }
+
+        boolean isFull() {
+            return 4 * size >= pairs.length;
+        }
+
+        long get(long home) {
+            return size == 0 ? Refs.NULL : pairs[find(home) + 1];
+        }
+
+        void put(long home, long location) {
+            int at = find(home);
+            if (pairs[at] == Refs.NULL) size++;
+            pairs[at] = home;
+            pairs[at + 1] = location;
+        }
+
+        Table doubled() {
+            Table larger = new Table(bits + 1);
+            for (int at = 0; at < pairs.length; at += 2)
+                if (pairs[at] != Refs.NULL) larger.put(pairs[at], pairs[at + 1]);
+            return larger;
+        }
+
+        private int find(long home) {
+            int at = 2 * (int) (Recent.mix(home) >>> 64 - bits);
+            while (pairs[at] != home && pairs[at] != Refs.NULL) at = at + 2 & pairs.length - 1;
+            return at;
+        }
     }
 }
