@@ -101,3 +101,14 @@ their marks; and in ROOTS the coordinator looked at the shards' answers only for
 Found by `RandomFaultsTest` (seed 34), once it forced recoveries. The survivor restarted before its new roster was
 committed, and the level-up that followed asked for the old roster's nodes too. Rosters of older epochs no longer count,
 and voters that have not yet received anything are not taken for lost disks.
+
+## A node under steady load was never ready
+
+Its readiness said that some member was not up to date. Found by the simulator, run with up to twelve nodes. A lazy
+follower is fed a little behind on purpose, but counted as caught up only with the leader's very latest commit. It now
+needs what the leader had committed a heartbeat or two ago.
+
+## A dead member was not replaced while the only spare node was drained
+
+Shards stayed at two copies. Found by the simulator (a drain, and then a node gone for good). The planner now uses a
+drained node when fewer than three others are left, and `status` says when no node has room for a member.

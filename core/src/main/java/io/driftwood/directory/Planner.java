@@ -74,10 +74,21 @@ final class Planner {
         if (leaving == null && isCopied(group)) leaving = first(group, Site::isLeaving);
         if (leaving == null) return null;
         Site newcomer = bestNewcomer(layout, group, leaving);
+        if (newcomer == null && leaving.liveness == Liveness.DEAD) newcomer = lastResort(group);
         if (newcomer == null) return leaving;
         layout.replace(group, leaving, newcomer);
         steps--;
         return null;
+    }
+
+    /** A drain is allowed only while three other nodes are left. If they no longer are, a third copy matters more. */
+    private @Nullable Site lastResort(Placed group) {
+        if (layout.usable.size() >= Layout.MEMBERS || group.members.size() > Layout.MEMBERS) return null;
+        if (!group.members.containsAll(layout.usable)) return null;
+        return layout.sites.stream()
+                .filter(site -> site.liveness == Liveness.UP && !group.members.contains(site) && canTake(site, group))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Whether every member is up and votes. A draining member waits for that: it is a good copy meanwhile. */

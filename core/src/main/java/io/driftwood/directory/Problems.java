@@ -83,6 +83,7 @@ final class Problems {
         }
         nodes.forEach(this::ofNode);
         groups.forEach(this::ofMembers);
+        ofStranded(nodes);
         ofHosts(groups, nodes);
         int[] full = shards.stream()
                 .filter(shard -> shard.open() && shard.bytes() >= shard.limitBytes() - shard.limitBytes() / 20)
@@ -149,6 +150,22 @@ final class Problems {
             case MISSING -> " has not started on it";
             case LEADER, FOLLOWER, LEARNER, RECOVERING -> " is catching up";
         };
+    }
+
+    /** Groups that could replace a dead or draining member, if any node could take one. */
+    private void ofStranded(List<ClusterStatus.Node> nodes) {
+        if (nodes.stream().noneMatch(node -> node.state() == NodeState.DEAD || node.state() == NodeState.DRAINING))
+            return;
+        Layout layout = new Layout(map, census);
+        int[] stranded = layout.shards.stream()
+                .filter(shard ->
+                        shard.open && shard.isLed() && shard.members.stream().anyMatch(Layout.Site::isLeaving))
+                .filter(shard -> layout.usable.stream()
+                        .noneMatch(site -> !shard.members.contains(site) && site.freeBytes() >= shard.bytes))
+                .mapToInt(shard -> shard.id)
+                .toArray();
+        if (stranded.length > 0)
+            add("No other node has room for a member of " + Words.list("shard", stranded) + ". Add a node.");
     }
 
     private void ofHosts(List<ClusterStatus.Group> groups, List<ClusterStatus.Node> nodes) {

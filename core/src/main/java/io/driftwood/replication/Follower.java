@@ -35,7 +35,12 @@ final class Follower {
     // Of the latest append.
     private long attempt;
     private boolean answer;
-    private long leaderCommitIndex;
+
+    /** The leader's commit index of one to two heartbeats ago. A lazy member under load never has the latest. */
+    private long recentCommitIndex;
+
+    private long sampledCommitIndex;
+    private long sampledNs;
 
     Follower(Member member) {
         this.member = member;
@@ -55,7 +60,7 @@ final class Follower {
 
     boolean isCaughtUp() {
         return timer.leader() != null
-                && log.commitIndex() >= Math.max(leaderCommitIndex, log.rosterIndex())
+                && log.commitIndex() >= Math.max(recentCommitIndex, log.rosterIndex())
                 && log.durableIndex() >= log.rosterIndex();
     }
 
@@ -91,12 +96,21 @@ final class Follower {
         if (previous < 0 || entryTerm > header.count()) throw new MalformedException("an append is from nowhere");
         if (header.term() >= log.term()) {
             timer.heard(header.from());
-            leaderCommitIndex = commit;
+            sample(commit);
         }
         // With a disk that is behind, full or failing, it falls silent. A later heartbeat finds the gap.
         if (entries.isEmpty() || context.storage().hasRoom())
             consensus.append(header, previous, previousTerm, commit, entries);
         entries.clear();
+    }
+
+    private void sample(long commit) {
+        long ageNs = context.nowNs() - sampledNs;
+        boolean stale = sampledCommitIndex == 0 || ageNs > context.settings().electionNs();
+        if (!stale && ageNs < context.settings().heartbeatNs()) return;
+        recentCommitIndex = stale ? commit : sampledCommitIndex;
+        sampledCommitIndex = commit;
+        sampledNs = context.nowNs();
     }
 
     /** R2. The term in memory is never behind the one on disk, so this answer waits for nothing. */

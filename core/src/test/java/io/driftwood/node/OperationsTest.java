@@ -63,6 +63,19 @@ class OperationsTest {
     }
 
     @Test
+    void aThirdCopyMattersMoreThanADrain() {
+        try (TestCluster cluster = TestCluster.of(4)) {
+            assertTrue(cluster.command(Verb.DRAIN, "n4").ok());
+            cluster.await("empty", () -> cluster.node("n4").members().isEmpty());
+            cluster.destroy("n1");
+            cluster.await(
+                    "refilled",
+                    () -> held(cluster.status(), 4) == 4 && cluster.status().settled());
+            assertTrue(cluster.status().problems().toString().contains("No other node has room"));
+        }
+    }
+
+    @Test
     void aGracefulStopLeavesNothingLeaderless() {
         try (TestCluster cluster = TestCluster.of(3)) {
             Node node = cluster.node(cluster.coordinator());
