@@ -90,3 +90,18 @@ were only cut off still serve each other: force only when they are really gone.
 
 A power cut needs every member back, or an operator. So does one member gone for good and a second restarting before
 the first is replaced. And while a restarted member is a learner, the group needs both of the others.
+
+## How it is tested
+
+`ReplicationTest` has a script for each case above. `RandomFaultsTest` puts one group on seven nodes through 60 faults
+a seed: kills, power cuts, pauses, cuts, loss, slow, old and empty disks, moves and forced recoveries. It is denser in
+changes of roster than the simulator, and found what the simulator's seeds had not. To run more of it:
+
+```
+mvn -q -Dquick -pl core -am test -Dtest=RandomFaultsTest -Dseeds=3000 -Dfrom=100000
+```
+
+Its checker was wrong twice about forced recovery. It filed an entry under the epoch of the member's roster, though a new
+member applies entries before it has that epoch's roster. And it required all that a survivor had *applied* to be kept,
+though a follower may apply what only the others have synced, and lose it in a power cut (seed 104824). It now requires
+what the survivor had applied when its disk was last up to date.

@@ -1,6 +1,5 @@
 package io.driftwood.replication;
 
-import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.driftwood.storage.MemoryDisk;
@@ -97,8 +96,7 @@ class RandomFaultsTest {
             cluster.isolate(next.getFirst());
             cluster.run(cluster.random.nextInt(500));
             long survived = 0;
-            for (int node : next)
-                survived = Math.max(survived, requireNonNull(cluster.node(node).machine()).count);
+            for (int node : next) survived = Math.max(survived, cluster.node(node).durableCount);
             for (int node : placed) if (!next.contains(node)) gone.add(cluster.node(node));
             gone.forEach(TestNode::crash);
             for (int node = 1; node <= NODES && next.size() < 3; node++) if (!placed.contains(node)) next.add(node);

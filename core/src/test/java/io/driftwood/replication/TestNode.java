@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class TestNode {
     final int id;
     long diskDelayNs;
+
+    /** What it had applied when its disk was last up to date. A member may apply entries that only others have synced. */
+    long durableCount;
+
     private final Cluster cluster;
     private MemoryDisk disk;
     private @Nullable Boot process;
@@ -84,6 +88,8 @@ final class TestNode {
             if (process != this || paused) return;
             boolean more = replication.endTurn();
             storage.flush();
+            History.Machine machine = machine();
+            if (machine != null && storage.durable() >= storage.position()) durableCount = machine.count;
             if (more) run(() -> {});
         }
     }
