@@ -30,7 +30,8 @@ left, and each is closed in one place:
   and a copy looks at the flag after it has joined (`Owner.copy`).
 - A handle is copied to a scope that the scan has passed, and its old scope closes before the scan gets there. What is
   released ahead of a scan stays listed until the scan has passed (`Roots`). This is the heap's own snapshot barrier, a
-  scope at a time. A scan does 8,192 references in a turn.
+  scope at a time. A scan does 2,048 references in a turn. (At 8,192, a report of a million handles took 123 turns
+  of 0.15 to 0.3 ms of CPU on average, but up to 1.2 ms, and 4.8 ms before the JVM had compiled it.)
 
 Calls made on the loop go through the queue as well, though they could skip it: a direct close could overtake a queued
 call that uses the scope. It costs one uncontended compare-and-set.

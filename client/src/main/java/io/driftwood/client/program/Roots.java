@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * handle copied to a scope that it has seen, from one that then closes, would be missed.
  */
 final class Roots {
-    private static final int SLICE = 8192;
+    private static final int SLICE = 2048;
 
     private @Nullable Holding newest;
     private long handles;
