@@ -60,12 +60,12 @@ final class Round {
             if (number == 1 && !rig.sharedRoot().isEmpty()) stagehand.setUpShared(rig.sharedRoot());
             stagehand.setUp(root, (int) Math.max(500, ORDERS * rig.plan().intensity()));
             if (!loadAndBreak(faultsMs)) return false;
-            BooleanSupplier ticketsLive = Watcher.within(Stagehand.ticketLifeMs() + 1_000);
+            BooleanSupplier ticketsEnded = outliveTickets();
             stagehand.audit(root, heirloom());
-            while (ticketsLive.getAsBoolean()) Clock.sleepMs(100);
-            count();
+            boolean countable = canCount(ticketsEnded);
+            if (countable) count();
             stagehand.removeRoots(rig.name() + "/round-");
-            count();
+            if (countable) count();
             return true;
         } catch (RuntimeException e) {
             e.printStackTrace();
@@ -141,14 +141,44 @@ final class Round {
         }
     }
 
-    /** What a killed program held is not garbage until it has expired, so the count waits for that. */
-    private void count() {
+    /**
+     * Starts a wait that ends in true once every ticket must have lapsed. A shard's clock loses time when it changes
+     * leader, so that takes a ticket's whole life under one set of leaders.
+     */
+    private BooleanSupplier outliveTickets() {
+        List<Long> terms = terms();
+        BooleanSupplier living = Watcher.within(Stagehand.ticketLifeMs() + 1_000);
+        return () -> {
+            while (living.getAsBoolean()) Clock.sleepMs(100);
+            return !terms.isEmpty() && terms.equals(terms());
+        };
+    }
+
+    private List<Long> terms() {
+        return watcher.await(Watcher::isWhole, 2_000).stream()
+                .flatMap(status -> status.shards().stream())
+                .map(ClusterStatus.Group::term)
+                .toList();
+    }
+
+    private boolean canCount(BooleanSupplier ticketsEnded) {
         if (!rig.plan().ownsCluster() && !isAlone()) {
             skipped("exact-counts", "other programs, or their objects, are on the cluster");
-            return;
+            return false;
         }
+        boolean steady = ticketsEnded.getAsBoolean();
+        for (int tries = 0; !steady && tries < 4; tries++)
+            steady = outliveTickets().getAsBoolean();
+        if (steady) return true;
+        if (rig.plan().ownsCluster()) broken(Promise.RECOVERY, "with no faults and no load, leaders kept changing");
+        else skipped("exact-counts-of-round-" + number, "the faults left no pause in which to count");
+        return false;
+    }
+
+    /** What a killed program held is not garbage until it has expired, so the count waits for that. */
+    private void count() {
         Map<Integer, Long> reachable = stagehand.census();
-        if (watcher.await(status -> status.programs().isEmpty(), patienceMs).isPresent()) {
+        if (watcher.await(Round::hasNoPrograms, patienceMs).isPresent()) {
             new Counts(watcher, recorder, patienceMs).check(reachable);
             return;
         }

@@ -24,7 +24,7 @@ public final class ChannelCheck {
 
     public static Optional<Violation> check(List<Call> calls) {
         ChannelCheck check = new ChannelCheck(calls);
-        return check.match().or(check::order);
+        return check.match().or(check::order).or(check::sendersOrder);
     }
 
     private Optional<Violation> match() {
@@ -92,6 +92,19 @@ public final class ChannelCheck {
             if (lastMissing != null
                     && (missing > openTakes.size() || openTakes.get(missing - 1).start() > take.end()))
                 return violation(Promise.DURABLE, "a confirmed message never arrived", lastMissing, take);
+        }
+        return Optional.empty();
+    }
+
+    /** A send's {@code expect} is the message that its thread had sent just before, without waiting for it. */
+    private Optional<Violation> sendersOrder() {
+        for (Call later : sends.values()) {
+            Call earlier = sends.get(later.expect());
+            Call first = takes.get(later.expect());
+            Call second = takes.get(later.value());
+            if (earlier != null && first != null && second != null && second.end() < first.start())
+                return violation(
+                        Promise.CHANNELS, "a message overtook its sender's last", earlier, later, second, first);
         }
         return Optional.empty();
     }

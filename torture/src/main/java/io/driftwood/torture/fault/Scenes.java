@@ -1,5 +1,6 @@
 package io.driftwood.torture.fault;
 
+import io.driftwood.torture.check.GarbageCheck;
 import io.driftwood.torture.load.Watcher;
 import io.driftwood.torture.machine.Lab;
 import io.driftwood.torture.machine.NodeProcess;
@@ -24,8 +25,8 @@ public record Scenes(Lab lab, Watcher watcher, Recorder recorder, SplittableRand
     private static final int CALM_MS = 5_000;
     private static final int OUTAGE_CYCLES = 20;
 
-    /** Long enough for the loads to make several times as much garbage as there are live objects. */
-    private static final int LEAST_OUTAGE_MS = 40_000;
+    private static final int LEAST_OUTAGE_MS = 30_000;
+    private static final int MOST_OUTAGE_MS = 150_000;
 
     /** No fault at all: the time in which the probe counts, and the usual waits are measured. */
     public void calm() {
@@ -127,8 +128,19 @@ public record Scenes(Lab lab, Watcher watcher, Recorder recorder, SplittableRand
         Recorder.Entry entry = recorder.begin(Loads.WATCH, "outage", absent).expect(live);
         ClusterStatus before = watcher.last();
         long most = 0;
-        for (BooleanSupplier going = Watcher.within(lengthMs); going.getAsBoolean(); Clock.sleepMs(40))
+        BooleanSupplier tooShort = Watcher.within(lengthMs);
+        BooleanSupplier notTooLong = Watcher.within(Math.max(lengthMs, MOST_OUTAGE_MS));
+        // With less garbage than this, a collector that did nothing would pass.
+        BooleanSupplier tooLittle =
+                () -> allocated(watcher.last()) - allocated(before) < GarbageCheck.MAX_STORED_OVER_LIVE * live;
+        while (tooShort.getAsBoolean() || (tooLittle.getAsBoolean() && notTooLong.getAsBoolean())) {
             most = Math.max(most, watcher.last().objects());
+            Clock.sleepMs(40);
+        }
+        if (tooLittle.getAsBoolean())
+            recorder.begin(Loads.WATCH, "skipped", "outage-of-" + absent)
+                    .note("the loads made too little garbage to tell")
+                    .done(0);
         ClusterStatus after = watcher.last();
         entry.value(allocated(after) - allocated(before))
                 .note(after.partialCycles() - before.partialCycles() + " partial cycles")

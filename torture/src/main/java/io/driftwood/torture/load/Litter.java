@@ -1,5 +1,7 @@
 package io.driftwood.torture.load;
 
+import io.driftwood.client.Batch;
+import io.driftwood.client.Draft;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.torture.check.GarbageCheck;
@@ -13,6 +15,8 @@ import java.util.OptionalLong;
  * survive them. Then it is dropped, and must be gone as soon as three more are complete.
  */
 final class Litter {
+    private static final int CHAIN_LENGTH = 25;
+
     private final Session session;
     private final Watcher watcher;
 
@@ -23,8 +27,18 @@ final class Litter {
 
     void start(double intensity) {
         session.atRate(4, _ -> follow());
-        // Plain garbage, so that there is always plenty, on whichever shards are up.
-        session.atRate(40 * intensity, scope -> Rings.make(session, scope, 2));
+        session.atRate(40 * intensity, this::dump);
+    }
+
+    /** Garbage in bulk: a cycle between two shards, so that it goes on being made when others are down. */
+    private void dump(Scope scope) {
+        Ref hub = session.allocate(scope, session.anyShard(), Draft.of(0, 1, 0, 0));
+        Batch batch = scope.batch(session.anyShard());
+        Ref chain = batch.allocate(Draft.of().refs(hub));
+        for (int i = 1; i < CHAIN_LENGTH; i++) chain = batch.allocate(Draft.of().refs(chain));
+        Ref last = chain;
+        session.act("allocate", hub, batch::commit);
+        session.act("link", hub, () -> scope.setRef(hub, 0, last));
     }
 
     private void follow() {

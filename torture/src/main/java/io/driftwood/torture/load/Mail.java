@@ -2,12 +2,18 @@ package io.driftwood.torture.load;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Message;
+import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.torture.record.Loads;
 import io.driftwood.torture.record.Recorder.Entry;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Those sent to a vault stay there through all the round's faults, so each one is a test of a confirmed allocation.
  */
 final class Mail {
+    private static final int BURST = 3;
     private static final Duration WAIT = Duration.ofMillis(100);
 
     private final Session session;
@@ -27,8 +34,8 @@ final class Mail {
     }
 
     void start(double intensity) {
-        session.atRate(100 * intensity, scope -> send(scope, Session.any(props.mailboxes())));
-        session.atRate(10 * intensity, scope -> send(scope, Session.any(props.vaults())));
+        session.atRate(35 * intensity, scope -> send(scope, Session.any(props.mailboxes())));
+        session.atRate(4 * intensity, scope -> send(scope, Session.any(props.vaults())));
         for (Ref mailbox : props.mailboxes()) session.flatOut(scope -> take(scope, mailbox, WAIT));
     }
 
@@ -40,11 +47,23 @@ final class Mail {
         }
     }
 
+    /** Sends a few without waiting between them. Each one's record names the one before it. */
     private void send(Scope scope, Ref channel) {
-        long number = Session.freshValue();
-        Ref enclosure = session.allocate(scope, session.anyShard(), Draft.of().longs(number));
-        Entry entry = begin("send", channel).value(number).announce();
-        session.run(entry, () -> scope.send(channel, Payloads.of(number), enclosure));
+        Map<Long, Ref> enclosures = new LinkedHashMap<>();
+        Place place = session.anyShard();
+        for (int i = 0; i < BURST; i++) {
+            long number = Session.freshValue();
+            enclosures.put(number, session.allocate(scope, place, Draft.of().longs(number)));
+        }
+        List<Runnable> answers = new ArrayList<>();
+        long previous = 0;
+        for (long number : enclosures.keySet()) {
+            Entry entry = begin("send", channel).value(number).expect(previous).announce();
+            CompletableFuture<Void> sent = scope.async().send(channel, Payloads.of(number), enclosures.get(number));
+            answers.add(() -> session.run(entry, sent::join));
+            previous = number;
+        }
+        Stagehand.inParallel(answers, Runnable::run);
     }
 
     private boolean take(Scope scope, Ref channel, Duration wait) {

@@ -81,6 +81,8 @@ class CheckerTest {
         passes(one, two, "4-7 mail take done result=2", "6-7 mail take done result=1");
         breaks(CHANNELS, one, "4-5 mail take done", "6-7 mail take done result=1");
         breaks(CHANNELS, "4-5 mail take done result=9");
+        String pair = "0-3 mail send done value=1\n1-3 mail send done value=2 expect=1";
+        breaks(CHANNELS, pair, "4-5 mail take done result=2", "6-7 mail take done result=1");
         breaks(DURABLE, one, "8-9 mail take done");
         passes(one, "4-5 mail take pending", "8-9 mail take done");
         breaks(DURABLE, one, two, "4-5 mail take pending", "8-9 mail take done");
