@@ -157,9 +157,14 @@ public final class Simulation {
             return evictTheDead() && cluster.livePrograms().length == 0;
         });
         Promptness promptness = new Promptness(world, "complete");
-        cluster.onCycle(_ -> promptness.cycleCompleted(oracle.garbage(new LongArrayList())));
+        cluster.onCycle(full -> {
+            if (full) promptness.cycleCompleted(oracle.garbage(new LongArrayList()));
+        });
         await("a pin is never removed", () -> ghosts.pins().stream().allMatch(workload::mayBePinned));
-        await("garbage stays", () -> oracle.garbage(new LongArrayList()).isEmpty());
+        // A dead program's request to join may still be on its way.
+        await(
+                "garbage stays",
+                () -> evictTheDead() && oracle.garbage(new LongArrayList()).isEmpty());
         Set<String> agreed = new HashSet<>();
         await("a member does not catch up", () -> haveAllAgreed(agreed));
     }
