@@ -23,6 +23,7 @@ final class OutageWatch implements Cluster.CycleListener {
     private LongArrayList old = new LongArrayList();
     private long horizon;
     private int horizons;
+    private int fullCycles;
     private long sweptBefore;
 
     OutageWatch(World world, Cluster cluster, Ghosts ghosts, Oracle oracle, int absentShard) {
@@ -36,6 +37,7 @@ final class OutageWatch implements Cluster.CycleListener {
 
     @Override
     public void completed(boolean full) {
+        if (full) fullCycles++;
         CycleStatus cycle = cluster.cycle();
         if (full || cycle == null || cycle.horizon().isNone()) return;
         if (cycle.horizon().id() != horizon) {
@@ -57,6 +59,7 @@ final class OutageWatch implements Cluster.CycleListener {
     }
 
     boolean hasSeenEnough() {
-        return promptness.cycles() > Promptness.PROMISED_CYCLES;
+        // An eviction from the storm may arrive late, and end the absent program's outage.
+        return Math.max(promptness.cycles(), absentShard == 0 ? fullCycles : 0) > Promptness.PROMISED_CYCLES;
     }
 }

@@ -19,6 +19,7 @@ public final class Swarm {
     /** One seed in so many is run twice, to catch anything that does not come from the seed. */
     private static final int REPEAT_EVERY = 32;
 
+    private static final int SEEDS_SHOWN = 8;
     private static final int ACCOUNT_LINES = 60;
     private static final long STACK_BYTES = 16 << 20;
 
@@ -97,9 +98,9 @@ public final class Swarm {
         Violation violation = result.violation();
         if (violation != null) {
             failed++;
-            if (!failures.containsKey(violation.kind()))
-                out.printf("seed %d fails: %s%n", result.seed(), violation.kind());
-            failures.computeIfAbsent(violation.kind(), _ -> new TreeSet<>()).add(result.seed());
+            TreeSet<Long> alike = failures.computeIfAbsent(violation.kind(), _ -> new TreeSet<>());
+            alike.add(result.seed());
+            if (alike.size() <= SEEDS_SHOWN) out.printf("seed %d fails: %s%n", result.seed(), violation.kind());
         }
         if (runs % 10_000 == 0) out.printf("%,d seeds, %,d failed%n", runs, failed);
         return failed;
@@ -110,7 +111,7 @@ public final class Swarm {
         failures.values().stream().map(TreeSet::first).min(Long::compare).ifPresent(seed -> replay(seed, Detail.NONE));
         failures.forEach((kind, seeds) -> out.printf(
                 "FAILED %,d: %s; seeds %s%n",
-                seeds.size(), kind, seeds.stream().limit(6).toList()));
+                seeds.size(), kind, seeds.stream().limit(SEEDS_SHOWN).toList()));
         out.printf(
                 "%,d seeds, %,d failed, in %.1f s on %d threads. A seed took %.0f ms, for %.1f virtual seconds and %,d events.%n",
                 runs, failed, seconds, threads, 1e3 * seconds * threads / runs, virtualNs / 1e9 / runs, events / runs);
