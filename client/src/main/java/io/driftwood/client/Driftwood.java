@@ -109,6 +109,19 @@ public final class Driftwood implements AutoCloseable {
         return automatic;
     }
 
+    /** Waits for a future that is made of this client's calls, and throws its failure as a blocking call would. */
+    public <T> T await(CompletableFuture<T> future) {
+        engine.checkMayBlock();
+        return engine.await(future);
+    }
+
+    /** Completes on the client's loop after a delay, unless the client has closed by then. For pacing and for retries. */
+    public CompletableFuture<Void> after(Duration delay) {
+        Promise<Void> promise = new Promise<>();
+        engine.start(() -> engine.loop.schedule(Options.nanos(delay), () -> promise.done(null)), promise);
+        return promise;
+    }
+
     /** The cluster's nodes, as last heard. */
     public List<Node> nodes() {
         return engine.geography().nodes;

@@ -4,9 +4,15 @@ import io.driftwood.client.typed.Graph;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.TypedBatch;
 import io.driftwood.client.typed.TypedScope;
+import java.util.concurrent.CompletableFuture;
 
 /** Allocates on every shard, and then links across them: two rounds before a plan can be published. */
 record InSteps(TypedScope scope, Graph graph, Sites.Layout layout) implements Builder {
+    @Override
+    public CompletableFuture<?> ready() {
+        return CompletableFuture.completedFuture(this);
+    }
+
     @Override
     public <T extends Record> Handle<T> declare(Class<T> type, Part part) {
         return graph.declare(type, layout.shard(part));
@@ -18,13 +24,12 @@ record InSteps(TypedScope scope, Graph graph, Sites.Layout layout) implements Bu
     }
 
     @Override
-    public void commit() {
-        graph.commit();
+    public CompletableFuture<Void> commit() {
+        return graph.commitAsync();
     }
 
     @Override
-    public TypedBatch commitAlmost() {
-        graph.commit();
-        return scope.batch();
+    public CompletableFuture<TypedBatch> commitAlmost() {
+        return commit().thenApply(_ -> scope.batch());
     }
 }

@@ -8,12 +8,12 @@ import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.typed.Graph;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
-import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.WrongTypeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /**
@@ -127,13 +127,19 @@ public final class OrderBook implements AutoCloseable {
      * @throws WrongAnswerException if they are not what some planner wrote
      */
     public Plan read(TypedScope scope, long number) {
-        try {
-            Snapshot<Order> order = orders.read(scope, number, Plan.WHOLE);
-            if (order == null) throw new WrongAnswerException(number, "it is missing from the index");
-            return Plan.checked(this, number, order);
-        } catch (FreedException | WrongTypeException e) {
-            throw new WrongAnswerException(number, e.toString());
-        }
+        return heap().await(readAsync(scope, number));
+    }
+
+    CompletableFuture<Plan> readAsync(TypedScope scope, long number) {
+        return orders.readAsync(scope, number, Plan.WHOLE).handle((order, failure) -> {
+            try {
+                if (failure != null) throw Patience.cause(failure);
+                if (order == null) throw new WrongAnswerException(number, "it is missing from the index");
+                return Plan.checked(this, number, order);
+            } catch (FreedException | WrongTypeException e) {
+                throw new WrongAnswerException(number, e.toString());
+            }
+        });
     }
 
     /** Learns of the index's pages that others have made since it was opened. Otherwise each costs a request when met. */

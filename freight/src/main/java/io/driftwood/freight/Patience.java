@@ -5,6 +5,7 @@ import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.RefusedException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -55,6 +56,12 @@ public final class Patience {
     /** What a call gave in the end, or nothing if it was refused after all. */
     public static Optional<Object> outcome(OutcomeUnknownException unknown) {
         return succeeded(unknown) ? Optional.ofNullable(unknown.outcome().join()) : Optional.empty();
+    }
+
+    /** What a future failed with, less the wrapping that it has gained along a chain. */
+    public static RuntimeException cause(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof RuntimeException unchecked ? unchecked : new CompletionException(failure);
     }
 
     private static boolean succeeded(OutcomeUnknownException unknown) {

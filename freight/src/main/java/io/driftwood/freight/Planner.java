@@ -8,11 +8,17 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.TypedBatch;
 import io.driftwood.client.typed.TypedScope;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.random.RandomGenerator;
 
-/** Replans orders. One serves a whole process, with a virtual thread for each replan. */
+/**
+ * Replans orders. One serves a whole process.
+ *
+ * <p>It is written with futures, so that a replan stays on the client's loop from start to end: see
+ * journal/planner-threads.md. Each call has a blocking form too.
+ */
 public final class Planner {
     private static final long SITES_LAST_NS = 5_000_000_000L;
     private static final int REMEMBERED_ORDERS = 1 << 16;
@@ -80,76 +86,89 @@ public final class Planner {
         return replan(order, nextPlan(), false);
     }
 
+    public Replan replan(long order, long plan, boolean migrate) {
+        try (TypedScope scope = book.scope()) {
+            return book.heap().await(replanAsync(scope, order, plan, migrate));
+        }
+    }
+
     /**
      * Reads an order and its plan, builds another, and publishes it with one compare-and-set. Nothing is deleted.
      *
      * @param migrate whether to go on and move one of the new objects to another node
      */
-    public Replan replan(long order, long plan, boolean migrate) {
-        try (TypedScope scope = book.scope()) {
-            RandomGenerator random = randomFor(plan);
-            Drawn drawn = draw(scope, order, plan, random);
-            boolean won = publish(drawn.builder.commitAlmost(), drawn.proposal(0, 0));
-            if (migrate) migrate(scope, drawn.parts.any(random), random);
-            return new Replan(order, drawn.old.id(), plan, won);
-        }
+    public CompletableFuture<Replan> replanAsync(TypedScope scope, long order, long plan, boolean migrate) {
+        RandomGenerator random = randomFor(plan);
+        return draw(scope, order, plan, random).thenCompose(drawn -> {
+            CompletableFuture<Replan> published = drawn.builder
+                    .commitAlmost()
+                    .thenCompose(last -> publish(last, drawn.proposal(0, 0)))
+                    .thenApply(won -> new Replan(order, drawn.old.id(), plan, won));
+            if (!migrate) return published;
+            return published.thenCompose(
+                    replan -> migrate(scope, drawn.parts.any(random), random).thenApply(_ -> replan));
+        });
+    }
+
+    public Proposal propose(TypedScope scope, long order, long plan, int tag, long startNs) {
+        return book.heap().await(proposeAsync(scope, order, plan, tag, startNs));
     }
 
     /** Does all of a replan but its compare-and-set, which is for another planner to {@link #publish}. */
-    public Proposal propose(TypedScope scope, long order, long plan, int tag, long startNs) {
-        Drawn drawn = draw(scope, order, plan, randomFor(plan));
-        drawn.builder.commit();
-        return drawn.proposal(tag, startNs);
+    public CompletableFuture<Proposal> proposeAsync(TypedScope scope, long order, long plan, int tag, long startNs) {
+        return draw(scope, order, plan, randomFor(plan))
+                .thenCompose(drawn -> drawn.builder.commit().thenApply(_ -> drawn.proposal(tag, startNs)));
+    }
+
+    public boolean publish(TypedScope scope, Proposal proposal) {
+        return book.heap().await(publishAsync(scope, proposal));
     }
 
     /** Says whether the proposal won. */
-    public boolean publish(TypedScope scope, Proposal proposal) {
+    public CompletableFuture<Boolean> publishAsync(TypedScope scope, Proposal proposal) {
         return publish(scope.batch(), proposal);
     }
 
-    private Drawn draw(TypedScope scope, long order, long plan, RandomGenerator random) {
+    private CompletableFuture<Drawn> draw(TypedScope scope, long order, long plan, RandomGenerator random) {
         Sites.Layout layout = sites().choose(book.shardOf(order), random);
         Builder builder =
                 build == Build.STEPS ? new InSteps(scope, scope.graph(), layout) : new ReservedAhead(scope, layout);
-        Plan old = read(scope, order);
-        Blueprint blueprint = Blueprint.after(book, old, plan, random);
-        return new Drawn(old, blueprint, blueprint.draw(builder, old.order().handle()), builder);
-    }
-
-    private Plan read(TypedScope scope, long order) {
         long seen = versionsSeen.get((int) (order % REMEMBERED_ORDERS));
-        Plan plan = book.read(scope, order);
-        if (seen >>> 32 == order && plan.version() < (int) seen)
-            throw new WrongAnswerException(
-                    order, "version " + plan.version() + " was read after version " + (int) seen);
-        saw(order, plan.version());
-        return plan;
+        return book.readAsync(scope, order).thenCombine(builder.ready(), (old, _) -> {
+            if (seen >>> 32 == order && old.version() < (int) seen)
+                throw new WrongAnswerException(
+                        order, "version " + old.version() + " was read after version " + (int) seen);
+            saw(order, old.version());
+            Blueprint blueprint = Blueprint.after(book, old, plan, random);
+            return new Drawn(old, blueprint, blueprint.draw(builder, old.order().handle()), builder);
+        });
     }
 
-    private boolean publish(TypedBatch batch, Proposal proposal) {
+    private CompletableFuture<Boolean> publish(TypedBatch batch, Proposal proposal) {
         Result<Boolean> won =
                 batch.compareAndSet(proposal.order(), Order.SHIPMENT, proposal.replaces(), proposal.shipment());
-        try {
-            batch.commit();
-        } catch (DriftwoodException e) {
-            if (e.mayHaveTakenEffect()) ledger.doubt(proposal.orderNumber(), proposal.fingerprint());
-            if (e instanceof OutcomeUnknownException unknown) {
-                var _ = unknown.outcome()
-                        .thenRun(() -> ledger.resolve(proposal.orderNumber(), proposal.fingerprint(), won.get()));
-            }
-            throw e;
-        }
-        if (!won.get()) return false;
-        ledger.add(proposal.orderNumber(), 1, proposal.fingerprint());
-        saw(proposal.orderNumber(), proposal.version());
-        return true;
+        return batch.commitAsync().handle((_, failure) -> {
+            if (failure != null) throw noteDoubt(Patience.cause(failure), proposal, won);
+            if (!won.get()) return false;
+            ledger.add(proposal.orderNumber(), 1, proposal.fingerprint());
+            saw(proposal.orderNumber(), proposal.version());
+            return true;
+        });
     }
 
-    private void migrate(TypedScope scope, Handle<?> object, RandomGenerator random) {
-        scope.raw()
-                .migrate(
-                        object.ref(),
-                        Place.onShard(sites().awayFrom(object.ref().homeShard(), random)));
+    private RuntimeException noteDoubt(RuntimeException failure, Proposal proposal, Result<Boolean> won) {
+        if (failure instanceof DriftwoodException e && e.mayHaveTakenEffect())
+            ledger.doubt(proposal.orderNumber(), proposal.fingerprint());
+        if (failure instanceof OutcomeUnknownException unknown) {
+            var _ = unknown.outcome()
+                    .thenRun(() -> ledger.resolve(proposal.orderNumber(), proposal.fingerprint(), won.get()));
+        }
+        return failure;
+    }
+
+    private CompletableFuture<Void> migrate(TypedScope scope, Handle<?> object, RandomGenerator random) {
+        int destination = sites().awayFrom(object.ref().homeShard(), random);
+        return scope.raw().async().migrate(object.ref(), Place.onShard(destination));
     }
 
     /** A race here can put back an older version, which only makes the next check more lenient. */

@@ -1,6 +1,5 @@
 package io.driftwood.freight;
 
-import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.typed.Handle;
@@ -9,7 +8,6 @@ import io.driftwood.client.typed.TypedScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /**
  * Uses a reserved blank for each object that another shard will point to, so that every link is known from the start.
@@ -40,11 +38,17 @@ final class ReservedAhead implements Builder {
         batchFor(Part.ORDER);
     }
 
+    @Override
+    public CompletableFuture<?> ready() {
+        return blanks;
+    }
+
     /** Parts must be declared in their order. */
     @Override
     public <T extends Record> Handle<T> declare(Class<T> type, Part part) {
         TypedBatch batch = batchFor(part);
-        Handle<T> handle = layout.hasRemoteLink(part) ? Handle.of(type, nextBlank()) : batch.declare(type);
+        Handle<T> handle =
+                layout.hasRemoteLink(part) ? Handle.of(type, blanks.join().get(blanksUsed++)) : batch.declare(type);
         handles[part.ordinal()] = handle;
         return handle;
     }
@@ -58,15 +62,14 @@ final class ReservedAhead implements Builder {
     }
 
     @Override
-    public void commit() {
+    public CompletableFuture<Void> commit() {
         boolean usesOrdersShard = Part.NEW.stream().anyMatch(part -> batchOf[part.ordinal()] == batches.getFirst());
-        TypedBatch.commitAll(usesOrdersShard ? batches : batches.subList(1, batches.size()));
+        return TypedBatch.commitAll(usesOrdersShard ? batches : batches.subList(1, batches.size()));
     }
 
     @Override
-    public TypedBatch commitAlmost() {
-        TypedBatch.commitAll(batches.subList(1, batches.size()));
-        return batches.getFirst();
+    public CompletableFuture<TypedBatch> commitAlmost() {
+        return TypedBatch.commitAll(batches.subList(1, batches.size())).thenApply(_ -> batches.getFirst());
     }
 
     private TypedBatch batchFor(Part part) {
@@ -78,13 +81,5 @@ final class ReservedAhead implements Builder {
         }
         batchOf[part.ordinal()] = batchOf[first];
         return batchOf[first];
-    }
-
-    private Ref nextBlank() {
-        try {
-            return blanks.join().get(blanksUsed++);
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof DriftwoodException failure ? failure : e;
-        }
     }
 }

@@ -1,7 +1,9 @@
 package io.driftwood.freight;
 
+import io.driftwood.client.DriftwoodException;
+
 /** The heap showed something that no planner wrote, or hid something that it had acknowledged. */
-public final class WrongAnswerException extends RuntimeException {
+public final class WrongAnswerException extends DriftwoodException {
     private static final long serialVersionUID = 1;
 
     WrongAnswerException(long order, String what) {

@@ -111,13 +111,13 @@ final class JobOptions {
         return seeds.isEmpty();
     }
 
-    /** A planner keeps about two cores busy: one with its client's loop, and one with its replans. */
+    /** A planner is one busy thread. Unless told otherwise, they leave most of the machine to any nodes on it. */
     int localPlanners() {
         if (planners >= 0) return planners;
         int cores = plannerCores.isEmpty()
-                ? Runtime.getRuntime().availableProcessors() / (startsCluster() ? 4 : 1)
+                ? Runtime.getRuntime().availableProcessors() / (startsCluster() ? 8 : 1)
                 : Cores.parse(plannerCores).size();
-        return Math.max(2, cores / 2);
+        return Math.max(2, cores);
     }
 
     int allPlanners() {

@@ -14,6 +14,7 @@ import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -112,9 +113,17 @@ public final class HeapList<T> implements AutoCloseable {
 
     /** Reads an element and what it leads to. Whatever is {@link #pageNear near its page} comes in one request. */
     public @Nullable Snapshot<T> read(TypedScope scope, long index, Fetch<T> fetch) {
+        return heap.await(readAsync(scope, index, fetch));
+    }
+
+    /** Blocks if this program has yet to learn where the page is. So on the client's loop, {@link #findPages} first. */
+    public CompletableFuture<@Nullable Snapshot<T>> readAsync(TypedScope scope, long index, Fetch<T> fetch) {
         Ref page = pageOf(index);
-        View view = page == null ? null : scope.raw().follow(page, offset(index), fetch.path());
-        return view == null ? null : scope.snapshot(view, type);
+        if (page == null) return CompletableFuture.completedFuture(null);
+        return scope.raw()
+                .async()
+                .follow(page, offset(index), fetch.path())
+                .thenApply(view -> view == null ? null : scope.snapshot(view, type));
     }
 
     public void set(long index, @Nullable Handle<T> element) {

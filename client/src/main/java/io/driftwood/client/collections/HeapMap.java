@@ -5,7 +5,6 @@ import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
-import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Path;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
@@ -209,7 +207,7 @@ public final class HeapMap<T> implements AutoCloseable {
         for (int digit = 0; digit < FAN_OUT; digit++) {
             made.add(scope.async().allocate(Parts.spread(heap, (long) ref.hashCode() + digit), share(leaf, digit)));
         }
-        Ref[] children = made.stream().map(HeapMap::await).toArray(Ref[]::new);
+        Ref[] children = made.stream().map(heap::await).toArray(Ref[]::new);
         Batch batch = scope.batch().expectRef(ref, BRANCH, null);
         batch.setRef(ref, BRANCH, batch.allocate(Draft.of(Parts.MAP_BRANCH).refs(children)));
         for (int place = 0; place < bucket.bytesCount(); place++) {
@@ -309,13 +307,5 @@ public final class HeapMap<T> implements AutoCloseable {
 
     private static int digit(long hash, int depth) {
         return (int) (hash >>> DIGIT_BITS * depth) & FAN_OUT - 1;
-    }
-
-    private static Ref await(CompletableFuture<Ref> future) {
-        try {
-            return future.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof DriftwoodException failure ? failure : e;
-        }
     }
 }

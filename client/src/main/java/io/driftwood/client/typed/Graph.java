@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * New objects on several shards that point to each other, cycles and all. Declare each, define each, and commit.
@@ -57,14 +58,21 @@ public final class Graph {
 
     /** Makes the objects. Afterwards their handles are ordinary ones. */
     public void commit() {
+        schema.heap().await(commitAsync());
+    }
+
+    public CompletableFuture<Void> commitAsync() {
         if (undefined > 0) throw new BadArgumentException(undefined + " objects were declared and never defined");
-        TypedBatch.commitAll(List.copyOf(allocations.values()));
+        return TypedBatch.commitAll(List.copyOf(allocations.values())).thenCompose(allocated -> link());
+    }
+
+    private CompletableFuture<Void> link() {
         Map<Integer, TypedBatch> linking = new HashMap<>();
         for (Link link : links) {
             linking.computeIfAbsent(link.from.homeShard(), shard -> scope.batch())
                     .raw()
                     .setRef(link.from, link.field, link.to);
         }
-        TypedBatch.commitAll(List.copyOf(linking.values()));
+        return TypedBatch.commitAll(List.copyOf(linking.values()));
     }
 }

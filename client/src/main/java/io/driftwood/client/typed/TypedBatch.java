@@ -1,13 +1,11 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.Batch;
-import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Result;
 import io.driftwood.client.typed.Kind.Row;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Batch} over records: operations on one shard that happen in order, wholly or not at all. */
@@ -99,16 +97,11 @@ public final class TypedBatch {
         return batch.commitAsync();
     }
 
-    /** Sends some batches at once and waits for them all. Each is atomic by itself: if one fails, others may be done. */
-    public static void commitAll(List<TypedBatch> batches) {
-        if (batches.isEmpty()) return;
-        CompletableFuture<?>[] others = new CompletableFuture<?>[batches.size() - 1];
-        for (int i = 0; i < others.length; i++) others[i] = batches.get(i + 1).commitAsync();
-        batches.get(0).commit();
-        try {
-            CompletableFuture.allOf(others).join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof DriftwoodException failure ? failure : e;
-        }
+    /** Sends some batches at once. Each is atomic by itself: if one fails, others may be done. */
+    public static CompletableFuture<Void> commitAll(List<TypedBatch> batches) {
+        if (batches.size() == 1) return batches.get(0).commitAsync();
+        CompletableFuture<?>[] commits = new CompletableFuture<?>[batches.size()];
+        for (int i = 0; i < commits.length; i++) commits[i] = batches.get(i).commitAsync();
+        return CompletableFuture.allOf(commits);
     }
 }

@@ -7,6 +7,7 @@ import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Scope} over records. See there for how long handles last, and for the ways in which a call can end. */
@@ -44,6 +45,10 @@ public final class TypedScope implements AutoCloseable {
     /** The object and some that it leads to, in one request for each stretch that lies together on a shard. */
     public <T> Snapshot<T> read(Handle<T> object, Fetch<T> fetch) {
         return new Snapshot<>(schema, object, scope.read(object.ref(), fetch.path()));
+    }
+
+    public <T> CompletableFuture<Snapshot<T>> readAsync(Handle<T> object, Fetch<T> fetch) {
+        return scope.async().read(object.ref(), fetch.path()).thenApply(view -> new Snapshot<>(schema, object, view));
     }
 
     /** What an untyped read found. */
@@ -102,6 +107,10 @@ public final class TypedScope implements AutoCloseable {
     /** Sends a record through a channel, which keeps alive whatever it points to. */
     public void send(Ref channel, Record message) {
         scope.send(channel, schema.encode(message));
+    }
+
+    public CompletableFuture<Void> sendAsync(Ref channel, Record message) {
+        return scope.async().send(channel, schema.encode(message));
     }
 
     /** Takes the next message, or gives nothing if none comes in time. A sealed interface makes a good type. */

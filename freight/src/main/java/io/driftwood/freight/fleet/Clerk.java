@@ -2,6 +2,7 @@ package io.driftwood.freight.fleet;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.ClosedException;
+import io.driftwood.client.Driftwood;
 import io.driftwood.client.FreedException;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Ref;
@@ -10,6 +11,7 @@ import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.freight.Ledger;
 import io.driftwood.freight.OrderBook;
+import io.driftwood.freight.Patience;
 import io.driftwood.freight.Planner;
 import io.driftwood.freight.Proposal;
 import io.driftwood.freight.Share;
@@ -19,13 +21,14 @@ import io.driftwood.freight.fleet.Tally.Count;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** Does a desk's replans, hands some to the next desk, publishes those of the previous one, and notes how each ended. */
 final class Clerk {
-    /** Threads that wait at the tray, and so how many handed replans can be under way. */
-    private static final int RECEIVERS = 256;
+    /** How many receives wait at the tray, and so how many messages one round trip can take. */
+    private static final int RECEIVERS = 128;
 
     private static final Duration WAIT = Duration.ofHours(1);
     private static final Duration TICK = Duration.ofMillis(50);
@@ -55,10 +58,10 @@ final class Clerk {
         planner = new Planner(book, new Share(seat.index(), seat.of()), Planner.Build.valueOf(seat.build()));
     }
 
-    /** Its threads run for as long as the process does. */
+    /** What this starts goes on for as long as the client does. */
     void watch(Ref tray) throws InterruptedException {
         if (workload().plain()) return;
-        for (int i = 0; i < RECEIVERS; i++) Thread.startVirtualThread(() -> receive(tray));
+        for (int i = 0; i < RECEIVERS; i++) receive(tray);
         if (!seat.previousSharesClock()) Thread.startVirtualThread(this::tick);
         while (!seat.nextSharesClock() && !nextClock.isKnown()) Thread.sleep(TICK);
     }
@@ -75,8 +78,8 @@ final class Clerk {
         return planner.ledger();
     }
 
-    long packetsSent() {
-        return book.heap().packetsSent();
+    Driftwood heap() {
+        return book.heap();
     }
 
     void report(Memo.Report report) {
@@ -96,61 +99,66 @@ final class Clerk {
         sheets.keySet().removeIf(tag -> tag < 2 * shift);
     }
 
-    /** The plan's id is drawn now, in order, so that a seed gives the same replans however the threads run. */
-    Runnable prepare(long order, Variant variant, Sheet sheet, long dueNs) {
+    /** Completes when this desk's part is over, however that went. */
+    CompletableFuture<?> begin(long order, Variant variant, Sheet sheet, long dueNs) {
+        TypedScope scope = schema.scope();
         long plan = planner.nextPlan();
-        return () -> {
-            try {
-                if (variant == Variant.HAND_OFF) {
-                    handOff(order, plan, sheet, dueNs);
-                    return;
-                }
-                sheet.meter.acknowledged(
-                        planner.replan(order, plan, variant == Variant.MIGRATE).won(), dueNs);
-                if (variant == Variant.MIGRATE) sheet.meter.count(Count.MIGRATED);
-            } catch (RuntimeException e) {
-                failed(sheet, e);
-            }
-        };
+        if (variant == Variant.HAND_OFF) return handOff(scope, order, plan, sheet, dueNs);
+        return planner.replanAsync(scope, order, plan, variant == Variant.MIGRATE)
+                .handle((replan, failure) -> {
+                    scope.close();
+                    if (failure != null) return failed(sheet, failure);
+                    sheet.meter.acknowledged(replan.won(), dueNs);
+                    if (variant == Variant.MIGRATE) sheet.meter.count(Count.MIGRATED);
+                    return true;
+                });
     }
 
-    private void handOff(long order, long plan, Sheet sheet, long dueNs) {
-        try (TypedScope scope = schema.scope()) {
-            long theirDueNs = seat.nextSharesClock() ? dueNs : nextClock.toTheirs(dueNs);
-            Proposal proposal = planner.propose(scope, order, plan, sheet.tag, theirDueNs);
-            try {
-                scope.send(seat.nextTray(), proposal);
-            } catch (OutcomeUnknownException e) {
-                // If it arrives, the next desk will note it. If not, the fleet will find that it was offered and never
-                // ended.
-            }
-        }
+    private CompletableFuture<?> handOff(TypedScope scope, long order, long plan, Sheet sheet, long dueNs) {
+        long theirDueNs = seat.nextSharesClock() ? dueNs : nextClock.toTheirs(dueNs);
+        return planner.proposeAsync(scope, order, plan, sheet.tag, theirDueNs)
+                .thenCompose(
+                        proposal -> scope.sendAsync(seat.nextTray(), proposal).exceptionally(Clerk::unlessUnknown))
+                .handle((_, failure) -> {
+                    scope.close();
+                    return failure == null || failed(sheet, failure);
+                });
+    }
+
+    /** If the message arrives, the next desk will note it. If not, the fleet will find that it never ended. */
+    private static Void unlessUnknown(Throwable failure) {
+        if (Patience.cause(failure) instanceof OutcomeUnknownException) return null;
+        throw Patience.cause(failure);
     }
 
     private void receive(Ref tray) {
-        while (true) {
-            try (TypedScope scope = schema.scope()) {
-                switch (scope.receive(tray, Object.class, WAIT).orElse(null)) {
-                    case Proposal proposal -> publish(scope, proposal);
-                    case Memo.Tick(long clockNs) -> nextClock.heard(clockNs, System.nanoTime());
-                    case null, default -> {}
-                }
-            } catch (RefusedException | OutcomeUnknownException e) {
-                // The tray is out of reach. Its messages will keep.
-            } catch (InterruptedException | ClosedException e) {
-                return;
-            }
-        }
+        TypedScope scope = schema.scope();
+        orDie(scope.raw().async().receive(tray, WAIT).handle((message, failure) -> {
+            if (failure != null && Patience.cause(failure) instanceof ClosedException) return false;
+            // If the tray is out of reach, its messages will keep.
+            if (failure != null && !isMiss(Patience.cause(failure))) throw Patience.cause(failure);
+            if (failure == null && message.isPresent())
+                deal(scope, schema.decode(message.get().view(), Object.class));
+            else scope.close();
+            receive(tray);
+            return true;
+        }));
     }
 
-    private void publish(TypedScope scope, Proposal proposal) {
-        Sheet sheet = sheet(proposal.tag());
-        try {
-            sheet.meter.acknowledged(planner.publish(scope, proposal), proposal.startNs());
-            sheet.meter.count(Count.HANDED_OFF);
-        } catch (RuntimeException e) {
-            failed(sheet, e);
+    private void deal(TypedScope scope, Object message) {
+        if (!(message instanceof Proposal proposal)) {
+            nextClock.heard(((Memo.Tick) message).clockNs(), System.nanoTime());
+            scope.close();
+            return;
         }
+        Sheet sheet = sheet(proposal.tag());
+        orDie(planner.publishAsync(scope, proposal).handle((won, failure) -> {
+            scope.close();
+            if (failure != null) return failed(sheet, failure);
+            sheet.meter.acknowledged(won, proposal.startNs());
+            sheet.meter.count(Count.HANDED_OFF);
+            return true;
+        }));
     }
 
     private void tick() {
@@ -166,13 +174,26 @@ final class Clerk {
         }
     }
 
-    private void failed(Sheet sheet, RuntimeException e) {
+    private boolean failed(Sheet sheet, Throwable failure) {
+        RuntimeException e = Patience.cause(failure);
         // A planner asks nothing that is senseless, so "bad argument" is as wrong an answer as "freed".
         boolean wrong =
                 e instanceof WrongAnswerException || e instanceof FreedException || e instanceof BadArgumentException;
-        boolean missed = e instanceof RefusedException || e instanceof OutcomeUnknownException;
-        if (!wrong && !missed) throw e;
+        if (!wrong && !isMiss(e)) throw e;
         sheet.meter.count(wrong ? Count.WRONG : Count.MISSED);
-        if (sheet.troubles.add(e.getClass())) report(new Memo.Trouble(e.toString(), false));
+        if (sheet.troubles.add(e.getClass()))
+            Thread.startVirtualThread(() -> report(new Memo.Trouble(e.toString(), false)));
+        return false;
+    }
+
+    private static boolean isMiss(RuntimeException e) {
+        return e instanceof RefusedException || e instanceof OutcomeUnknownException;
+    }
+
+    /** A future that nobody waits for would keep its failure to itself. This throws it, in a thread of its own. */
+    static void orDie(CompletableFuture<?> future) {
+        var _ = future.whenComplete((_, failure) -> {
+            if (failure != null) Thread.startVirtualThread(future::join);
+        });
     }
 }

@@ -6,20 +6,27 @@ import io.driftwood.freight.Zipf;
 import io.driftwood.freight.fleet.Tally.Count;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 
 /**
  * One desk's open-loop load at one rate. Replans arrive as a Poisson process, whatever has become of the earlier ones,
- * and each is timed from when it should have begun.
+ * and each is timed from when it should have begun. They are begun on the client's loop, so no thread need be woken.
  */
 final class Shift {
     private static final long SECOND_NS = 1_000_000_000;
-    private static final int MAX_IN_FLIGHT = 8192;
+    private static final int MAX_IN_FLIGHT = 16_384;
+    private static final int MAX_AT_ONCE = 256;
+
+    /** The pacer wakes no more often than this. The wait counts as latency. */
+    private static final long TICK_NS = 200_000;
+
+    /** Nor less often than this, so that it notices the stop. */
+    private static final long LONGEST_SLEEP_NS = 50_000_000;
 
     /** A replan that could not even begin for this long is given up as a miss. */
     private static final long PATIENCE_NS = 5 * SECOND_NS;
@@ -35,10 +42,17 @@ final class Shift {
     private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
     private final CountDownLatch stopping = new CountDownLatch(1);
     private final long startNs = System.nanoTime();
-    private final Thread pacer;
+    private final CountDownLatch paced = new CountDownLatch(1);
+    private final RandomGenerator random;
+    private final Zipf orders;
+    private final Clerk.Sheet warmUp;
+    private final Clerk.Sheet measured;
     private final Thread reporter;
     private volatile Effort atWarmUpEnd;
     private volatile long stopNs;
+
+    /** When the next replan is due, from the start. Only the loop uses it. */
+    private double nextNs;
 
     /** Readings of a process's counters, or their growth over the measured part of a shift. */
     record Effort(long elapsedNs, long cpuNs, long packets) {
@@ -64,8 +78,12 @@ final class Shift {
         this.clerk = clerk;
         this.work = work;
         atWarmUpEnd = effort(startNs);
-        pacer = Thread.ofPlatform().name("pacer").daemon().start(this::pace);
+        random = new SplittableRandom(clerk.workload().seed() + 1_000_003L * work.shift() + clerk.seat());
+        orders = new Zipf(clerk.workload().orders(), clerk.workload().zipf());
+        warmUp = clerk.sheet(work.shift(), false);
+        measured = clerk.sheet(work.shift(), true);
         reporter = Thread.ofPlatform().name("reporter").daemon().start(this::report);
+        paceAfter(0);
     }
 
     /** Returns when this desk's own replans have ended. Some that it handed off may not have. */
@@ -73,54 +91,48 @@ final class Shift {
         stopNs = System.nanoTime();
         Effort atStop = effort(stopNs);
         stopping.countDown();
-        LockSupport.unpark(pacer);
-        pacer.join();
+        paced.await();
         reporter.join();
         room.acquire(MAX_IN_FLIGHT);
         return atStop.since(atWarmUpEnd);
     }
 
-    private void pace() {
-        Workload workload = clerk.workload();
-        RandomGenerator random = new SplittableRandom(workload.seed() + 1_000_003L * work.shift() + clerk.seat());
-        Zipf orders = new Zipf(workload.orders(), workload.zipf());
-        long warmUpEndNs = startNs + work.warmUpS() * SECOND_NS;
-        Clerk.Sheet warmUp = clerk.sheet(work.shift(), false);
-        Clerk.Sheet measured = clerk.sheet(work.shift(), true);
-        for (double offsetNs = 0; ; ) {
-            offsetNs += random.nextExponential() * SECOND_NS / work.ratePerS();
-            long dueNs = startNs + (long) offsetNs;
-            while (dueNs - System.nanoTime() > 0 && !isStopping()) LockSupport.parkNanos(dueNs - System.nanoTime());
-            if (isStopping() && dueNs - stopNs > 0) return;
-            Clerk.Sheet sheet = dueNs - warmUpEndNs < 0 ? warmUp : measured;
-            sheet.meter().count(Count.OFFERED);
-            Runnable replan = clerk.prepare(orders.next(random), pickVariant(workload, random), sheet, dueNs);
-            if (awaitRoom(dueNs)) Thread.startVirtualThread(() -> runAndMakeRoom(replan));
-            else sheet.meter().count(Count.MISSED);
-        }
+    private void paceAfter(long delayNs) {
+        Clerk.orDie(clerk.heap().after(Duration.ofNanos(delayNs)).thenRun(this::pace));
     }
 
-    private static Clerk.Variant pickVariant(Workload workload, RandomGenerator random) {
+    private void pace() {
+        long nowNs = System.nanoTime();
+        boolean stopped = isStopping();
+        for (int begun = 0; begun < MAX_AT_ONCE; nextNs += random.nextExponential() * SECOND_NS / work.ratePerS()) {
+            long dueNs = startNs + (long) nextNs;
+            if (stopped && dueNs - stopNs > 0) {
+                paced.countDown();
+                return;
+            }
+            boolean tooLate = nowNs - dueNs > (stopped ? LAST_PATIENCE_NS : PATIENCE_NS);
+            if (dueNs - nowNs > 0 || !tooLate && !room.tryAcquire()) {
+                paceAfter(Math.clamp(dueNs - nowNs, TICK_NS, LONGEST_SLEEP_NS));
+                return;
+            }
+            Clerk.Sheet sheet = nextNs < work.warmUpS() * SECOND_NS ? warmUp : measured;
+            sheet.meter().count(Count.OFFERED);
+            if (tooLate) {
+                sheet.meter().count(Count.MISSED);
+                continue;
+            }
+            Clerk.orDie(clerk.begin(orders.next(random), pickVariant(), sheet, dueNs)
+                    .thenRun(room::release));
+            begun++;
+        }
+        paceAfter(0);
+    }
+
+    private Clerk.Variant pickVariant() {
         int lot = random.nextInt(Workload.MIGRATE_ONE_IN);
-        if (workload.plain()) return Clerk.Variant.PLAIN;
+        if (clerk.workload().plain()) return Clerk.Variant.PLAIN;
         if (lot % Workload.HAND_OFF_ONE_IN == 0) return Clerk.Variant.HAND_OFF;
         return lot == 1 ? Clerk.Variant.MIGRATE : Clerk.Variant.PLAIN;
-    }
-
-    private boolean awaitRoom(long dueNs) {
-        while (System.nanoTime() - dueNs < (isStopping() ? LAST_PATIENCE_NS : PATIENCE_NS)) {
-            if (room.tryAcquire()) return true;
-            LockSupport.parkNanos(200_000);
-        }
-        return false;
-    }
-
-    private void runAndMakeRoom(Runnable replan) {
-        try {
-            replan.run();
-        } finally {
-            room.release();
-        }
     }
 
     private void report() {
@@ -129,9 +141,9 @@ final class Shift {
                 long endNs = startNs + second * SECOND_NS;
                 if (stopping.await(endNs - System.nanoTime(), TimeUnit.NANOSECONDS)) return;
                 if (second == work.warmUpS()) atWarmUpEnd = effort(endNs);
-                Tally warmUp = clerk.sheet(work.shift(), false).meter().take();
-                Tally measured = clerk.sheet(work.shift(), true).meter().take();
-                clerk.report(new Memo.Second(second, warmUp.toBytes(), measured.toBytes()));
+                Tally early = warmUp.meter().take();
+                Tally counted = measured.meter().take();
+                clerk.report(new Memo.Second(second, early.toBytes(), counted.toBytes()));
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -143,6 +155,6 @@ final class Shift {
     }
 
     private Effort effort(long nowNs) {
-        return new Effort(nowNs, SYSTEM.getProcessCpuTime(), clerk.packetsSent());
+        return new Effort(nowNs, SYSTEM.getProcessCpuTime(), clerk.heap().packetsSent());
     }
 }
