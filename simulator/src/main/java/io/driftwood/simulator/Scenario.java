@@ -33,7 +33,7 @@ record Scenario(
             if (allowed.contains(fault) && (drawn || allowed.size() <= 3)) faults.add(fault);
         }
         return new Scenario(
-                dice.oneOf(3, 3, 3, 3, 4, 4, 5),
+                dice.chance(4) ? dice.oneOf(6, 7, 9, 12) : dice.oneOf(3, 3, 3, 3, 4, 4, 5),
                 dice.oneOf(200, 1000, 1000, 4000) * US,
                 dice.oneOf(1500, 3000, 3000, 6000) * MS,
                 dice.chance(8),

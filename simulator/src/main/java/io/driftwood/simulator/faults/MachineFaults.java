@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * old or corrupt disk at a time, and no crash while a node that is gone for good has yet to be replaced.
  */
 final class MachineFaults {
-    private static final int MAX_MACHINES = 7;
+    private static final int MAX_ADDED = 2;
 
     private final World world;
     private final Dice dice;
@@ -136,17 +136,19 @@ final class MachineFaults {
         boolean isLastSeed = cluster.machines().stream()
                 .noneMatch(other ->
                         other != victim && cluster.seeds().contains(other.host().address()));
-        if (!isReplacedInTime || isLastSeed || stopping > 0 || added >= 2 || !mayLoseDisk(victim)) return false;
+        if (!isReplacedInTime || isLastSeed || stopping > 0 || added >= MAX_ADDED || !mayLoseDisk(victim)) return false;
         if (cluster.machines().stream().anyMatch(machine -> machine.node() == null)) return false;
         world.log("FAULT: " + victim + " is gone for good");
         victim.destroy();
         awaitsReplacement = true;
-        if (cluster.machines().size() < 3 || dice.chance(30)) join();
+        // The directory will not overfill the nodes that are left.
+        boolean isCramped = cluster.tuning().memoryLimitBytes() < 1 << 20;
+        if (cluster.machines().size() < 3 || isCramped || dice.chance(30)) join();
         return true;
     }
 
     boolean join() {
-        if (added >= 2 || cluster.machines().size() >= MAX_MACHINES) return false;
+        if (added >= MAX_ADDED) return false;
         added++;
         world.log("FAULT: " + cluster.addMachine() + " joins");
         return true;
