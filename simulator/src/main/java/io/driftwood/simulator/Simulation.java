@@ -89,6 +89,7 @@ public final class Simulation {
         audit();
         if (world.violation() == null) workload.checkHistories();
         collectTheRest();
+        await("placement never comes to rest", cluster::isAtRest);
     }
 
     private void storm() {

@@ -10,6 +10,7 @@ import io.driftwood.simulator.world.Dice;
 import io.driftwood.simulator.world.Net;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
@@ -165,6 +166,19 @@ public final class Cluster implements AutoCloseable {
     /** Whether every group has all its members, running and caught up, so that any one disk could be lost. */
     public boolean isRepaired() {
         return map.rootShard() != 0 && groups().allMatch(this::isRepaired);
+    }
+
+    /** Whether an operator would see every running node ready, and nothing left to move. */
+    public boolean isAtRest() {
+        boolean settled = false;
+        for (Machine machine : machines) {
+            Node node = machine.node();
+            if (node == null) continue;
+            if (!node.health().ready()) return false;
+            ClusterStatus status = node.status();
+            settled |= status != null && status.settled();
+        }
+        return settled;
     }
 
     private IntStream groups() {
