@@ -112,3 +112,9 @@ needs what the leader had committed a heartbeat or two ago.
 
 Shards stayed at two copies. Found by the simulator (a drain, and then a node gone for good). The planner now uses a
 drained node when fewer than three others are left, and `status` says when no node has room for a member.
+
+## A fenced member replayed the log of an epoch that had been forced past
+
+Found by `RandomFaultsTest` (seed 111301). It answered nobody from that state and would have discarded it on joining, but
+it spent memory and time on it, and applied entries that the group had gone on without. A frozen member whose term is of
+a later epoch than its log now loads nothing.

@@ -221,7 +221,9 @@ final class Member implements Group {
 
     /** The part of a turn that can overlap with the disk's. Says whether another turn is wanted at once. */
     boolean work() {
-        boolean more = leader == null && replica.advance();
+        // A copy that a later epoch has overtaken may be discarded on joining, and is not worth loading before then.
+        boolean overtaken = isFrozen() && log.roster().epoch() < Terms.epoch(log.term());
+        boolean more = leader == null && !overtaken && replica.advance();
         return replica.checkpointer().advance() || more;
     }
 

@@ -52,7 +52,10 @@ final class History {
             while (entry.hasMore()) digest = 31 * digest + entry.u8();
             // By the term, since a new member may apply what an epoch kept before it has that epoch's roster.
             long first = digests.computeIfAbsent((long) Terms.epoch(group.term()) << 32 | ++count, _ -> digest);
-            assertEquals(first, digest, "R1: all members apply the same entries");
+            assertEquals(
+                    first,
+                    digest,
+                    () -> "R1: all members apply the same entries, but not " + ((Member) group).status());
             if (leading) acknowledged = Math.max(acknowledged, count);
         }
 
