@@ -201,6 +201,7 @@
             <version>3.12.0</version>
             <configuration>
               <doclint>none</doclint>
+              <excludePackageNames>io.driftwood.client.program</excludePackageNames>
               <quiet>true</quiet>
             </configuration>
             <executions>
