@@ -57,7 +57,10 @@ final class TortureCommand implements Callable<Integer> {
             description = "Only loads and checks an existing cluster, which somebody else may be breaking.")
     List<String> cluster = new ArrayList<>();
 
-    @Option(names = "--credentials", paramLabel = "DIR", description = "For --cluster: a directory from `certs`.")
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            description = "For --cluster: the operator directory from `certs`.")
     String credentials = "";
 
     @Option(

@@ -63,6 +63,9 @@ public final class Torture {
     /** Checks records that are on disk already, as one. */
     public static Summary check(List<Path> records, long clockErrorUs, PrintStream out) {
         Summary summary = new Summary(clockErrorUs);
+        for (Path record : records) {
+            if (!Files.isDirectory(record)) throw new IllegalArgumentException(record + " is not a directory");
+        }
         History history = History.read(records);
         if (history.calls().isEmpty()) throw new IllegalArgumentException("there is no record in " + records);
         Account account = new Account(out, records.getFirst().resolve("account.txt"));
@@ -82,6 +85,7 @@ public final class Torture {
         lab.addProgram("probe", Program.class);
         Access access = new Access(plan.ownsCluster() ? lab.seeds() : plan.existing(), plan.credentials());
         try (Watcher watcher = access.watch()) {
+            watcher.checkAdmitted();
             ClusterStatus first = watcher.await(this::canBegin, START_LIMIT_MS).orElseThrow(this::noCluster);
             SplittableRandom random = new SplittableRandom(plan.seed());
             Nemesis nemesis = new Nemesis(lab, watcher, workers, possibleFaults(lab), random.nextLong());

@@ -19,6 +19,7 @@ public enum Fault {
     OLD_DISK(Target.DISK),
     OLD_DISK_BEHIND_CUT(Target.DISK),
     GONE_FOR_GOOD(Target.DISK),
+    GONE_AND_RESTART(Target.DISK_AND_ALL_NODES),
     KILL_SHARD(Target.ALL_NODES),
     KILL_ALL(Target.ALL_NODES),
     POWER_CUT_ALL(Target.ALL_NODES),
@@ -40,6 +41,7 @@ public enum Fault {
         /** A node, and the one disk that the cluster can afford to lose until it is whole again. */
         DISK,
         ALL_NODES,
+        DISK_AND_ALL_NODES,
         PROGRAM,
         /** Nothing, though it centres on a node. */
         NETWORK
@@ -65,6 +67,7 @@ public enum Fault {
             case OLD_DISK -> NodeFaults.oldDisk(strike);
             case OLD_DISK_BEHIND_CUT -> NodeFaults.oldDiskBehindCut(strike);
             case GONE_FOR_GOOD -> NodeFaults.goneForGood(strike);
+            case GONE_AND_RESTART -> NodeFaults.goneAndRestart(strike);
             case KILL_SHARD -> NodeFaults.killShard(strike);
             case KILL_ALL -> NodeFaults.killAll(strike);
             case POWER_CUT_ALL -> NodeFaults.powerCutAll(strike);
@@ -82,6 +85,14 @@ public enum Fault {
         }
     }
 
+    boolean losesDisk() {
+        return target == Target.DISK || target == Target.DISK_AND_ALL_NODES;
+    }
+
+    boolean destroysNode() {
+        return this == GONE_FOR_GOOD || this == GONE_AND_RESTART;
+    }
+
     public String word() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
@@ -92,7 +103,7 @@ public enum Fault {
         if (needsMount && !lab.nodes().stream().allMatch(node -> node.disk().isMounted()))
             return Optional.of("it needs the right to mount loop devices");
         if (this == CLOCK_STEP && NodeProcess.clockLibrary().isEmpty()) return Optional.of("it needs libfaketime");
-        if (this == GONE_FOR_GOOD && lab.nodes().size() < 4) return Optional.of("it needs four nodes");
+        if (destroysNode() && lab.nodes().size() < 4) return Optional.of("it needs four nodes");
         return Optional.empty();
     }
 }

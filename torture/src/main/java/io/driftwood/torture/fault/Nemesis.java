@@ -152,14 +152,14 @@ public final class Nemesis {
             ProgramProcess program = victims.get(random.nextInt(victims.size()));
             List<?> claims = switch (fault.target) {
                 case NODE, DISK -> List.of(node);
-                case ALL_NODES -> nodes;
+                case ALL_NODES, DISK_AND_ALL_NODES -> nodes;
                 case PROGRAM -> List.of(program);
                 case NETWORK -> List.of();
             };
             if (!Collections.disjoint(busy, claims)) continue;
             // New nodes are given the first ones' seeds, so one of those must last.
-            if (fault == Fault.GONE_FOR_GOOD && node == nodes.getFirst()) continue;
-            if (fault.target == Fault.Target.DISK && !claimDisk()) continue;
+            if (fault.destroysNode() && node == nodes.getFirst()) continue;
+            if (fault.losesDisk() && !claimDisk()) continue;
             deck.remove(fault);
             busy.addAll(claims);
             Strike strike = new Strike(lab, watcher, recorder, random.split(), node, program, new ArrayList<>());
@@ -183,7 +183,7 @@ public final class Nemesis {
 
     private synchronized void release(Deal deal) {
         deal.claims().forEach(busy::remove);
-        if (deal.fault().target != Fault.Target.DISK) return;
+        if (!deal.fault().losesDisk()) return;
         losingDisk = false;
         diskLostAtNs = System.nanoTime();
     }

@@ -139,6 +139,15 @@ final class NodeFaults {
         fresh.start();
     }
 
+    /** One member of a shard is gone and another can't vouch for its disk, so it takes an operator to go on (R4). */
+    static void goneAndRestart(Strike strike) {
+        NodeProcess partner = strike.partners().getLast();
+        strike.details().add(partner.name() + " restarts");
+        partner.kill();
+        goneForGood(strike);
+        if (partner != strike.node()) partner.start();
+    }
+
     static void killShard(Strike strike) {
         Optional<ClusterStatus> whole = strike.watcher().await(Watcher::isWhole, 500);
         List<NodeProcess> members = strike.partners();

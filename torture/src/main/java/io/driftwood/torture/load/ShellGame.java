@@ -40,7 +40,7 @@ final class ShellGame {
 
     void start(double intensity) {
         owed.set(2 * props.cups().size());
-        for (int i = 0; i < Math.ceil(2 * intensity); i++) session.flatOut(_ -> play());
+        for (int i = 0; i < Math.ceil(4 * intensity); i++) session.flatOut(_ -> play());
         session.atRate(5 * intensity, scope -> session.migrate(scope, Session.any(props.cups())));
     }
 

@@ -1,7 +1,9 @@
 package io.driftwood.torture.load;
 
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Operator;
+import io.driftwood.client.RefusedException;
 import io.driftwood.torture.record.Clock;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
@@ -34,6 +36,17 @@ public final class Watcher implements AutoCloseable {
 
     public Operator operator() {
         return operator;
+    }
+
+    /** Throws at once if the credentials are turned down, where a wait would only time out. */
+    public void checkAdmitted() {
+        try {
+            operator.status();
+        } catch (RefusedException notUpYet) {
+            // The wait that follows deals with that.
+        } catch (BadArgumentException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
     }
 
     private void poll() {
