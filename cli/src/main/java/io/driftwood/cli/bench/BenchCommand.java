@@ -154,7 +154,8 @@ public final class BenchCommand implements Callable<Integer> {
         });
         trials.add(trial);
         out.println(trial.line());
-        return trial.strains(limitMs).isEmpty();
+        return trial.strains(limitMs).isEmpty()
+                && !(mayGiveUp && isSwamped(trial.timeline().getLast()));
     }
 
     private boolean isSwamped(Moment moment) {
