@@ -118,3 +118,9 @@ drained node when fewer than three others are left, and `status` says when no no
 Found by `RandomFaultsTest` (seed 111301). It answered nobody from that state and would have discarded it on joining, but
 it spent memory and time on it, and applied entries that the group had gone on without. A frozen member whose term is of
 a later epoch than its log now loads nothing.
+## A new member caught up ever more slowly
+
+A learner was still hundreds of entries behind after 40 s, so a dead member was not replaced. Found by the simulator, in
+about one seed in 10,000. Its disk was slow, so it dropped an append now and then and the leader stepped back. Each step
+asked for 256 entries from the leader's disk again, behind all the reads of the earlier steps, in a queue that grew
+without bound. Reads that are no longer wanted are now skipped.

@@ -27,6 +27,8 @@ final class Cursor {
         @Nullable
         String failure;
 
+        boolean wanted = true;
+
         Fetch(long index) {
             this.index = index;
         }
@@ -40,6 +42,11 @@ final class Cursor {
         public void failed(String why) {
             failure = why;
         }
+
+        @Override
+        public boolean isWanted() {
+            return wanted;
+        }
     }
 
     Cursor(Ledger log, Context context) {
@@ -51,23 +58,28 @@ final class Cursor {
     /** The entry's bytes, or null if they are on their way; their arrival makes a turn. It reads ahead to the limit. */
     @Nullable
     Reader get(long index, long limit) {
-        while (!fetches.isEmpty() && fetches.getFirst().index < index) fetches.removeFirst();
+        while (!fetches.isEmpty() && fetches.getFirst().index < index) fetches.removeFirst().wanted = false;
         int length = (int) log.bytes(index - 1, index);
         if (length == 0) return view.wrap(tail.array(), 0, 0);
         long position = log.tailPosition(index);
         if (tail.holds(position)) return view.wrap(tail.array(), tail.offset(position), length);
 
-        if (!fetches.isEmpty() && fetches.getFirst().index != index) fetches.clear();
+        if (!fetches.isEmpty() && fetches.getFirst().index != index) abandonFetches();
         fetchAhead(index, limit);
         Fetch first = fetches.getFirst();
         if (first.failure != null) {
             if (++failures >= TRIES) log.damaged(first.failure);
-            fetches.clear();
+            abandonFetches();
             fetchAhead(index, index);
         }
         if (first.bytes == null) return null;
         failures = 0;
         return view.wrap(first.bytes, 0, length);
+    }
+
+    /** Or each step back would queue its reads behind all the useless ones of the steps before. */
+    private void abandonFetches() {
+        while (!fetches.isEmpty()) fetches.removeFirst().wanted = false;
     }
 
     private void fetchAhead(long index, long limit) {

@@ -9,4 +9,9 @@ public interface EntryCallback {
 
     /** The entry has been released and trimmed, or is corrupt, or the disk failed. */
     void failed(String why);
+
+    /** A read that is no longer wanted is skipped, and then neither method is called. */
+    default boolean isWanted() {
+        return true;
+    }
 }

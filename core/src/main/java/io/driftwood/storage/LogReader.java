@@ -52,7 +52,9 @@ final class LogReader {
             }
             Request request = requests.getFirst();
             Segment segment = log.segment(Segment.sequenceOf(request.handle));
-            if (segment == null) {
+            if (!request.callback.isWanted()) {
+                requests.removeFirst();
+            } else if (segment == null) {
                 requests.removeFirst().callback.failed("the entry has been trimmed from the log");
             } else if (request.handle >= log.durable()) {
                 Batch batch = log.pendingBatch(request.handle);

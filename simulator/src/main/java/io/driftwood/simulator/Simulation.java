@@ -127,7 +127,7 @@ public final class Simulation {
         world.log("A CLEAN OUTAGE BEGINS");
         OutageWatch watch = new OutageWatch(world, cluster, ghosts, oracle, nemesis.beginCleanOutage());
         cluster.onCycle(watch);
-        await("cycles stop in a clean outage", watch::hasSeenEnough);
+        awaitCycles("cycles stop in a clean outage", watch::hasSeenEnough);
         cluster.onCycle(_ -> {});
         heal();
     }
@@ -137,7 +137,8 @@ public final class Simulation {
         cluster.onCycle(full -> {
             if (full) promptness.cycleCompleted(oracle.garbageButBlanks(new LongArrayList()));
         });
-        await("cycles do not complete under load", () -> evictTheDead() && promptness.cycles() >= PROMISED_CYCLES);
+        awaitCycles(
+                "cycles do not complete under load", () -> evictTheDead() && promptness.cycles() >= PROMISED_CYCLES);
     }
 
     private void audit() {
@@ -186,6 +187,18 @@ public final class Simulation {
             }
         }
         return all;
+    }
+
+    /** G7: a load that outruns the bound on owed makes every cycle give up. Then they must complete once it stops. */
+    private void awaitCycles(String complaint, BooleanSupplier goal) {
+        long easeAtNs = world.nowNs() + PATIENCE_NS / 2;
+        if (scenario.tuning().hasTinyOwed()) {
+            await(complaint, () -> goal.getAsBoolean() || world.nowNs() >= easeAtNs);
+            if (world.nowNs() < easeAtNs) return;
+            world.count("cycles: starved by a tiny bound on owed");
+            workload.stop();
+        }
+        await(complaint, goal);
     }
 
     private void await(String complaint, BooleanSupplier goal) {
