@@ -61,7 +61,7 @@ Three idle nodes, in their first minute:
 | ZGC | 143 to 180 MB | 49 to 55 ms, in the one run that was captured |
 
 On that machine this table could not tell pauses apart. The safepoint log can. Under load, ZGC's median pause was
-0.17 to 0.19 ms, and the longest ones (37 to 271 ms) had 0.02 to 0.3 ms of work in them: the rest was waiting for a
+0.17 to 0.19 ms, and each run's longest (37 to 271 ms) had at most 0.3 ms of work in them: the rest was waiting for a
 thread that the system had not given a core. Serial and G1 copy the log's tail, and so have work that grows with the
 live data. So ZGC. **That no pause exceeds 5 ms on two cores of the node's own is likely, and was not shown here.**
 
@@ -74,7 +74,7 @@ Wrong guesses, in order:
 
 Now the hard limit is just under 1 GiB, which halves those pages. The soft limit starts at 128 MB, and `JavaHeap` raises
 it with the live data, so the first mistake cannot come back under load. A node with 5.3 million live objects, and up
-to 6.4 million stored, peaked at 845 MB, down from 949.
+to 6.4 million stored, peaked at 845 MB, down from 895.
 
 4. *The collector's beans report pauses.* They said 1 ms while the safepoint log said 64: they leave out the wait for
    threads. Status now uses the JVM's safepoint counters, and agreed with the log (38 against 37.6 ms).
