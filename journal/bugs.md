@@ -124,3 +124,9 @@ A learner was still hundreds of entries behind after 40 s, so a dead member was 
 about one seed in 10,000. Its disk was slow, so it dropped an append now and then and the leader stepped back. Each step
 asked for 256 entries from the leader's disk again, behind all the reads of the earlier steps, in a queue that grew
 without bound. Reads that are no longer wanted are now skipped.
+
+## A node back from an old disk never found the cluster
+
+It stayed out although the other members called it all the time. Found by the simulator, in 2 of 40,000 seeds. Every node
+on its old map, seeds included, had since been replaced, and it had no address at which to answer the callers. A node that
+is out of touch now greets whoever calls it, and is sent the map.

@@ -164,6 +164,11 @@ final class Membership {
         }
     }
 
+    /** Every node on an old disk's map may be gone. Then only those that call this node can give it a newer one. */
+    void calledBy(Link member) {
+        if (!self.charter().isNone() && !heartbeats.isInTouch() && mayAnswerStray()) hello(member);
+    }
+
     private boolean mayAnswerStray() {
         long now = self.loop.nanoTime();
         if (now - nextStrayNs < 0) return false;

@@ -160,6 +160,7 @@ public final class Node implements Actor {
                 else self.routes.redirect(group, body.i64(), body.i32());
             }
             case REPLICATION -> {
+                membership.calledBy(from);
                 if (members != null) members.replication.receive(group, body);
             }
             case CYCLE -> {
