@@ -79,11 +79,15 @@ public final class Recovery {
     private static void forceOn(Watcher watcher, Recorder recorder) {
         List<Integer> stuck = watcher.await(_ -> true, 5_000)
                 .map(status -> status.shards().stream()
-                        .filter(shard -> shard.leader() == 0)
+                        .filter(shard -> shard.leader() == 0 && hasSilentMember(shard))
                         .map(ClusterStatus.Group::id)
                         .toList())
                 .orElse(List.of(0));
         for (int group : stuck) command(watcher, recorder, Verb.RECOVER, group + " force");
+    }
+
+    private static boolean hasSilentMember(ClusterStatus.Group shard) {
+        return shard.members().stream().anyMatch(member -> member.state() == ClusterStatus.MemberState.SILENT);
     }
 
     private static void command(Watcher watcher, Recorder recorder, Verb verb, String arguments) {
