@@ -1,0 +1,62 @@
+# The simulator
+
+**The problem.** The collector's races need several rare things within a few milliseconds, and real processes can neither
+aim at them nor repeat them. The design had been checked only as a model, in which a commit is one step.
+
+## Choices
+
+- **Production code, public client.** Only the loop, the network and the disk are replaced. Three of the first four bugs
+  that it found were in the client, which a workload that wrote frames itself would have missed.
+- **Ghosts, not members, are the truth.** At any instant some members are behind or dead. One extra copy of each shard
+  applies every entry when any member first does. It shares the shard's code, so the registers and channels are also
+  judged from outside, by their histories.
+- **The workload keeps its own books.** Asking the library what it holds would hide the bug of not holding. The price:
+  the library's stock of blanks is invisible, so objects without references are exempt from the three-cycle bound until
+  the programs have closed.
+- **Replies are checked when they arrive**, not while they travel. It catches the same bugs a moment later, and the
+  oracle needs no knowledge of frames.
+- **Ambush.** A cycle is over in tens of milliseconds and most of a run is idle. So faults wait for a message and fall on
+  its sender or receiver, and programs burst when they are asked for their roots. Purely random timing was not measured.
+- **A harsher network than TCP.** Frames are repeated, reordered, and delivered to a later process at the same address.
+
+## Planted bugs
+
+All 20 are caught. On the first try 19 were, within 1,500 seeds; the slowest were a missing pin at a migration's
+destination (seed 1,319), a stale read (1,175), old objects not seeded (399) and one-round termination (294). The missing
+pin at the source was not, because the program that asks for a move holds the object until the move is over. A fault now
+holds up every move and closes the programs, and that caught it three times in 564 seeds.
+
+## Mistakes in the simulator itself
+
+- The search for a linearization took minutes on a few seeds, trying every subset of overlapping reads. A read that fits
+  now goes at once.
+- A bound on `owed` of 6 was below the 8 named roots, so no cycle could ever complete. It is 10. Even that can starve
+  cycles while the load lasts (one seed in 60,000), as G7 allows, so in those seeds the load stops after 20 s and cycles
+  must complete then. The same can happen at full size, if one shard cuts 2 million remote references in every cycle.
+- The operator gave `undrain` once, and it could be lost. A lost node was not replaced when the rest had no room.
+- Partial cycles were counted against old garbage, when a dead program's request to join arrived late. And full cycles
+  were not counted as progress when a late eviction had ended a clean outage.
+
+## Cost
+
+A seed is about 8 virtual seconds and 40,000 events. The profile is flat and mostly production code: heartbeats, turns
+and replication.
+
+## Scale
+
+Measured in the simulator, one seed each: production's settings, one shard led by each node, 0.1 to 0.4 ms of latency, 0.3
+planners for each node, 2,083 replan-like jobs a second for each node, about 400 objects for each node. Work takes no
+virtual time. Counts are of both directions, as median / busiest other node / coordinator.
+
+| nodes | forms in | idle packets/s | packets for each replan | messages for each cycle | cycle | connections |
+|---|---|---|---|---|---|---|
+| 10 | 1.5 s | 108 / 125 / 279 | 16.5 / 17.8 / 15.3 | 82 / 86 / 216 | 24 ms | 21 / 21 / 22 |
+| 100 | 1.5 s | 106 / 128 / 725 | 18.8 / 25.7 / 26.4 | 208 / 278 / 508 | 44 ms | 153 / 195 / 229 |
+| 400 | 3.0 s | 103 / 120 / 831 | 18.1 / 26.4 / 20.6 | 242 / 358 / 926 | 50 ms | 241 / 580 / 919 |
+| 1,000 | 18.8 s | 92 / 107 / 772 | 16.2 / 22.9 / 16.4 | 254 / 412 / 1,512 | 52 ms | 167 / 1,211 / 2,299 |
+
+The median node's share does not grow. The coordinator's idle traffic levels off, but its messages for each cycle grow
+with the planners, whom it asks one by one, and it ends up connected to every node both ways. With so few objects a node
+has marks for only some of the shards; with a full heap it would have them for all, so these are lower bounds for marks
+and connections. At every size the heap was exact three cycles after the coordinator was killed and a tenth of the nodes
+were cut off.
