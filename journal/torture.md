@@ -1,0 +1,77 @@
+# Checking the promises from outside
+
+Torture was written from the promises, by someone who did not write the system, before there was a cluster to run it on.
+[docs/torture.md](../docs/torture.md) says what it does. This is why. Figures are measured unless they say otherwise, on
+one 32-core machine that other work kept at a load of 30 to 120.
+
+## An hour in bounded memory
+
+One history for the hour would be over ten million calls. A streaming checker needs to know when an unknown write can no
+longer happen, and for a killed program nobody can say. So a run is **rounds**, each with fresh objects, its own record
+and an audit: about 300,000 calls, checked in a few seconds. What that gives up is any bug that needs an object to be
+old. The heirloom, 465 objects that last the whole run, covers a part of that.
+
+## Linearizability
+
+A general search (Knossos, Porcupine) is exponential in the calls whose outcome is unknown, and a run has thousands; this
+was reasoning, and neither was tried. Torture never writes a value twice, so each read names its write, and the test
+becomes Gibbons and Korach's, on chains of swaps: exact, O(n log n), with two to four lines of the record as a witness.
+It and the counter's test each agree with an exhaustive search on 100,000 random small histories. The channel's test has
+only hand-made cases.
+
+Registers are poor at showing a lost write, since the next write hides it. Hence the counters, and the channels that
+nobody takes from until the audit.
+
+## Cutting the network
+
+Namespaces with `netem` drop real packets, and need root. A proxy on each advertised address needs nothing, and can cut
+one direction of a connection, which is harsher than anything that TCP lets happen. It asks `/proc` which process is
+calling, so it knows nothing of the wire format and can tell programs apart. The price: loss is only imitated, as stalls
+and resets, and every measured wait includes the proxy's hops.
+
+`kill -9` loses nothing that a node has written, so it can't show a missing `fsync`. With root, each node gets an ext4 on
+a loop device, and a power cut is `EXT4_IOC_SHUTDOWN`.
+
+## Time, on a machine that is not ours alone
+
+A bare limit of 5 ms fails on any busy machine, and a limit widened until it passes says nothing. So there are three
+verdicts, and a control decides between "broken" and "inconclusive". **Every calm spell so far has been inconclusive**:
+the control itself was woken 7 to 32 ms late, and the slowest probe of a run took 14 to 359 ms. Promise 5 is neither shown
+nor refuted until torture has run on an idle machine, and the rule that would call it broken has met only hand-made
+records. The longest wait with one node paused was 390 to 520 ms.
+
+## What it found
+
+- **Chains of forwarders grew for ever**, in the first round ever run ([bugs.md](bugs.md)). No answer was wrong. Only
+  the exact count showed it: 207 objects too many.
+- After that fix, 14 minutes with 86 faults and 2.65 million calls found nothing, nor did two rounds that needed seven
+  forced recoveries, one of them of the directory.
+
+Four planted bugs, with `tools/plant-bugs --torture`:
+
+| bug | caught as |
+|---|---|
+| a write is confirmed from one copy | calls in the opposite order to the clock |
+| a deposed leader stays on and answers reads | the same |
+| no write barrier | a held reference reported freed |
+| the sweep misses one slot | 4,882 objects stored where 4,881 are reachable |
+
+The stale read is two bugs in one patch, since a leader that has lost its majority normally steps down at about the time
+that another is elected. Whether torture would catch a missing confirmation alone, in that short gap, was not tried.
+
+## Mistakes in torture itself
+
+- **The first outage proved nothing.** It passed at 1.26 times live, but with half the nodes cut off the loads allocated
+  only 0.67 times live, so a collector that did nothing would have passed too. There is now a load of bulk garbage, and an
+  outage lasts until 2.5 times live has been allocated, or else the summary says that it could not tell.
+- **A power cut once left every disk dead**, and the nodes were blamed for exiting. The kernel's log showed that unmounting
+  had not released the file system, most likely because another mount namespace had a copy of the mount. Torture now removes the
+  mount point as well, and checks that the disk works before it starts the node. It has not happened since.
+- Sends that overlap are unordered in a linearizable queue, so the first check would have let a program's messages
+  overtake each other. Sends now go in bursts, and each names the one before.
+
+## Not covered
+
+A full heap, damaged files, two lost disks of one shard, and the atomicity of batches are left to other tests. A replan
+that loses its race is not checked to have deserved it. An object that migrates back to its birthplace can't be counted
+from outside, so the audit first moves it away again.
