@@ -48,10 +48,7 @@ public final class Collector {
         leader.local.born(slot);
     }
 
-    /** The request that made this object has failed, so nobody ever saw it. */
-    public void unborn(int slot) {
-        state.died(slot);
-    }
+    
 
     /** G1: the barrier. */
     public void removed(int holder, long ref) {
@@ -155,7 +152,8 @@ public final class Collector {
         if (record.i64() != state.cycle || !state.phase.isMarking()) return;
         while (record.hasMore()) {
             int slot = record.i32();
-            if (state.seed(slot) && leader != null) leader.marker.seeded(slot);
+            state.seeds.set(slot);
+if (leader != null) leader.marker.seeded(slot);
         }
     }
 
@@ -186,7 +184,7 @@ public final class Collector {
 
     private void free(int slot, boolean locally) {
         owner.freeing(heap.refAt(slot), locally);
-        state.died(slot);
+        
         heap.free(slot);
     }
 

@@ -3,7 +3,7 @@ package io.driftwood.collector;
 /**
  * How the collector is paced. None of this affects safety, so the simulator draws it at random.
  *
- * @param sliceWork how many objects and references a slice of marking visits
+ * @param sliceWork the most objects and references that a slice of marking visits
  * @param resendNs how long marks, moves and commands wait for an answer before they are sent again
  * @param absentNs how long a shard or program is silent before cycles go on without it (Q1)
  * @param idleCycleNs the least time between cycles when nothing is being allocated
@@ -24,5 +24,5 @@ public record CollectorSettings(
         int filterSize,
         int directShards) {
     public static final CollectorSettings DEFAULT =
-            new CollectorSettings(8192, 200_000_000, 2_000_000_000L, 1_000_000_000L, 42, 2_000, 2 << 20, 1 << 14, 24);
+            new CollectorSettings(8192, 200_000_000, 2_000_000_000L, 1_000_000_000L, 42, 2_000, 2 << 20, 1 << 12, 24);
 }

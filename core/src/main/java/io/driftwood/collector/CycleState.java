@@ -25,7 +25,7 @@ final class CycleState {
     /** The shards that take part in this cycle. */
     BitSet present = new BitSet();
 
-    /** This shard's objects that must be traced. */
+    /** This shard's objects that must be traced, unless they have been freed since or were born since TRACE. */
     final Bitmap seeds = new Bitmap();
 
     /** Remote references that the barrier has caught, in order. */
@@ -57,9 +57,7 @@ final class CycleState {
         else bornSinceTrace.set(slot);
     }
 
-    void died(int slot) {
-        seeds.clear(slot);
-    }
+    
 
     /**
      * G1, the barrier: whether a reference that is removed from this holder must be kept. Without it a program could
@@ -74,7 +72,11 @@ final class CycleState {
 
     /** Puts a reference into seeds or owed. Returns whether it names an object here. */
     boolean keep(long ref) {
-        if (heap.isLocal(ref)) return heap.contains(ref) && seed(Refs.slot(ref));
+        if (heap.contains(ref)) {
+ seeds.set(Refs.slot(ref));
+ return true;
+}
+if (heap.isLocal(ref)) return false;
         if (!present.get(Refs.shard(ref))) return false;
         // G7: the cycle is given up, rather than the write refused.
         if (owed.size() == maxOwed) end(Phase.GAVE_UP);
@@ -82,12 +84,7 @@ final class CycleState {
         return false;
     }
 
-    /** Returns whether the slot holds an object that can be traced. */
-    boolean seed(int slot) {
-        if (!heap.live().get(slot) || bornSinceTrace.get(slot)) return false;
-        seeds.set(slot);
-        return true;
-    }
+    
 
     void arm(Command.Arm arm) {
         end(Phase.ARMED);

@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 
 /** The collector's work that only a shard's leader does. It lasts for one term. */
 public final class Leader implements Participant {
+    /** Roughly what it takes to visit an object or a reference. */
+    private static final long NS_PER_WORK = 30;
+
     private final Heap heap;
     private final CycleState state;
     private final Proposer log;
@@ -19,6 +22,7 @@ public final class Leader implements Participant {
     private final Sweeper sweeper;
     final Marker marker;
     final LocalCollector local;
+    private long sliceEndNs;
 
     Leader(Heap heap, CycleState state, Owner owner, Proposer log, Surroundings around, Counters counters) {
         this.heap = heap;
@@ -107,13 +111,17 @@ public final class Leader implements Participant {
         return true;
     }
 
-    /** Does at most one slice of collection, and returns whether it did. */
+    /**
+     * Does at most one slice of collection, and returns whether it did. A request passes through many turns, so a slice
+     * is kept to about half of what the rest of the turn took: short when the loop is quick, and still a third of the
+     * time when it is swamped.
+     */
     public boolean slice() {
         long startNs = loop.nanoTime();
-        boolean worked = marker.slice(sliceWork, startNs, alarm)
-                || sweeper.slice(sliceWork)
-                || local.slice(sliceWork, startNs, alarm);
-        if (worked) counters.slice(loop.nanoTime() - startNs);
+        int budget = Math.clamp((startNs - sliceEndNs) / (2 * NS_PER_WORK), Math.ceilDiv(sliceWork, 8), sliceWork);
+        boolean worked = marker.slice(budget, startNs, alarm) || sweeper.slice(budget) || local.slice(budget, startNs, alarm);
+        sliceEndNs = worked ? loop.nanoTime() : startNs;
+        if (worked) counters.slice(sliceEndNs - startNs);
         return worked;
     }
 }

@@ -82,7 +82,7 @@ final class LocalCollector {
     }
 
     void removed(long ref) {
-        if (stage == Stage.TRACING && heap.isLocal(ref)) tracer.shade(ref);
+        if (stage == Stage.TRACING && heap.contains(ref)) tracer.shade(Refs.slot(ref));
     }
 
     /** Something may have become garbage. */

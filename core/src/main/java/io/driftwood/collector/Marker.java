@@ -1,4 +1,5 @@
 package io.driftwood.collector;
+import io.driftwood.heap.Bitmap;
 
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
@@ -25,6 +26,7 @@ final class Marker {
     private final Counters counters;
     private final Tracer tracer;
     private final MarkFilter filter;
+private final long[] arrivals = new long[128];
 
     /** Null unless this leader has marks for the current cycle. */
     private @Nullable Outbox outbox;
@@ -78,7 +80,7 @@ final class Marker {
     }
 
     void seeded(int slot) {
-        if (isTracing()) tracer.shadeSlot(slot);
+        if (isTracing()) tracer.shade(slot);
     }
 
     long markedWord(int word) {
@@ -140,11 +142,21 @@ final class Marker {
         if (record == null) return;
         record.i64(cycle);
         boolean tracing = isTracing();
-        for (int left = count; left > 0; left--) {
-            long ref = refs.i64();
-            boolean isNew = tracing ? tracer.shade(ref) : heap.contains(ref) && !state.seeds.get(Refs.slot(ref));
-            if (isNew) record.i32(Refs.slot(ref));
-        }
+        Bitmap known = tracing ? tracer.marked : state.seeds;
+for (int left = count; left > 0; ) {
+ int news = 0;
+ for (; left > 0 && news < arrivals.length; left--) {
+  arrivals[news] = refs.i64();
+  if (!known.get(Refs.slot(arrivals[news]))) news++;
+ }
+ // A loop of its own, so that the cache misses overlap.
+ for (int i = 0; i < news; i++) if (!heap.contains(arrivals[i])) arrivals[i] = Refs.NULL;
+ for (int i = 0; i < news; i++) {
+  if (arrivals[i] == Refs.NULL) continue;
+  record.i32(Refs.slot(arrivals[i]));
+  if (tracing) tracer.shade(Refs.slot(arrivals[i]));
+ }
+}
         log.endRecord();
         counters.marksReceived += count;
         log.afterApply(acknowledge);

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** G4: one leader's marks for other shards in one cycle, batched by destination and resent until acknowledged. */
 final class Outbox {
-    private static final int BATCH_REFS = 2048;
-    private static final int BATCHES_IN_FLIGHT = 8;
+    private static final int BATCH_REFS = 1024;
+    private static final int BATCHES_IN_FLIGHT = 16;
+private static final int SPARE_FRAMES = 32;
 
     /** Scanning pauses while so many marks are unacknowledged. Receiving never does, so there is no deadlock. */
     private static final int MAX_REFS = 1 << 20;
@@ -40,7 +41,8 @@ final class Outbox {
     /** Those with marks to send, oldest first. */
     private final ArrayDeque<Destination> waiting = new ArrayDeque<>();
 
-    private boolean hasFullBatch;
+    private final ArrayDeque<Writer> spareFrames = new ArrayDeque<>();
+private boolean hasFullBatch;
     private int unacknowledged;
     private long nextToken;
     private long shortBatchesPaidToNs;
@@ -96,7 +98,7 @@ final class Outbox {
         Destination to = shard < byShard.length ? byShard[shard] : null;
         if (to == null) to = addDestination(shard);
         Batch batch = to.unsent.peekLast();
-        if (batch == null || batch.refs == BATCH_REFS) batch = addBatch(to, batch == null ? 256 : 8 * BATCH_REFS + 32);
+        if (batch == null || batch.refs == BATCH_REFS) batch = addBatch(to);
         batch.frame.i64(ref);
         hasFullBatch |= ++batch.refs == BATCH_REFS;
         unacknowledged++;
@@ -110,12 +112,10 @@ final class Outbox {
         return to;
     }
 
-    private Batch addBatch(Destination to, int capacity) {
+    private Batch addBatch(Destination to) {
         long token = nextToken++;
-        Batch batch = new Batch(
-                token,
-                new Writer(capacity)
-                        .begin(Message.SHARD_MARK, to.shard)
+        Writer frame = spareFrames.isEmpty() ? new Writer(256) : spareFrames.removeLast();
+Batch batch = new Batch(token, frame.begin(Message.SHARD_MARK, to.shard)
                         .u16(source)
                         .i64(cycle)
                         .i64(token));
@@ -137,6 +137,7 @@ final class Outbox {
             Batch batch = batches.next();
             if (batch.token != token) continue;
             batches.remove();
+if (spareFrames.size() < SPARE_FRAMES) spareFrames.add(batch.frame);
             unacknowledged -= batch.refs;
             to.lastProgressNs = nowNs;
             sendFullBatches(to, nowNs);

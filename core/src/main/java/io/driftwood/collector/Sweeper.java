@@ -6,7 +6,7 @@ import io.driftwood.wire.Writer;
 /** G6: a leader puts what it left unmarked into the log, a stretch at a time, and every member frees the same. */
 final class Sweeper {
     private static final int MAX_WORDS = 1024;
-    private static final int STRETCHES_IN_FLIGHT = 2;
+    private static final int STRETCHES_IN_FLIGHT = 4;
 
     private final Heap heap;
     private final CycleState state;

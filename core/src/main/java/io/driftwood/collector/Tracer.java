@@ -14,7 +14,7 @@ final class Tracer {
     private static final int MAX_STACK = 1 << 14;
 
     /** Objects are fetched this many at a time, so that their cache misses overlap. */
-    private static final int BATCH = 32;
+    private static final int BATCH = 64;
 
     /** An object with more references than this is scanned a piece at a time. */
     private static final int PIECE = 256;
@@ -31,7 +31,7 @@ final class Tracer {
     private int depth;
     private final int[] batch = new int[BATCH];
     private final long[] addresses = new long[BATCH];
-    private final long[] headers = new long[BATCH];
+    
     private int wideSlot = -1;
     private int wideField;
 
@@ -45,9 +45,11 @@ final class Tracer {
         marked.clearAll();
         backlog.clearAll();
         for (int word = heap.words() - 1; word >= 0; word--) {
-            long roots = grey.applyAsLong(word);
-            backlog.setWord(word, roots);
-            marked.setWord(word, roots | black.applyAsLong(word));
+            // A free slot counts as marked, as whatever is born in it will be.
+long passed = black.applyAsLong(word) | ~heap.live().word(word);
+long roots = grey.applyAsLong(word) & ~passed;
+backlog.setWord(word, roots);
+marked.setWord(word, roots | passed);
         }
         backlogCursor = 0;
         depth = 0;
@@ -58,16 +60,9 @@ final class Tracer {
         return depth > 0 || wideSlot >= 0 || backlogCursor >= 0;
     }
 
-    /** Turns a local object grey. Returns false if it was marked already, or the reference is stale. */
-    boolean shade(long ref) {
-        int slot = Refs.slot(ref);
-        if (marked.get(slot) || !heap.contains(ref)) return false;
-        marked.set(slot);
-        push(slot);
-        return true;
-    }
+    /** Turns an object grey, unless it is marked already. */
 
-    void shadeSlot(int slot) {
+    void shade(int slot) {
         if (marked.get(slot)) return;
         marked.set(slot);
         push(slot);
@@ -96,11 +91,11 @@ final class Tracer {
 
     private int scanBatch(int budget) {
         int count = fillBatch(Math.min(BATCH, budget));
-        for (int i = 0; i < count; i++) addresses[i] = heap.address(batch[i]);
-        for (int i = 0; i < count; i++) headers[i] = Memory.getLong(addresses[i]);
+        for (int i = 0; i < count; i++) addresses[i] = batch[i];
+heap.fetchSlots(addresses, count);
         int work = count;
         for (int i = 0; i < count; i++) {
-            int refs = Image.refs(headers[i]);
+            int refs = Image.refs(Memory.getLong(addresses[i]));
             if (refs <= PIECE) {
                 scanFields(addresses[i], 0, refs);
                 work += refs;
@@ -142,8 +137,12 @@ final class Tracer {
     private void scanFields(long address, int from, int to) {
         for (int field = from; field < to; field++) {
             long ref = Memory.getLong(address + Image.refOffset(field));
-            if (heap.isLocal(ref)) shade(ref);
-            else if (ref != Refs.NULL) remote.accept(ref);
+            if (!heap.isLocal(ref)) {
+ if (ref != Refs.NULL) remote.accept(ref);
+} else if (Refs.slot(ref) < heap.slotCount()) {
+ // Its generation would cost a cache miss. Only garbage has stale local edges, and keeping is safe.
+ shade(Refs.slot(ref));
+}
         }
     }
 

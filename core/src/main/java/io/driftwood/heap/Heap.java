@@ -24,7 +24,10 @@ public final class Heap {
     /** The next slot that compaction will look at, or -1 when there is none under way. */
     private int compactionCursor = -1;
 
-    public Heap(int shard) {
+    /** Only so that the compiler cannot drop the loads that {@link #fetchSlots} makes. */
+long fetched;
+
+public Heap(int shard) {
         this.shard = shard;
     }
 
@@ -66,7 +69,30 @@ public final class Heap {
         return slots.get(slot) >>> Slots.PLACE_SHIFT;
     }
 
-    public long header(int slot) {
+    /**
+ * Brings the objects into the cache, overwriting the array. Java has no prefetch instruction, but loads that do not
+ * depend on one another, in a loop short enough for the processor to run far ahead, come to the same thing.
+ */
+public void fetch(long[] refs, int count) {
+ int here = 0;
+ for (int i = 0; i < count; i++) {
+   int slot = Refs.slot(refs[i]);
+   if (isLocal(refs[i]) && slot < slots.end()) refs[here++] = slot;
+ }
+ fetchSlots(refs, here);
+}
+
+/** As {@link #fetch}, given slots. It leaves their addresses in the array. */
+public void fetchSlots(long[] each, int count) {
+ for (int i = 0; i < count; i++) each[i] = place((int) each[i]);
+ for (int i = 0; i < count; i++) each[i] = pages.address(each[i]);
+ long sum = 0;
+ // A small object usually lies across two cache lines.
+ for (int i = 0; i < count; i++) sum += Memory.getLong(each[i]) + Memory.getLong(each[i] + Pages.SLACK_BYTES);
+ fetched = sum;
+}
+
+public long header(int slot) {
         return Memory.getLong(address(slot));
     }
 

@@ -31,7 +31,7 @@ final class Page {
         this.cellBytes = cellBytes;
         this.capacity = capacity;
         this.taken = new long[(capacity + 63) / 64];
-        this.address = Memory.allocate(sizeBytes());
+        this.address = Memory.allocate(sizeBytes() + Pages.SLACK_BYTES);
     }
 
     long sizeBytes() {

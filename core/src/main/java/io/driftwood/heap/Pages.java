@@ -17,10 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class Pages {
     static final long BLANK = 0;
 
-    private static final int CELL_BITS = 12;
+    /** A long can always be read this far into an object, however small, though it may not be the object's. */
+static final int SLACK_BYTES = 64;
+
+private static final int CELL_BITS = 12;
     private static final int PAGE_BYTES = 64 << 10;
     private static final int LARGEST_SMALL_BYTES = 8 << 10;
-    private static final long BLANK_ADDRESS = Memory.allocate(Image.HEADER_BYTES);
+    private static final long BLANK_ADDRESS = Memory.allocate(Image.HEADER_BYTES + SLACK_BYTES);
 
     static {
         Memory.putLong(BLANK_ADDRESS, Image.header(Image.BLANK, 0, 0, 0));
@@ -38,7 +41,8 @@ final class Pages {
     private final @Nullable Page[] withRoom = new Page[LARGEST_SMALL_BYTES / 8 + 1];
 
     private long residentBytes;
-    private long usedBytes;
+    private long peakBytes;
+private long usedBytes;
     private long freedSinceCompactionBytes;
     private boolean grewWhileWasteful;
 
@@ -100,8 +104,9 @@ final class Pages {
         check(page.address >>> 50 == 0, "addresses fit in 50 bits");
         pages[number] = page;
         geometry[number] = page.address << 14 | (small ? cellBytes : 0);
-        grewWhileWasteful |= isWasteful(8);
         residentBytes += page.sizeBytes();
+grewWhileWasteful |= residentBytes > peakBytes && isWasteful(5);
+peakBytes = Math.max(peakBytes, residentBytes);
         if (small) list(page);
         return page;
     }
@@ -138,7 +143,7 @@ final class Pages {
 
     /**
      * Whether emptying the sparse pages is worth a pass over the slots. Under steady churn it is not: the
-     * holes that a sweep leaves are about to be filled. It is when one size grows while another has room to spare.
+     * holes that a sweep leaves are about to be filled. It is when one size takes the heap past its peak while another has room to spare.
      */
     boolean wantsCompaction() {
         return grewWhileWasteful || isWasteful(2);
@@ -154,6 +159,7 @@ final class Pages {
 
     void endCompaction() {
         grewWhileWasteful = false;
+peakBytes = residentBytes;
         freedSinceCompactionBytes = 0;
     }
 

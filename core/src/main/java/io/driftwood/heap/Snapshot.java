@@ -14,7 +14,8 @@ public final class Snapshot {
     private final int end;
     private final Bitmap savedEarly = new Bitmap();
     private final ArrayDeque<Writer> backlog = new ArrayDeque<>();
-    private int backlogBytes;
+    private final long[] ahead = new long[64];
+private int backlogBytes;
     private int cursor;
 
     Snapshot(Heap heap) {
@@ -41,14 +42,21 @@ public final class Snapshot {
             backlogBytes -= saved.length();
         }
         for (; cursor < end && out.length() < stop; cursor++) {
-            if (!savedEarly.get(cursor)) heap.writeSlot(cursor, out);
+            if (cursor % ahead.length == 0) fetchAhead();
+if (!savedEarly.get(cursor)) heap.writeSlot(cursor, out);
         }
         if (cursor < end || !backlog.isEmpty()) return true;
         abandon();
         return false;
     }
 
-    public int backlogBytes() {
+    private void fetchAhead() {
+ int count = Math.min(ahead.length, end - cursor);
+ for (int i = 0; i < count; i++) ahead[i] = cursor + (long) i;
+ heap.fetchSlots(ahead, count);
+}
+
+public int backlogBytes() {
         return backlogBytes;
     }
 

@@ -37,7 +37,7 @@ final class Checkpointer {
 
     /** How much log is worth a checkpoint of this machine. */
     long thresholdBytes(@Nullable StateMachine machine) {
-        return Math.max(context.settings().checkpointLogBytes(), machine == null ? 0 : 2 * machine.sizeBytes());
+        return Math.max(context.settings().checkpointLogBytes(), machine == null ? 0 : 3 * machine.sizeBytes());
     }
 
     /**

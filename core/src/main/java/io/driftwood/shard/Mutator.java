@@ -182,10 +182,7 @@ final class Mutator {
             int slot = (int) change;
             int offset = (int) (change >>> 35);
             switch (CHANGES[(int) (change >>> 32) & 7]) {
-                case CREATED -> {
-                    collector.unborn(slot);
-                    heap.free(slot);
-                }
+                case CREATED -> heap.free(slot);
                 case PUT -> heap.put(slot, offset, old);
                 case FILLED -> heap.replace(slot, BLANK, 0, BLANK.length);
                 case REPLACED -> heap.replace(slot, saved.array(), offset, (int) old);

@@ -12,7 +12,8 @@ final class Reads {
     private static final int MAX_WAITING_BYTES = 8 << 20;
 
     private final Batch log;
-    private final Server server;
+    private final Lookahead lookahead;
+private final Server server;
     private final ArrayDeque<Round> spare = new ArrayDeque<>();
     private final Reader frame = new Reader();
     private Round next = new Round();
@@ -33,13 +34,19 @@ final class Reads {
         public void run() {
             waitingBytes -= frames.length();
             in.wrap(frames.array(), 0, frames.length());
+while (in.hasMore()) {
+in.skip(4);
+lookahead.add(frame.slice(in, in.i32()), Service.READ_HEAD_BYTES);
+}
+lookahead.fetch();
+in.wrap(frames.array(), 0, frames.length());
             for (int i = 0; i < links.size(); i++) server.read(in.i32(), links.get(i), frame.slice(in, in.i32()));
             links.clear();
             if (frames.truncate(0).array().length <= 256 << 10 && spare.size() < 8) spare.add(this);
         }
     }
 
-    Reads(Batch log, Server server) {
+    Reads(Batch log, Lookahead lookahead, Server server) { this.lookahead = lookahead;
         this.log = log;
         this.server = server;
     }

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's dealings with programs during one term: what it lets into the log, and what it answers. */
 final class Service {
+/** What comes before the requests: in a READ frame, and in a WRITE record. */
+static final int READ_HEAD_BYTES = 16;
+
+static final int WRITE_HEAD_BYTES = 28;
+
     /** A program that leaves this much in replies unclaimed has its writes dropped until it claims some. */
     private static final int MAX_UNCLAIMED_BYTES = 16 << 20;
 
@@ -48,7 +53,7 @@ final class Service {
         this.interpreter = interpreter;
         this.log = log;
         this.collector = collector;
-        this.reads = new Reads(log, this::read);
+        this.reads = new Reads(log, state.lookahead, this::read);
         this.referrers = new Referrers(state);
         this.watches = new Watches(shard, state.channels);
     }
@@ -57,7 +62,7 @@ final class Service {
         if (refuseIfFenced(program, from)) return;
         switch (type) {
             case READ -> {
-                Interpreter.checkFraming(peekPast(body, 16));
+                Interpreter.checkFraming(peekPast(body, READ_HEAD_BYTES));
                 reads.add(program, from, body);
             }
             case WRITE -> write(program, from, body);

@@ -29,6 +29,7 @@ public final class Shard implements StateMachine {
     private final Interpreter interpreter;
     private final ShardCheckpoint.Loader loader;
     private final Reader record = new Reader();
+private final Reader ahead = new Reader();
     private @Nullable Leadership leadership;
     private long requestsOfEarlierTerms;
 
@@ -68,6 +69,7 @@ public final class Shard implements StateMachine {
     @Override
     public void apply(Reader entry) {
         state.applyHeader(entry);
+lookAhead(ahead.wrap(entry.array(), entry.position(), entry.remaining()));
         while (entry.hasMore()) {
             RecordKind kind = RecordKind.read(entry);
             record.slice(entry, entry.i32());
@@ -81,7 +83,16 @@ public final class Shard implements StateMachine {
         if (leadership != null) leadership.log.applied();
     }
 
-    private void applyWrite(int program, Reader frame) {
+    private void lookAhead(Reader records) {
+ while (records.hasMore()) {
+  boolean isWrite = RecordKind.read(records) == RecordKind.WRITE;
+  record.slice(records, records.i32());
+  if (isWrite) state.lookahead.add(record, Service.WRITE_HEAD_BYTES);
+ }
+ state.lookahead.fetch();
+}
+
+private void applyWrite(int program, Reader frame) {
         // G3: the fence may have been logged while this frame waited. The program is told when it asks again.
         if (state.collector.isFenced(program)) return;
         // Q3: the reply may show a new object to an absent program.

@@ -18,7 +18,8 @@ final class ShardState implements Owner {
     final Heap heap;
     final Collector collector;
     final Mutator mutator;
-    final Channels channels;
+    final Lookahead lookahead;
+final Channels channels;
     final Pins pins = new Pins();
     final Departures departures;
     final Arrivals arrivals;
@@ -38,7 +39,8 @@ final class ShardState implements Owner {
         heap = new Heap(id);
         collector = new Collector(heap, this, new Surroundings(context.loop(), context.routes(), context.settings()));
         mutator = new Mutator(heap, collector);
-        channels = new Channels(heap, mutator);
+        lookahead = new Lookahead(heap);
+channels = new Channels(heap, mutator);
         departures = new Departures(heap, collector);
         arrivals = new Arrivals(heap, collector, mutator);
     }
