@@ -48,8 +48,6 @@ public final class Collector {
         leader.local.born(slot);
     }
 
-    
-
     /** G1: the barrier. */
     public void removed(int holder, long ref) {
         if (ref == Refs.NULL) return;
@@ -153,7 +151,7 @@ public final class Collector {
         while (record.hasMore()) {
             int slot = record.i32();
             state.seeds.set(slot);
-if (leader != null) leader.marker.seeded(slot);
+            if (leader != null) leader.marker.seeded(slot);
         }
     }
 
@@ -184,7 +182,7 @@ if (leader != null) leader.marker.seeded(slot);
 
     private void free(int slot, boolean locally) {
         owner.freeing(heap.refAt(slot), locally);
-        
+
         heap.free(slot);
     }
 

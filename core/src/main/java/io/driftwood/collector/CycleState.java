@@ -57,8 +57,6 @@ final class CycleState {
         else bornSinceTrace.set(slot);
     }
 
-    
-
     /**
      * G1, the barrier: whether a reference that is removed from this holder must be kept. Without it a program could
      * copy the only reference out of an unscanned object, after its report, and then erase the original.
@@ -73,18 +71,16 @@ final class CycleState {
     /** Puts a reference into seeds or owed. Returns whether it names an object here. */
     boolean keep(long ref) {
         if (heap.contains(ref)) {
- seeds.set(Refs.slot(ref));
- return true;
-}
-if (heap.isLocal(ref)) return false;
+            seeds.set(Refs.slot(ref));
+            return true;
+        }
+        if (heap.isLocal(ref)) return false;
         if (!present.get(Refs.shard(ref))) return false;
         // G7: the cycle is given up, rather than the write refused.
         if (owed.size() == maxOwed) end(Phase.GAVE_UP);
         else owed.addLong(ref);
         return false;
     }
-
-    
 
     void arm(Command.Arm arm) {
         end(Phase.ARMED);

@@ -119,7 +119,8 @@ public final class Leader implements Participant {
     public boolean slice() {
         long startNs = loop.nanoTime();
         int budget = Math.clamp((startNs - sliceEndNs) / (2 * NS_PER_WORK), Math.ceilDiv(sliceWork, 8), sliceWork);
-        boolean worked = marker.slice(budget, startNs, alarm) || sweeper.slice(budget) || local.slice(budget, startNs, alarm);
+        boolean worked =
+                marker.slice(budget, startNs, alarm) || sweeper.slice(budget) || local.slice(budget, startNs, alarm);
         sliceEndNs = worked ? loop.nanoTime() : startNs;
         if (worked) counters.slice(sliceEndNs - startNs);
         return worked;

@@ -1,6 +1,6 @@
 package io.driftwood.collector;
-import io.driftwood.heap.Bitmap;
 
+import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.platform.Loop;
@@ -26,7 +26,7 @@ final class Marker {
     private final Counters counters;
     private final Tracer tracer;
     private final MarkFilter filter;
-private final long[] arrivals = new long[128];
+    private final long[] arrivals = new long[128];
 
     /** Null unless this leader has marks for the current cycle. */
     private @Nullable Outbox outbox;
@@ -143,20 +143,20 @@ private final long[] arrivals = new long[128];
         record.i64(cycle);
         boolean tracing = isTracing();
         Bitmap known = tracing ? tracer.marked : state.seeds;
-for (int left = count; left > 0; ) {
- int news = 0;
- for (; left > 0 && news < arrivals.length; left--) {
-  arrivals[news] = refs.i64();
-  if (!known.get(Refs.slot(arrivals[news]))) news++;
- }
- // A loop of its own, so that the cache misses overlap.
- for (int i = 0; i < news; i++) if (!heap.contains(arrivals[i])) arrivals[i] = Refs.NULL;
- for (int i = 0; i < news; i++) {
-  if (arrivals[i] == Refs.NULL) continue;
-  record.i32(Refs.slot(arrivals[i]));
-  if (tracing) tracer.shade(Refs.slot(arrivals[i]));
- }
-}
+        for (int left = count; left > 0; ) {
+            int news = 0;
+            for (; left > 0 && news < arrivals.length; left--) {
+                arrivals[news] = refs.i64();
+                if (!known.get(Refs.slot(arrivals[news]))) news++;
+            }
+            // A loop of its own, so that the cache misses overlap.
+            for (int i = 0; i < news; i++) if (!heap.contains(arrivals[i])) arrivals[i] = Refs.NULL;
+            for (int i = 0; i < news; i++) {
+                if (arrivals[i] == Refs.NULL) continue;
+                record.i32(Refs.slot(arrivals[i]));
+                if (tracing) tracer.shade(Refs.slot(arrivals[i]));
+            }
+        }
         log.endRecord();
         counters.marksReceived += count;
         log.afterApply(acknowledge);

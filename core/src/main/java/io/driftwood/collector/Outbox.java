@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
     private static final int BATCH_REFS = 1024;
     private static final int BATCHES_IN_FLIGHT = 16;
-private static final int SPARE_FRAMES = 32;
+    private static final int SPARE_FRAMES = 32;
 
     /** Scanning pauses while so many marks are unacknowledged. Receiving never does, so there is no deadlock. */
     private static final int MAX_REFS = 1 << 20;
@@ -42,7 +42,7 @@ private static final int SPARE_FRAMES = 32;
     private final ArrayDeque<Destination> waiting = new ArrayDeque<>();
 
     private final ArrayDeque<Writer> spareFrames = new ArrayDeque<>();
-private boolean hasFullBatch;
+    private boolean hasFullBatch;
     private int unacknowledged;
     private long nextToken;
     private long shortBatchesPaidToNs;
@@ -115,10 +115,9 @@ private boolean hasFullBatch;
     private Batch addBatch(Destination to) {
         long token = nextToken++;
         Writer frame = spareFrames.isEmpty() ? new Writer(256) : spareFrames.removeLast();
-Batch batch = new Batch(token, frame.begin(Message.SHARD_MARK, to.shard)
-                        .u16(source)
-                        .i64(cycle)
-                        .i64(token));
+        Batch batch = new Batch(
+                token,
+                frame.begin(Message.SHARD_MARK, to.shard).u16(source).i64(cycle).i64(token));
         to.unsent.add(batch);
         enqueue(to);
         return batch;
@@ -137,7 +136,7 @@ Batch batch = new Batch(token, frame.begin(Message.SHARD_MARK, to.shard)
             Batch batch = batches.next();
             if (batch.token != token) continue;
             batches.remove();
-if (spareFrames.size() < SPARE_FRAMES) spareFrames.add(batch.frame);
+            if (spareFrames.size() < SPARE_FRAMES) spareFrames.add(batch.frame);
             unacknowledged -= batch.refs;
             to.lastProgressNs = nowNs;
             sendFullBatches(to, nowNs);

@@ -31,7 +31,7 @@ final class Tracer {
     private int depth;
     private final int[] batch = new int[BATCH];
     private final long[] addresses = new long[BATCH];
-    
+
     private int wideSlot = -1;
     private int wideField;
 
@@ -46,10 +46,10 @@ final class Tracer {
         backlog.clearAll();
         for (int word = heap.words() - 1; word >= 0; word--) {
             // A free slot counts as marked, as whatever is born in it will be.
-long passed = black.applyAsLong(word) | ~heap.live().word(word);
-long roots = grey.applyAsLong(word) & ~passed;
-backlog.setWord(word, roots);
-marked.setWord(word, roots | passed);
+            long passed = black.applyAsLong(word) | ~heap.live().word(word);
+            long roots = grey.applyAsLong(word) & ~passed;
+            backlog.setWord(word, roots);
+            marked.setWord(word, roots | passed);
         }
         backlogCursor = 0;
         depth = 0;
@@ -61,7 +61,6 @@ marked.setWord(word, roots | passed);
     }
 
     /** Turns an object grey, unless it is marked already. */
-
     void shade(int slot) {
         if (marked.get(slot)) return;
         marked.set(slot);
@@ -92,7 +91,7 @@ marked.setWord(word, roots | passed);
     private int scanBatch(int budget) {
         int count = fillBatch(Math.min(BATCH, budget));
         for (int i = 0; i < count; i++) addresses[i] = batch[i];
-heap.fetchSlots(addresses, count);
+        heap.fetchSlots(addresses, count);
         int work = count;
         for (int i = 0; i < count; i++) {
             int refs = Image.refs(Memory.getLong(addresses[i]));
@@ -138,11 +137,11 @@ heap.fetchSlots(addresses, count);
         for (int field = from; field < to; field++) {
             long ref = Memory.getLong(address + Image.refOffset(field));
             if (!heap.isLocal(ref)) {
- if (ref != Refs.NULL) remote.accept(ref);
-} else if (Refs.slot(ref) < heap.slotCount()) {
- // Its generation would cost a cache miss. Only garbage has stale local edges, and keeping is safe.
- shade(Refs.slot(ref));
-}
+                if (ref != Refs.NULL) remote.accept(ref);
+            } else if (Refs.slot(ref) < heap.slotCount()) {
+                // Its generation would cost a cache miss. Only garbage has stale local edges, and keeping is safe.
+                shade(Refs.slot(ref));
+            }
         }
     }
 

@@ -25,9 +25,9 @@ public final class Heap {
     private int compactionCursor = -1;
 
     /** Only so that the compiler cannot drop the loads that {@link #fetchSlots} makes. */
-long fetched;
+    long fetched;
 
-public Heap(int shard) {
+    public Heap(int shard) {
         this.shard = shard;
     }
 
@@ -70,29 +70,29 @@ public Heap(int shard) {
     }
 
     /**
- * Brings the objects into the cache, overwriting the array. Java has no prefetch instruction, but loads that do not
- * depend on one another, in a loop short enough for the processor to run far ahead, come to the same thing.
- */
-public void fetch(long[] refs, int count) {
- int here = 0;
- for (int i = 0; i < count; i++) {
-   int slot = Refs.slot(refs[i]);
-   if (isLocal(refs[i]) && slot < slots.end()) refs[here++] = slot;
- }
- fetchSlots(refs, here);
-}
+     * Brings the objects into the cache, overwriting the array. Java has no prefetch instruction, but loads that do not
+     * depend on one another, in a loop short enough for the processor to run far ahead, come to the same thing.
+     */
+    public void fetch(long[] refs, int count) {
+        int here = 0;
+        for (int i = 0; i < count; i++) {
+            int slot = Refs.slot(refs[i]);
+            if (isLocal(refs[i]) && slot < slots.end()) refs[here++] = slot;
+        }
+        fetchSlots(refs, here);
+    }
 
-/** As {@link #fetch}, given slots. It leaves their addresses in the array. */
-public void fetchSlots(long[] each, int count) {
- for (int i = 0; i < count; i++) each[i] = place((int) each[i]);
- for (int i = 0; i < count; i++) each[i] = pages.address(each[i]);
- long sum = 0;
- // A small object usually lies across two cache lines.
- for (int i = 0; i < count; i++) sum += Memory.getLong(each[i]) + Memory.getLong(each[i] + Pages.SLACK_BYTES);
- fetched = sum;
-}
+    /** As {@link #fetch}, given slots. It leaves their addresses in the array. */
+    public void fetchSlots(long[] each, int count) {
+        for (int i = 0; i < count; i++) each[i] = place((int) each[i]);
+        for (int i = 0; i < count; i++) each[i] = pages.address(each[i]);
+        long sum = 0;
+        // A small object usually lies across two cache lines.
+        for (int i = 0; i < count; i++) sum += Memory.getLong(each[i]) + Memory.getLong(each[i] + Pages.SLACK_BYTES);
+        fetched = sum;
+    }
 
-public long header(int slot) {
+    public long header(int slot) {
         return Memory.getLong(address(slot));
     }
 

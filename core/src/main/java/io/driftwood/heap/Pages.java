@@ -18,9 +18,9 @@ final class Pages {
     static final long BLANK = 0;
 
     /** A long can always be read this far into an object, however small, though it may not be the object's. */
-static final int SLACK_BYTES = 64;
+    static final int SLACK_BYTES = 64;
 
-private static final int CELL_BITS = 12;
+    private static final int CELL_BITS = 12;
     private static final int PAGE_BYTES = 64 << 10;
     private static final int LARGEST_SMALL_BYTES = 8 << 10;
     private static final long BLANK_ADDRESS = Memory.allocate(Image.HEADER_BYTES + SLACK_BYTES);
@@ -42,7 +42,7 @@ private static final int CELL_BITS = 12;
 
     private long residentBytes;
     private long peakBytes;
-private long usedBytes;
+    private long usedBytes;
     private long freedSinceCompactionBytes;
     private boolean grewWhileWasteful;
 
@@ -105,8 +105,8 @@ private long usedBytes;
         pages[number] = page;
         geometry[number] = page.address << 14 | (small ? cellBytes : 0);
         residentBytes += page.sizeBytes();
-grewWhileWasteful |= residentBytes > peakBytes && isWasteful(5);
-peakBytes = Math.max(peakBytes, residentBytes);
+        grewWhileWasteful |= residentBytes > peakBytes && isWasteful(5);
+        peakBytes = Math.max(peakBytes, residentBytes);
         if (small) list(page);
         return page;
     }
@@ -159,7 +159,7 @@ peakBytes = Math.max(peakBytes, residentBytes);
 
     void endCompaction() {
         grewWhileWasteful = false;
-peakBytes = residentBytes;
+        peakBytes = residentBytes;
         freedSinceCompactionBytes = 0;
     }
 

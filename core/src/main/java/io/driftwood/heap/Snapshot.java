@@ -15,7 +15,7 @@ public final class Snapshot {
     private final Bitmap savedEarly = new Bitmap();
     private final ArrayDeque<Writer> backlog = new ArrayDeque<>();
     private final long[] ahead = new long[64];
-private int backlogBytes;
+    private int backlogBytes;
     private int cursor;
 
     Snapshot(Heap heap) {
@@ -43,7 +43,7 @@ private int backlogBytes;
         }
         for (; cursor < end && out.length() < stop; cursor++) {
             if (cursor % ahead.length == 0) fetchAhead();
-if (!savedEarly.get(cursor)) heap.writeSlot(cursor, out);
+            if (!savedEarly.get(cursor)) heap.writeSlot(cursor, out);
         }
         if (cursor < end || !backlog.isEmpty()) return true;
         abandon();
@@ -51,12 +51,12 @@ if (!savedEarly.get(cursor)) heap.writeSlot(cursor, out);
     }
 
     private void fetchAhead() {
- int count = Math.min(ahead.length, end - cursor);
- for (int i = 0; i < count; i++) ahead[i] = cursor + (long) i;
- heap.fetchSlots(ahead, count);
-}
+        int count = Math.min(ahead.length, end - cursor);
+        for (int i = 0; i < count; i++) ahead[i] = cursor + (long) i;
+        heap.fetchSlots(ahead, count);
+    }
 
-public int backlogBytes() {
+    public int backlogBytes() {
         return backlogBytes;
     }
 

@@ -1,5 +1,6 @@
 package io.driftwood.replication;
 
+import io.driftwood.platform.Loop;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Writer;
 import java.util.random.RandomGenerator;
@@ -13,6 +14,7 @@ import java.util.random.RandomGenerator;
 record Context(
         Identity process,
         ReplicationSettings settings,
+        Loop loop,
         RandomGenerator random,
         Pacer pacer,
         Post post,

@@ -189,7 +189,7 @@ final class Leader {
             waitingSinceNs = context.nowNs();
             late = false;
         }
-        boolean more = member.replica().advance();
+        boolean more = member.replica().advance(true);
         StateMachine machine = member.replica().machine();
         if (serving == null && machine != null && member.replica().appliedIndex() >= firstIndex) {
             serving = machine;

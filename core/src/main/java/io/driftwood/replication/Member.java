@@ -23,6 +23,7 @@ final class Member implements Group {
     private final Context context;
     private final Ledger log;
     private final Replica replica;
+    private @Nullable Runnable reviewWhenBack;
     private Identity identity;
     private @Nullable Placement placement;
     private @Nullable Follower follower;
@@ -223,13 +224,16 @@ final class Member implements Group {
     boolean work() {
         // A copy that a later epoch has overtaken may be discarded on joining, and is not worth loading before then.
         boolean overtaken = isFrozen() && log.roster().epoch() < Terms.epoch(log.term());
-        boolean more = leader == null && !overtaken && replica.advance();
-        return replica.checkpointer().advance() || more;
+        // These come first, since the machine may be away again afterwards.
+        if (reviewWhenBack != null && !replica.isAway()) reviewWhenBack.run();
+        boolean tidied = replica.tidy();
+        return leader == null && !overtaken && replica.advance(false) || tidied;
     }
 
     void reviewLog(int maxEntries, boolean nodeLogIsLong) {
         StateMachine machine = replica.machine();
-        if (machine == null) return;
+        reviewWhenBack = replica.isAway() ? () -> reviewLog(maxEntries, nodeLogIsLong) : null;
+        if (machine == null || replica.isAway()) return;
         long wantedIndex = leader == null ? Long.MAX_VALUE : leader.wantedIndex();
         boolean squeezed = nodeLogIsLong && log.holdsUpTrimming();
         replica.checkpointer().review(machine, replica.appliedIndex(), maxEntries, squeezed, wantedIndex);

@@ -3,6 +3,7 @@ package io.driftwood.replication;
 import io.driftwood.storage.CheckpointReader;
 import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.Reader;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,10 @@ final class Replica {
     private Cursor cursor;
     private @Nullable StateMachine machine;
     private @Nullable CheckpointReader loading;
+    private @Nullable Errand errand;
     private long appliedIndex;
+    private long sentAsideNs;
+    private boolean awaitsDisk;
 
     Replica(Context context, Ledger log, Supplier<StateMachine> machines) {
         this.context = context;
@@ -52,10 +56,26 @@ final class Replica {
     }
 
     /** Does a slice of work, and says whether there is more to do at once. */
-    boolean advance() {
-        if (log.isEmpty()) return false;
+    boolean advance(boolean leads) {
+        if (log.isEmpty() || isAway()) return false;
         StateMachine target = machine == null ? open() : machine;
-        return loading == null ? apply(target) : load(target, loading);
+        if (loading != null) return load(target, loading);
+        if (leads || errand == null) return apply(target);
+        applyAside(errand);
+        return false;
+    }
+
+    /** Whether the machine is applying entries on another thread, and must be left alone. */
+    boolean isAway() {
+        return errand != null && errand.isAway();
+    }
+
+    /** Does a slice of a checkpoint and of the machine's own housekeeping, and says whether there was any. */
+    boolean tidy() {
+        StateMachine loaded = machine();
+        if (loaded == null || isAway()) return false;
+        boolean wrote = checkpointer.advance();
+        return loaded.tidy() || wrote;
     }
 
     private StateMachine open() {
@@ -63,6 +83,7 @@ final class Replica {
         appliedIndex = log.checkpointIndex();
         loading = checkpoint == null ? null : checkpoint.read();
         machine = machines.get();
+        errand = machine.appliesAside() ? new Errand(context.loop(), machine) : null;
         return machine;
     }
 
@@ -83,27 +104,48 @@ final class Replica {
     }
 
     private boolean apply(StateMachine target) {
-        long from = appliedIndex;
-        while (appliedIndex < log.commitIndex()) {
-            if (appliedIndex - from >= SLICE_ENTRIES || log.bytes(from, appliedIndex) >= SLICE_BYTES) return true;
-            long index = appliedIndex + 1;
-            if (Entry.kind(log.tagAt(index)) == Entry.COMMAND) {
-                Reader entry = cursor.get(index, log.commitIndex());
-                if (entry == null) return false;
-                context.tail().lend(log.tailPosition(index));
-                target.apply(entry);
-                context.tail().lend(Tail.NOWHERE);
-            }
-            appliedIndex = index;
+        appliedIndex = takeSlice(target::apply);
+        return appliedIndex < log.commitIndex() && !awaitsDisk;
+    }
+
+    /** Waits for enough entries to be worth waking another thread for. */
+    private void applyAside(Errand aside) {
+        if (appliedIndex == log.commitIndex()) return;
+        boolean isEnough = log.bytes(appliedIndex, log.commitIndex()) >= SLICE_BYTES / 4;
+        if (!isEnough
+                && !context.pacer().reached(sentAsideNs + context.settings().lazyNs())) return;
+        long endIndex = takeSlice(aside::add);
+        if (endIndex == appliedIndex) return;
+        sentAsideNs = context.nowNs();
+        aside.start(() -> {
+            if (errand == aside) appliedIndex = endIndex;
+        });
+    }
+
+    /** Hands over the next committed entries, and returns the index of the last. */
+    private long takeSlice(Consumer<Reader> taker) {
+        long index = appliedIndex;
+        awaitsDisk = false;
+        for (; index < log.commitIndex(); index++) {
+            if (index - appliedIndex >= SLICE_ENTRIES || log.bytes(appliedIndex, index) >= SLICE_BYTES) break;
+            if (Entry.kind(log.tagAt(index + 1)) != Entry.COMMAND) continue;
+            Reader entry = cursor.get(index + 1, log.commitIndex());
+            awaitsDisk = entry == null;
+            if (entry == null) break;
+            context.tail().lend(log.tailPosition(index + 1));
+            taker.accept(entry);
+            context.tail().lend(Tail.NOWHERE);
         }
-        return false;
+        return index;
     }
 
     /** Lets go of the machine, before the ledger is replaced or dropped. The next slice of work starts another. */
     void close() {
         checkpointer.abandon();
         if (loading != null) loading.close();
-        if (machine != null) machine.close();
+        if (errand != null) errand.closeMachine();
+        else if (machine != null) machine.close();
+        errand = null;
         loading = null;
         machine = null;
         appliedIndex = 0;

@@ -52,6 +52,7 @@ public final class Replication {
         context = new Context(
                 self,
                 settings,
+                loop,
                 loop.random(),
                 pacer,
                 new Post(links),

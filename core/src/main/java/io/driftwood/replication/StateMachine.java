@@ -3,10 +3,22 @@ package io.driftwood.replication;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
-/** What a group replicates: a shard, or the directory. Everything is called on the node's loop. */
+/** What a group replicates: a shard, or the directory. It is never called on two threads at once. */
 public interface StateMachine {
     /** Applies a committed entry, in log order. The bytes are lent until this returns. It may propose. */
     void apply(Reader entry);
+
+    /**
+     * Whether a follower may apply entries late, and on another thread. Meanwhile the loop calls only {@link #sizeBytes}.
+     */
+    default boolean appliesAside() {
+        return false;
+    }
+
+    /** Does a slice of housekeeping that changes nothing replicated, and says whether it did. */
+    default boolean tidy() {
+        return false;
+    }
 
     /** This member leads, and has applied every entry of earlier terms and none of its own. */
     void startLeading();

@@ -125,6 +125,8 @@ final class Lookahead {
     private long edge(long parent, int field) {
         if (!heap.contains(parent)) return Refs.NULL;
         long address = heap.address(Refs.slot(parent));
-        return field < Image.refs(Memory.getLong(address)) ? Memory.getLong(address + Image.refOffset(field)) : Refs.NULL;
+        return field < Image.refs(Memory.getLong(address))
+                ? Memory.getLong(address + Image.refOffset(field))
+                : Refs.NULL;
     }
 }

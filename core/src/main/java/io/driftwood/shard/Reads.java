@@ -13,7 +13,7 @@ final class Reads {
 
     private final Batch log;
     private final Lookahead lookahead;
-private final Server server;
+    private final Server server;
     private final ArrayDeque<Round> spare = new ArrayDeque<>();
     private final Reader frame = new Reader();
     private Round next = new Round();
@@ -34,19 +34,20 @@ private final Server server;
         public void run() {
             waitingBytes -= frames.length();
             in.wrap(frames.array(), 0, frames.length());
-while (in.hasMore()) {
-in.skip(4);
-lookahead.add(frame.slice(in, in.i32()), Service.READ_HEAD_BYTES);
-}
-lookahead.fetch();
-in.wrap(frames.array(), 0, frames.length());
+            while (in.hasMore()) {
+                in.skip(4);
+                lookahead.add(frame.slice(in, in.i32()), Service.READ_HEAD_BYTES);
+            }
+            lookahead.fetch();
+            in.wrap(frames.array(), 0, frames.length());
             for (int i = 0; i < links.size(); i++) server.read(in.i32(), links.get(i), frame.slice(in, in.i32()));
             links.clear();
             if (frames.truncate(0).array().length <= 256 << 10 && spare.size() < 8) spare.add(this);
         }
     }
 
-    Reads(Batch log, Lookahead lookahead, Server server) { this.lookahead = lookahead;
+    Reads(Batch log, Lookahead lookahead, Server server) {
+        this.lookahead = lookahead;
         this.log = log;
         this.server = server;
     }

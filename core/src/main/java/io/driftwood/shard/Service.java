@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's dealings with programs during one term: what it lets into the log, and what it answers. */
 final class Service {
-/** What comes before the requests: in a READ frame, and in a WRITE record. */
-static final int READ_HEAD_BYTES = 16;
+    /** What comes before the requests: in a READ frame, and in a WRITE record. */
+    static final int READ_HEAD_BYTES = 16;
 
-static final int WRITE_HEAD_BYTES = 28;
+    static final int WRITE_HEAD_BYTES = 28;
 
     /** A program that leaves this much in replies unclaimed has its writes dropped until it claims some. */
     private static final int MAX_UNCLAIMED_BYTES = 16 << 20;

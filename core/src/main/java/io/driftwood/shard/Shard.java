@@ -29,7 +29,7 @@ public final class Shard implements StateMachine {
     private final Interpreter interpreter;
     private final ShardCheckpoint.Loader loader;
     private final Reader record = new Reader();
-private final Reader ahead = new Reader();
+    private final Reader ahead = new Reader();
     private @Nullable Leadership leadership;
     private long requestsOfEarlierTerms;
 
@@ -63,13 +63,23 @@ private final Reader ahead = new Reader();
 
     /** Proposes what the turn has batched, and does a slice of collection. Returns whether there may be more to do. */
     public boolean endTurn() {
-        return leadership != null && leadership.endTurn() || state.collector.compact();
+        return leadership != null && leadership.endTurn();
+    }
+
+    @Override
+    public boolean appliesAside() {
+        return true;
+    }
+
+    @Override
+    public boolean tidy() {
+        return state.collector.compact();
     }
 
     @Override
     public void apply(Reader entry) {
         state.applyHeader(entry);
-lookAhead(ahead.wrap(entry.array(), entry.position(), entry.remaining()));
+        lookAhead(ahead.wrap(entry.array(), entry.position(), entry.remaining()));
         while (entry.hasMore()) {
             RecordKind kind = RecordKind.read(entry);
             record.slice(entry, entry.i32());
@@ -84,15 +94,15 @@ lookAhead(ahead.wrap(entry.array(), entry.position(), entry.remaining()));
     }
 
     private void lookAhead(Reader records) {
- while (records.hasMore()) {
-  boolean isWrite = RecordKind.read(records) == RecordKind.WRITE;
-  record.slice(records, records.i32());
-  if (isWrite) state.lookahead.add(record, Service.WRITE_HEAD_BYTES);
- }
- state.lookahead.fetch();
-}
+        while (records.hasMore()) {
+            boolean isWrite = RecordKind.read(records) == RecordKind.WRITE;
+            record.slice(records, records.i32());
+            if (isWrite) state.lookahead.add(record, Service.WRITE_HEAD_BYTES);
+        }
+        state.lookahead.fetch();
+    }
 
-private void applyWrite(int program, Reader frame) {
+    private void applyWrite(int program, Reader frame) {
         // G3: the fence may have been logged while this frame waited. The program is told when it asks again.
         if (state.collector.isFenced(program)) return;
         // Q3: the reply may show a new object to an absent program.
@@ -159,6 +169,7 @@ private void applyWrite(int program, Reader frame) {
         state.heap.close();
     }
 
+    /** It only reads counters, so it may be called while entries are being applied aside. */
     public ShardStats stats() {
         return state.collector.stats(requests());
     }

@@ -19,7 +19,7 @@ final class ShardState implements Owner {
     final Collector collector;
     final Mutator mutator;
     final Lookahead lookahead;
-final Channels channels;
+    final Channels channels;
     final Pins pins = new Pins();
     final Departures departures;
     final Arrivals arrivals;
@@ -40,7 +40,7 @@ final Channels channels;
         collector = new Collector(heap, this, new Surroundings(context.loop(), context.routes(), context.settings()));
         mutator = new Mutator(heap, collector);
         lookahead = new Lookahead(heap);
-channels = new Channels(heap, mutator);
+        channels = new Channels(heap, mutator);
         departures = new Departures(heap, collector);
         arrivals = new Arrivals(heap, collector, mutator);
     }

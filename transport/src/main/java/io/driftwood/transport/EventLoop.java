@@ -7,6 +7,7 @@ import io.driftwood.platform.Network;
 import io.driftwood.wire.Reader;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -18,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -44,6 +47,10 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private final RandomGenerator random = new SecureRandom();
     private final CompletableFuture<Void> started = new CompletableFuture<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    /** Its thread starts when it is first needed. Callers of {@link #aside} have one piece of work out at a time. */
+    private final ExecutorService second =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("driftwood-aside", true));
+
     private final Runnable sweep = this::sweep;
     private BiConsumer<String, String> onRefused = (address, reason) -> {};
     private @Nullable Address listen;
@@ -127,6 +134,18 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     @Override
     public void schedule(long delayNs, Runnable task) {
         timers.add(System.nanoTime() + Math.max(0, Math.min(delayNs, MAX_DELAY_NS)), task);
+    }
+
+    @Override
+    public void aside(Runnable work, Runnable then) {
+        second.execute(() -> {
+            try {
+                work.run();
+                execute(then);
+            } catch (Throwable e) {
+                execute(() -> fail(e));
+            }
+        });
     }
 
     @Override
@@ -235,6 +254,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     }
 
     private void shutDown() {
+        second.shutdown();
         if (listening != null) listening.channel().close();
         sockets.close();
         for (DialedLink link : links.values()) link.outbox.clear();

@@ -12,4 +12,13 @@ public interface Loop {
 
     /** Seeded in the simulator, unguessable in production. Not for hot paths. */
     RandomGenerator random();
+
+    /**
+     * Runs the work on another thread, if this loop has one, and afterwards {@code then} on the loop. Until then the loop
+     * must leave alone what the work touches. Of this interface the work may use only the clock.
+     */
+    default void aside(Runnable work, Runnable then) {
+        work.run();
+        schedule(0, then);
+    }
 }

@@ -60,6 +60,13 @@ public final class SimulatedProcess implements Loop, Network {
         world.after(delayNs, () -> run(task));
     }
 
+    /** The loop hears of it after a while, now and then a long one, so that elections and copies meet an errand. */
+    @Override
+    public void aside(Runnable work, Runnable then) {
+        work.run();
+        schedule(luck.nextLong(luck.nextInt(50) == 0 ? 50_000_000 : 500_000), then);
+    }
+
     @Override
     public RandomGenerator random() {
         return luck;
