@@ -130,3 +130,9 @@ without bound. Reads that are no longer wanted are now skipped.
 It stayed out although the other members called it all the time. Found by the simulator, in 2 of 40,000 seeds. Every node
 on its old map, seeds included, had since been replaced, and it had no address at which to answer the callers. A node that
 is out of touch now greets whoever calls it, and is sent the map.
+
+## Tracing by slot broke G8
+
+Found by review, minutes after it went in. To save a cache miss the marker stopped checking the generation of local
+edges, but the barrier still ignored stale ones. An object marked only through a stale edge would have had a real mark
+for it left out of the log, and a new leader could then have missed it. The barrier now seeds by slot too.

@@ -116,7 +116,7 @@ public final class Collector {
             case FREE -> freeLocally(record);
             case FORGET -> forgetHorizon();
         }
-        counters.slice(around.loop().nanoTime() - startNs);
+        counters.slice(startNs, around.loop().nanoTime());
     }
 
     private void obey(Command command) {
@@ -196,7 +196,7 @@ public final class Collector {
         if (!heap.wantsCompaction()) return false;
         long startNs = around.loop().nanoTime();
         heap.compact();
-        counters.slice(around.loop().nanoTime() - startNs);
+        counters.slice(startNs, around.loop().nanoTime());
         return true;
     }
 
@@ -214,7 +214,8 @@ public final class Collector {
                 counters.marksSent,
                 counters.marksReceived,
                 counters.collectorNs,
-                counters.longestSliceNs,
+                counters.slices.everNs(),
+                counters.slices.recentNs(around.loop().nanoTime()),
                 counters.slowSlices);
     }
 

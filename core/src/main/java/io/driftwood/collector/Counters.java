@@ -1,5 +1,7 @@
 package io.driftwood.collector;
 
+import io.driftwood.wire.Longest;
+
 /** What the collector has done on this member, for {@link ShardStats}. */
 final class Counters {
     private static final long SLOW_SLICE_NS = 5_000_000;
@@ -11,12 +13,13 @@ final class Counters {
     long marksSent;
     long marksReceived;
     long collectorNs;
-    long longestSliceNs;
+    final Longest slices = new Longest();
     long slowSlices;
 
-    void slice(long tookNs) {
+    void slice(long startNs, long endNs) {
+        long tookNs = endNs - startNs;
         collectorNs += tookNs;
-        longestSliceNs = Math.max(longestSliceNs, tookNs);
+        slices.add(tookNs, endNs);
         if (tookNs > SLOW_SLICE_NS) slowSlices++;
     }
 }

@@ -70,7 +70,8 @@ final class CycleState {
 
     /** Puts a reference into seeds or owed. Returns whether it names an object here. */
     boolean keep(long ref) {
-        if (heap.contains(ref)) {
+        // G8: by slot, whatever the generation, since that is how the marker followed the edge.
+        if (heap.isLocal(ref) && Refs.slot(ref) < heap.slotCount()) {
             seeds.set(Refs.slot(ref));
             return true;
         }

@@ -122,7 +122,7 @@ public final class Leader implements Participant {
         boolean worked =
                 marker.slice(budget, startNs, alarm) || sweeper.slice(budget) || local.slice(budget, startNs, alarm);
         sliceEndNs = worked ? loop.nanoTime() : startNs;
-        if (worked) counters.slice(sliceEndNs - startNs);
+        if (worked) counters.slice(startNs, sliceEndNs);
         return worked;
     }
 }

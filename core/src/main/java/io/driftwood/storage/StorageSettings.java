@@ -9,7 +9,7 @@ package io.driftwood.storage;
  * @param pageBytes how much is read, or written to a checkpoint, at a time; a whole number of blocks
  */
 public record StorageSettings(int segmentBytes, int spareSegments, int pendingBytes, int pageBytes) {
-    public static final StorageSettings DEFAULT = new StorageSettings(16 << 20, 64, 16 << 20, 256 << 10);
+    public static final StorageSettings DEFAULT = new StorageSettings(16 << 20, 256, 16 << 20, 256 << 10);
 
     /** So small that a short simulation fills, trims and reuses its files. */
     public static final StorageSettings SMALL = new StorageSettings(32 << 10, 2, 1 << 20, 4 << 10);

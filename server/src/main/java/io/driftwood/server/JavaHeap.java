@@ -2,6 +2,7 @@ package io.driftwood.server;
 
 import com.sun.management.GarbageCollectionNotificationInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.driftwood.wire.Longest;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import javax.management.Notification;
@@ -22,7 +23,7 @@ final class JavaHeap {
             Long.parseLong(flags.getVMOption(SOFT_LIMIT).getValue());
     private final @Nullable Object safepoints = findSafepoints();
     private long stoppedMs = readStoppedMs();
-    private long longestPauseMs;
+    private final Longest pauses = new Longest();
 
     JavaHeap() {
         for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
@@ -30,7 +31,7 @@ final class JavaHeap {
             boolean major = collector.getName().equals("ZGC Major Cycles");
             emitter.addNotificationListener(
                     (event, _) -> {
-                        longestPauseMs();
+                        pauses();
                         if (major) collected(event);
                     },
                     null,
@@ -42,11 +43,11 @@ final class JavaHeap {
      * The most time in safepoints, with the wait for threads to reach them, between two looks. We look after each of the
      * collector's pauses and at each heartbeat. The JVM counts in whole milliseconds, so it may be 2 ms out.
      */
-    synchronized long longestPauseMs() {
+    synchronized Longest pauses() {
         long beforeMs = stoppedMs;
         stoppedMs = readStoppedMs();
-        longestPauseMs = Math.max(longestPauseMs, stoppedMs - beforeMs);
-        return longestPauseMs;
+        pauses.add((stoppedMs - beforeMs) * 1_000_000, System.nanoTime());
+        return pauses;
     }
 
     /** The public beans leave out the wait, which is nearly all of a pause. Null unless node.options opens this one. */

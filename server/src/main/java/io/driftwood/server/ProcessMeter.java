@@ -4,13 +4,13 @@ import com.sun.management.OperatingSystemMXBean;
 import io.driftwood.node.Host;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.transport.Traffic;
+import io.driftwood.wire.Longest;
 import io.driftwood.wire.ProcessStats;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 
 /** What this process has used. Figures that the system does not offer are 0. */
 final class ProcessMeter implements Host {
@@ -34,6 +34,7 @@ final class ProcessMeter implements Host {
             residentAtNs = System.nanoTime();
         }
         Traffic traffic = loop.traffic();
+        Longest pauses = javaHeap.pauses();
         return new ProcessStats(
                 Math.max(0, system.getProcessCpuTime()),
                 residentBytes,
@@ -41,8 +42,10 @@ final class ProcessMeter implements Host {
                 traffic.packetsReceived(),
                 traffic.bytesSent(),
                 traffic.bytesReceived(),
-                Duration.ofMillis(javaHeap.longestPauseMs()).toNanos(),
-                traffic.longestTurnNs());
+                pauses.everNs(),
+                traffic.longestTurnNs(),
+                pauses.recentNs(System.nanoTime()),
+                traffic.recentTurnNs());
     }
 
     private static long readResidentBytes() {

@@ -234,7 +234,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         timers.runDue(nowNs);
         boolean more = Objects.requireNonNull(actor).endTurn();
         sockets.endTurn();
-        sockets.counters.turnTook(System.nanoTime() - turnBeganNs);
+        sockets.counters.turnTook(turnBeganNs, System.nanoTime());
         turnBegun = false;
         return more;
     }

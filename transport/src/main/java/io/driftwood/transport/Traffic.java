@@ -1,5 +1,7 @@
 package io.driftwood.transport;
 
+import io.driftwood.wire.Longest;
+
 /**
  * What a loop has done since it started. A packet is one write to a socket, or one read from it.
  *
@@ -16,6 +18,7 @@ public record Traffic(
         int connections,
         long turns,
         long longestTurnNs,
+        long recentTurnNs,
         long slowTurns) {
 
     /** Written by the loop alone, without fences: other threads may read figures that are a moment old. */
@@ -27,12 +30,13 @@ public record Traffic(
         long framesDropped;
         long peersRefused;
         long turns;
-        long longestTurnNs;
+        final Longest longestTurn = new Longest();
         long slowTurns;
 
-        void turnTook(long ns) {
+        void turnTook(long startNs, long endNs) {
+            long ns = endNs - startNs;
             turns++;
-            if (ns > longestTurnNs) longestTurnNs = ns;
+            longestTurn.add(ns, endNs);
             if (ns > 5_000_000) slowTurns++;
         }
 
@@ -46,7 +50,8 @@ public record Traffic(
                     peersRefused,
                     connections,
                     turns,
-                    longestTurnNs,
+                    longestTurn.everNs(),
+                    longestTurn.recentNs(System.nanoTime()),
                     slowTurns);
         }
     }

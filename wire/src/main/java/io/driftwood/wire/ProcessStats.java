@@ -1,6 +1,6 @@
 package io.driftwood.wire;
 
-/** What a node's process has used since it started. Whatever its host does not measure is 0. */
+/** What a node's process has used since it started. "Recent" is the longest of the last few seconds. Whatever its host does not measure is 0. */
 public record ProcessStats(
         long cpuNs,
         long residentBytes,
@@ -9,15 +9,23 @@ public record ProcessStats(
         long bytesSent,
         long bytesReceived,
         long longestJvmPauseNs,
-        long longestTurnNs) {
-    public static final ProcessStats NONE = new ProcessStats(0, 0, 0, 0, 0, 0, 0, 0);
+        long longestTurnNs,
+        long recentJvmPauseNs,
+        long recentTurnNs) {
+    public static final ProcessStats NONE = new ProcessStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
     public void write(Writer out) {
         out.i64(cpuNs).i64(residentBytes).i64(packetsSent).i64(packetsReceived);
-        out.i64(bytesSent).i64(bytesReceived).i64(longestJvmPauseNs).i64(longestTurnNs);
+        out.i64(bytesSent)
+                .i64(bytesReceived)
+                .i64(longestJvmPauseNs)
+                .i64(longestTurnNs)
+                .i64(recentJvmPauseNs)
+                .i64(recentTurnNs);
     }
 
     public static ProcessStats read(Reader in) {
-        return new ProcessStats(in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
+        return new ProcessStats(
+                in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
     }
 }

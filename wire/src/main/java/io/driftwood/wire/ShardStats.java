@@ -9,6 +9,7 @@ package io.driftwood.wire;
  * @param residentBytes off-heap memory in use, with the collector's bitmaps
  * @param requests requests that it has answered as leader
  * @param collectorNs time spent in slices of collection
+ * @param recentSliceNs the longest of the last few seconds
  * @param slowSlices slices that took over 5 ms
  */
 public record ShardStats(
@@ -23,6 +24,7 @@ public record ShardStats(
         long marksReceived,
         long collectorNs,
         long longestSliceNs,
+        long recentSliceNs,
         long slowSlices) {
     public void write(Writer out) {
         out.i64(objects)
@@ -36,12 +38,13 @@ public record ShardStats(
                 .i64(marksReceived)
                 .i64(collectorNs)
                 .i64(longestSliceNs)
+                .i64(recentSliceNs)
                 .i64(slowSlices);
     }
 
     public static ShardStats read(Reader in) {
         return new ShardStats(
                 in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(),
-                in.i64(), in.i64());
+                in.i64(), in.i64(), in.i64());
     }
 }

@@ -111,6 +111,7 @@ record Report(
                 .put("cycle_s_max", usage.longestCycleS())
                 .put("collector_pause_ms_max", round(Math.max(usage.longestSliceMs(), usage.longestJvmPauseMs())))
                 .put("collector_slice_ms_max", round(usage.longestSliceMs()))
+                .put("node_turn_ms_max", round(usage.longestTurnMs()))
                 .put("node_jvm_pause_ms_max", round(usage.longestJvmPauseMs()))
                 .put(
                         "collector_cores_per_node",

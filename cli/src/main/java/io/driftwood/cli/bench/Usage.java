@@ -18,6 +18,7 @@ final class Usage {
     private long longestCycleMs;
     private long longestSliceNs;
     private long longestJvmPauseNs;
+    private long longestTurnNs;
     private long residentBytesMax;
 
     /** A node's counters are as of its heartbeats, so its rates go by its own uptime and not by when we asked. */
@@ -57,12 +58,13 @@ final class Usage {
             // A coordinator that has just taken over has no figures for a node until it hears from it.
             if (node.uptimeMs() == 0) continue;
             nodes.computeIfAbsent(node.id(), _ -> new NodeUsage(node)).add(node);
-            longestJvmPauseNs = Math.max(longestJvmPauseNs, node.process().longestJvmPauseNs());
+            longestJvmPauseNs = Math.max(longestJvmPauseNs, node.process().recentJvmPauseNs());
+            longestTurnNs = Math.max(longestTurnNs, node.process().recentTurnNs());
         }
         if (status.fullCycles() + status.partialCycles() > last.fullCycles() + last.partialCycles()) {
             longestCycleMs = Math.max(longestCycleMs, status.cycle().lastCycleMs());
         }
-        members(status).forEach(member -> longestSliceNs = Math.max(longestSliceNs, member.longestSliceNs()));
+        members(status).forEach(member -> longestSliceNs = Math.max(longestSliceNs, member.recentSliceNs()));
         residentBytesMax = Math.max(residentBytesMax, largestResidentBytes(status));
         if (status.objects() > fullest.objects()) fullest = status;
         last = status;
@@ -98,12 +100,15 @@ final class Usage {
                 .sum();
     }
 
-    /** Since the nodes started: they keep only their longest. */
+    /** This and the next two reach back a few seconds before the first sample. */
     double longestSliceMs() {
         return longestSliceNs / 1e6;
     }
 
-    /** Since the nodes started, too. */
+    double longestTurnMs() {
+        return longestTurnNs / 1e6;
+    }
+
     double longestJvmPauseMs() {
         return longestJvmPauseNs / 1e6;
     }
