@@ -126,33 +126,22 @@ public record Scenes(Lab lab, Watcher watcher, Recorder recorder, SplittableRand
 
     private void watchStored(String absent, long live, long lengthMs) {
         Recorder.Entry entry = recorder.begin(Loads.WATCH, "outage", absent).expect(live);
-        ClusterStatus before = watcher.last();
-        long most = 0;
-        BooleanSupplier tooShort = Watcher.within(lengthMs);
-        BooleanSupplier notTooLong = Watcher.within(Math.max(lengthMs, MOST_OUTAGE_MS));
+        long partialBefore = watcher.last().partialCycles();
+        Stock stock = new Stock(watcher.last());
         // With less garbage than this, a collector that did nothing would pass.
-        BooleanSupplier tooLittle =
-                () -> allocated(watcher.last()) - allocated(before) < GarbageCheck.MAX_STORED_OVER_LIVE * live;
-        while (tooShort.getAsBoolean() || (tooLittle.getAsBoolean() && notTooLong.getAsBoolean())) {
-            most = Math.max(most, watcher.last().objects());
+        double enough = GarbageCheck.MAX_STORED_OVER_LIVE * live;
+        BooleanSupplier tooShort = Watcher.within(lengthMs);
+        BooleanSupplier notTooLong = Watcher.within(MOST_OUTAGE_MS);
+        while (tooShort.getAsBoolean() || (stock.allocated() < enough && notTooLong.getAsBoolean())) {
             Clock.sleepMs(40);
+            stock.update(watcher.last());
         }
-        if (tooLittle.getAsBoolean())
-            recorder.begin(Loads.WATCH, "skipped", "outage-of-" + absent)
+        if (stock.allocated() < enough)
+            recorder.begin(Loads.WATCH, "skipped", "outage of " + absent)
                     .note("the loads made too little garbage to tell")
                     .done(0);
-        ClusterStatus after = watcher.last();
-        entry.value(allocated(after) - allocated(before))
-                .note(after.partialCycles() - before.partialCycles() + " partial cycles")
-                .done(most);
-    }
-
-    private static long allocated(ClusterStatus status) {
-        return status.shards().stream()
-                .mapToLong(shard -> shard.members().stream()
-                        .mapToLong(member -> member.stats().allocated())
-                        .max()
-                        .orElse(0))
-                .sum();
+        entry.value(stock.allocated())
+                .note(watcher.last().partialCycles() - partialBefore + " partial cycles")
+                .done(stock.mostStored());
     }
 }
