@@ -1,5 +1,6 @@
 package io.driftwood.torture.machine;
 
+import io.driftwood.torture.record.Clock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -11,11 +12,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Asks the kernel which process opened a connection, so that the switchboard need not understand a byte of it. */
 final class Callers {
     static final String NOBODY = "";
+
+    private static final int LEAST_GAP_MS = 150;
+    private static final Pattern SPACES = Pattern.compile(" +");
 
     private final Map<String, Long> pids =
             new ConcurrentHashMap<>(Map.of("torture", ProcessHandle.current().pid()));
@@ -38,13 +43,15 @@ final class Callers {
     }
 
     private void read() {
+        // Asking is costly, and across a cut peers redial all the time, so one answer serves a batch of them.
+        Clock.sleepMs(LEAST_GAP_MS - (System.nanoTime() - readAtNs) / 1_000_000);
         readAtNs = System.nanoTime();
         Map<String, String> namesBySocket = new HashMap<>();
         pids.forEach((name, pid) -> openFiles(pid).forEach(file -> namesBySocket.put(linkTarget(file), name)));
         namesByConnection.clear();
         for (String table : List.of("/proc/net/tcp", "/proc/net/tcp6")) {
             for (String line : lines(table)) {
-                String[] columns = line.strip().split(" +", -1);
+                String[] columns = SPACES.split(line.strip(), 11);
                 String name = namesBySocket.get("socket:[" + columns[9] + "]");
                 if (name != null) namesByConnection.put(tail(columns[1], 4) + " " + tail(columns[2], 13), name);
             }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Switchboard {
     private static final int RETRANSMIT_MS = 200;
+    private static final long GIVE_UP_NS = TimeUnit.SECONDS.toNanos(20);
 
     private final Callers callers = new Callers();
     private final List<Rule> rules = new CopyOnWriteArrayList<>();
@@ -43,8 +45,23 @@ public final class Switchboard {
         rules.addAll(more);
     }
 
-    public void lift(List<Rule> imposed) {
+    public synchronized void lift(List<Rule> imposed) {
         imposed.forEach(rules::remove);
+        notifyAll();
+    }
+
+    /** False if it is still in force when TCP would have given up. Peers keep redialling, so some limit is needed. */
+    private synchronized boolean awaitLifted(Rule rule) {
+        for (long end = System.nanoTime() + GIVE_UP_NS; rules.contains(rule); ) {
+            long leftNs = end - System.nanoTime();
+            if (leftNs <= 0) return false;
+            try {
+                TimeUnit.NANOSECONDS.timedWait(this, leftNs);
+            } catch (InterruptedException e) {
+                throw new IllegalStateException(e);
+            }
+        }
+        return true;
     }
 
     void introduce(String name, Process process) {
@@ -127,8 +144,7 @@ public final class Switchboard {
                 if (!rule.to().contains(towardsNode ? node : other)) continue;
                 switch (rule.trouble()) {
                     case Trouble.Cut(boolean resetAfter) -> {
-                        while (rules.contains(rule)) Clock.sleepMs(5);
-                        return !resetAfter && suffer(towardsNode);
+                        return awaitLifted(rule) && !resetAfter && suffer(towardsNode);
                     }
                     case Trouble.Delay(int maxMs) -> Clock.sleepMs(random.nextInt(maxMs + 1));
                     case Trouble.Loss(double chance) -> {
