@@ -24,6 +24,8 @@ class Call extends Request implements Runnable {
     private @Nullable Promise<?> promise;
     private @Nullable Result<?> firstResult;
     private @Nullable Result<?> lastResult;
+    /** Publishes the results to other threads. */
+    private volatile boolean answered;
 
     /** The other owners of the handles in it. Pointing to them also stops the JVM from releasing them too soon. */
     private @Nullable List<Owner> lenders;
@@ -97,7 +99,7 @@ class Call extends Request implements Runnable {
     }
 
     final <T> Result<T> expect(Result.Decoder<T> decoder) {
-        Result<T> result = new Result<>(decoder);
+        Result<T> result = new Result<>(this, decoder);
         if (lastResult == null) firstResult = result;
         else lastResult.next = result;
         lastResult = result;
@@ -106,10 +108,10 @@ class Call extends Request implements Runnable {
 
     /** Hands the call to the loop. The promise is that of its last result. */
     final <T> Promise<T> send(Result<T> last) {
-        return send(last.promise);
+        return send(last.promise());
     }
 
-    final <T> Promise<T> send(Promise<T> outcome) {
+    private <T> Promise<T> send(Promise<T> outcome) {
         if (promise != null) throw new IllegalStateException("the batch has been sent already");
         if (ops.length() > MAX_BYTES)
             throw new BadArgumentException(
@@ -132,7 +134,13 @@ class Call extends Request implements Runnable {
 
     @Override
     protected void onReply(Reader in) {
-        for (Result<?> result = firstResult; result != null; result = result.next) result.decode(this, in);
+        for (Result<?> result = firstResult; result != null; result = result.next) result.decode(in);
+        answered = true;
+        if (lastResult != null) lastResult.keepPromise();
+    }
+
+    final boolean isAnswered() {
+        return answered;
     }
 
     @Override

@@ -1,12 +1,16 @@
 package io.driftwood.client;
 
 import io.driftwood.wire.Reader;
+import org.jspecify.annotations.NullUnmarked;
 import org.jspecify.annotations.Nullable;
 
 /** What one operation of a {@link Batch} gave. It has a value once the batch has committed. */
 public final class Result<T extends @Nullable Object> {
-    final Promise<T> promise = new Promise<>();
+    private final Call call;
     private final Decoder<T> decoder;
+    private @Nullable T value;
+    /** Only the result that a call is sent with has one. */
+    private @Nullable Promise<T> promise;
 
     @Nullable
     Result<?> next;
@@ -17,16 +21,28 @@ public final class Result<T extends @Nullable Object> {
         T decode(Call call, Reader in);
     }
 
-    Result(Decoder<T> decoder) {
+    Result(Call call, Decoder<T> decoder) {
+        this.call = call;
         this.decoder = decoder;
     }
 
+    /** Null only if {@code T} allows it. */
+    @NullUnmarked
     public T get() {
-        if (!promise.isDone()) throw new IllegalStateException("the batch has not committed");
-        return promise.join();
+        if (!call.isAnswered()) throw new IllegalStateException("the batch has not committed");
+        return value;
     }
 
-    void decode(Call call, Reader in) {
-        promise.done(decoder.decode(call, in));
+    Promise<T> promise() {
+        if (promise == null) promise = new Promise<>();
+        return promise;
+    }
+
+    void decode(Reader in) {
+        value = decoder.decode(call, in);
+    }
+
+    void keepPromise() {
+        if (promise != null) promise.done(value);
     }
 }

@@ -22,7 +22,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private static final int MAX_TASKS_A_TURN = 4096;
+    /** Linux ends a sleep about this late. */
+    private static final long TIMER_SLACK_NS = 50_000;
+
     private static final long MAX_DELAY_NS = Long.MAX_VALUE / 4;
 
     private final Thread thread;
@@ -53,6 +58,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
 
     private final Runnable sweep = this::sweep;
     private BiConsumer<String, String> onRefused = (address, reason) -> {};
+    private LongSupplier spacingNs = () -> 0;
     private @Nullable Address listen;
     private @Nullable ChannelFuture listening;
     private @Nullable Supplier<? extends Actor> factory;
@@ -94,6 +100,15 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
      */
     public EventLoop onRefused(BiConsumer<String, String> listener) {
         onRefused = listener;
+        return this;
+    }
+
+    /**
+     * Before {@link #start}: how long after a turn began the next may begin, which is asked after each. The loop is deaf
+     * meanwhile, so input gathers and nobody pays to wake it. An actor that says it has more to do is not held back.
+     */
+    public EventLoop spaceTurns(LongSupplier nanos) {
+        spacingNs = nanos;
         return this;
     }
 
@@ -222,6 +237,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     }
 
     private boolean turn(boolean hurry) {
+        if (!hurry) rest();
         long sleepNs = hurry || sockets.needsAttention() ? 0 : timers.untilNextNs(System.nanoTime());
         if (sleepNs > 0) io.run(sleepNs);
         else io.runNow();
@@ -237,6 +253,13 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         sockets.counters.turnTook(turnBeganNs, System.nanoTime());
         turnBegun = false;
         return more;
+    }
+
+    private void rest() {
+        long wantedNs = spacingNs.getAsLong();
+        if (wantedNs == 0) return;
+        long restNs = turnBeganNs + wantedNs - System.nanoTime() - TIMER_SLACK_NS;
+        if (restNs > 0) LockSupport.parkNanos(restNs);
     }
 
     private void runTasks() {

@@ -1,5 +1,6 @@
 package io.driftwood.client.program;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,8 @@ final class Channels {
     private final Program program;
     private final Map<Long, Outbox> outboxes = new LinkedHashMap<>();
     private final Map<Long, Inbox> inboxes = new LinkedHashMap<>();
+    /** Those that have had a message in the last moments. */
+    private final List<Inbox> lively = new ArrayList<>();
 
     Channels(Program program) {
         this.program = program;
@@ -38,6 +41,14 @@ final class Channels {
     void woken(long channel) {
         Inbox inbox = inboxes.get(channel);
         if (inbox != null) inbox.woken();
+    }
+
+    void becameLively(Inbox inbox) {
+        lively.add(inbox);
+    }
+
+    void beforeFlush() {
+        if (!lively.isEmpty()) lively.removeIf(inbox -> !inbox.takeAlong());
     }
 
     void forget(long channel) {

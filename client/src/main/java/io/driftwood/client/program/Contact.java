@@ -57,6 +57,7 @@ final class Contact {
     }
 
     void measured(long sampleNs) {
+        program.tempo.measured(sampleNs);
         roundTripNs += (Math.min(sampleNs, MOST_PATIENCE_NS) - roundTripNs) / 8;
     }
 

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class Inbox {
     private static final byte[] NOTHING = {};
     private static final long WATCH_NS = 250 * MS;
+    private static final long LIVELY_NS = 10 * MS;
+    private static final int TAKES_ALONG = 2;
     private static final int MAX_WIDTH = 256;
     private static final int MAX_RECEIVERS = 1 << 16;
 
@@ -42,6 +44,8 @@ final class Inbox {
     private long lastTake;
     private long lastEmptyTake;
     private boolean seemsEmpty;
+    private boolean lively;
+    private long lastMessageNs;
     private long nextWatchNs;
     private long alarmNs;
     private boolean alarmSet;
@@ -89,6 +93,17 @@ final class Inbox {
     void woken() {
         seemsEmpty = false;
         advance();
+    }
+
+    /**
+     * While messages keep coming, a take goes along with any write to the channel's shard. It costs no packet, and can
+     * follow a send into the log without waiting for that to commit and for the WAKE. False once they have stopped.
+     */
+    boolean takeAlong() {
+        lively = program.now() - lastMessageNs < LIVELY_NS;
+        if (!lively || !program.lanes.get(Refs.shard(channel)).hasQueuedWrites()) return lively;
+        for (int left = Math.min(TAKES_ALONG, receivers.size() - taking); left > 0; left--) take();
+        return true;
     }
 
     private boolean deliver(byte[] image) {
@@ -212,6 +227,9 @@ final class Inbox {
                 return;
             }
             width = Math.min(MAX_WIDTH, width + 1);
+            lastMessageNs = program.now();
+            if (!lively) program.channels.becameLively(Inbox.this);
+            lively = true;
             seemsEmpty = false;
             if (!deliver(image)) {
                 Hand hand = new Hand();

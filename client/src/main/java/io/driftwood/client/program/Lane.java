@@ -96,6 +96,10 @@ final class Lane {
         return writesInFlight > 0;
     }
 
+    boolean hasQueuedWrites() {
+        return !writes.isEmpty();
+    }
+
     private int queued() {
         return reads.size() + writes.size();
     }
@@ -144,6 +148,7 @@ final class Lane {
                 && bytes + queue.element().ops.length() <= FRAME_BYTES);
         queuedBytes -= bytes;
         frames.add(frame);
+        program.tempo.sent(frame.requests.size());
         if (writing) {
             writesInFlight++;
             lastWrite = frame.number;
@@ -243,6 +248,7 @@ final class Lane {
 
     private void remove(Frame frame) {
         frames.remove(frame);
+        program.tempo.resolved(frame.requests.size());
         if (frame.writes) writesInFlight--;
     }
 

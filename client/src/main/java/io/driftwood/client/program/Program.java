@@ -36,6 +36,7 @@ public final class Program implements Actor {
     final Routes routes;
     final Roots roots = new Roots();
     final Hints hints = new Hints();
+    final Tempo tempo = new Tempo();
     final Lanes lanes;
     final Dispatcher dispatcher;
     final Placement placement;
@@ -96,6 +97,11 @@ public final class Program implements Actor {
     /** The time when the current frame, timer or end of turn began. */
     public long now() {
         return nowNs;
+    }
+
+    /** How long after this turn began the next is best begun. It is advice, for whoever runs the loop. */
+    public long turnSpacingNs() {
+        return tempo.spacingNs();
     }
 
     public void readClock() {
@@ -216,6 +222,7 @@ public final class Program implements Actor {
     public boolean endTurn() {
         if (ended != null) return false;
         while (!beforeFlush.isEmpty()) beforeFlush.remove().run();
+        channels.beforeFlush();
         boolean more = roots.step();
         lanes.flush();
         return more;

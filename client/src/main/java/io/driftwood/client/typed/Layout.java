@@ -7,6 +7,7 @@ import io.driftwood.client.typed.Kind.Row;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InaccessibleObjectException;
 import java.lang.reflect.Method;
@@ -120,8 +121,10 @@ final class Layout {
                         MethodHandles.filterReturnValue(MethodHandles.lookup().unreflect(accessor), slot.kind.storer());
             }
             Class<?> array = row.holds.arrayType();
-            rows[row.ordinal()] =
-                    combine(MethodHandles.identity(array).asCollector(array, getters.length), type, getters);
+            MethodHandle collect = getters.length == 0
+                    ? MethodHandles.constant(array, Array.newInstance(row.holds, 0))
+                    : MethodHandles.identity(array).asCollector(array, getters.length);
+            rows[row.ordinal()] = combine(collect, type, getters);
         }
         MethodHandle create = MethodHandles.lookup()
                 .findConstructor(

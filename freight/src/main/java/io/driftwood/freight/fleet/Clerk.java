@@ -99,30 +99,39 @@ final class Clerk {
         sheets.keySet().removeIf(tag -> tag < 2 * shift);
     }
 
-    /** Completes when this desk's part is over, however that went. */
-    CompletableFuture<?> begin(long order, Variant variant, Sheet sheet, long dueNs) {
+    /** @param then is run when this desk's part is over, however that went */
+    void begin(long order, Variant variant, Sheet sheet, long dueNs, Runnable then) {
         TypedScope scope = schema.scope();
         long plan = planner.nextPlan();
-        if (variant == Variant.HAND_OFF) return handOff(scope, order, plan, sheet, dueNs);
-        return planner.replanAsync(scope, order, plan, variant == Variant.MIGRATE)
-                .handle((replan, failure) -> {
-                    scope.close();
-                    if (failure != null) return failed(sheet, failure);
-                    sheet.meter.acknowledged(replan.won(), dueNs);
-                    if (variant == Variant.MIGRATE) sheet.meter.count(Count.MIGRATED);
-                    return true;
-                });
+        if (variant == Variant.HAND_OFF) {
+            finish(handOff(scope, order, plan, sheet, dueNs), scope, sheet, _ -> {}, then);
+            return;
+        }
+        Consumer<Planner.Replan> note = replan -> {
+            sheet.meter.acknowledged(replan.won(), dueNs);
+            if (variant == Variant.MIGRATE) sheet.meter.count(Count.MIGRATED);
+        };
+        finish(planner.replanAsync(scope, order, plan, variant == Variant.MIGRATE), scope, sheet, note, then);
     }
 
-    private CompletableFuture<?> handOff(TypedScope scope, long order, long plan, Sheet sheet, long dueNs) {
+    private <T> void finish(CompletableFuture<T> work, TypedScope scope, Sheet sheet, Consumer<T> note, Runnable then) {
+        var _ = work.whenComplete((result, failure) -> {
+            try {
+                scope.close();
+                if (failure == null) note.accept(result);
+                else failed(sheet, failure);
+                then.run();
+            } catch (RuntimeException | Error e) {
+                orDie(CompletableFuture.failedFuture(e));
+            }
+        });
+    }
+
+    private CompletableFuture<Void> handOff(TypedScope scope, long order, long plan, Sheet sheet, long dueNs) {
         long theirDueNs = seat.nextSharesClock() ? dueNs : nextClock.toTheirs(dueNs);
         return planner.proposeAsync(scope, order, plan, sheet.tag, theirDueNs)
                 .thenCompose(
-                        proposal -> scope.sendAsync(seat.nextTray(), proposal).exceptionally(Clerk::unlessUnknown))
-                .handle((_, failure) -> {
-                    scope.close();
-                    return failure == null || failed(sheet, failure);
-                });
+                        proposal -> scope.sendAsync(seat.nextTray(), proposal).exceptionally(Clerk::unlessUnknown));
     }
 
     /** If the message arrives, the next desk will note it. If not, the fleet will find that it never ended. */
@@ -152,13 +161,11 @@ final class Clerk {
             return;
         }
         Sheet sheet = sheet(proposal.tag());
-        orDie(planner.publishAsync(scope, proposal).handle((won, failure) -> {
-            scope.close();
-            if (failure != null) return failed(sheet, failure);
+        Consumer<Boolean> note = won -> {
             sheet.meter.acknowledged(won, proposal.startNs());
             sheet.meter.count(Count.HANDED_OFF);
-            return true;
-        }));
+        };
+        finish(planner.publishAsync(scope, proposal), scope, sheet, note, () -> {});
     }
 
     private void tick() {
@@ -174,7 +181,7 @@ final class Clerk {
         }
     }
 
-    private boolean failed(Sheet sheet, Throwable failure) {
+    private void failed(Sheet sheet, Throwable failure) {
         RuntimeException e = Patience.cause(failure);
         // A planner asks nothing that is senseless, so "bad argument" is as wrong an answer as "freed".
         boolean wrong =
@@ -183,7 +190,6 @@ final class Clerk {
         sheet.meter.count(wrong ? Count.WRONG : Count.MISSED);
         if (sheet.troubles.add(e.getClass()))
             Thread.startVirtualThread(() -> report(new Memo.Trouble(e.toString(), false)));
-        return false;
     }
 
     private static boolean isMiss(RuntimeException e) {

@@ -20,7 +20,11 @@ import java.util.random.RandomGenerator;
 final class Shift {
     private static final long SECOND_NS = 1_000_000_000;
     private static final int MAX_IN_FLIGHT = 16_384;
-    private static final int MAX_AT_ONCE = 256;
+    /**
+     * A planner that is behind begins only so many in a turn, for each node. With more, what is in flight outgrows the
+     * processor's cache, each replan costs twice as much, and it never catches up.
+     */
+    private static final int AT_ONCE_PER_NODE = 12;
 
     /** The pacer wakes no more often than this. The wait counts as latency. */
     private static final long TICK_NS = 200_000;
@@ -40,11 +44,13 @@ final class Shift {
     private final Clerk clerk;
     private final Memo.Work work;
     private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
+    private final Runnable giveBackRoom = room::release;
     private final CountDownLatch stopping = new CountDownLatch(1);
     private final long startNs = System.nanoTime();
     private final CountDownLatch paced = new CountDownLatch(1);
     private final RandomGenerator random;
     private final Zipf orders;
+    private final int atOnce;
     private final Clerk.Sheet warmUp;
     private final Clerk.Sheet measured;
     private final Thread reporter;
@@ -80,6 +86,7 @@ final class Shift {
         atWarmUpEnd = effort(startNs);
         random = new SplittableRandom(clerk.workload().seed() + 1_000_003L * work.shift() + clerk.seat());
         orders = new Zipf(clerk.workload().orders(), clerk.workload().zipf());
+        atOnce = Math.min(1024, AT_ONCE_PER_NODE * clerk.heap().nodes().size());
         warmUp = clerk.sheet(work.shift(), false);
         measured = clerk.sheet(work.shift(), true);
         reporter = Thread.ofPlatform().name("reporter").daemon().start(this::report);
@@ -104,7 +111,7 @@ final class Shift {
     private void pace() {
         long nowNs = System.nanoTime();
         boolean stopped = isStopping();
-        for (int begun = 0; begun < MAX_AT_ONCE; nextNs += random.nextExponential() * SECOND_NS / work.ratePerS()) {
+        for (int begun = 0; begun < atOnce; nextNs += random.nextExponential() * SECOND_NS / work.ratePerS()) {
             long dueNs = startNs + (long) nextNs;
             if (stopped && dueNs - stopNs > 0) {
                 paced.countDown();
@@ -121,8 +128,7 @@ final class Shift {
                 sheet.meter().count(Count.MISSED);
                 continue;
             }
-            Clerk.orDie(clerk.begin(orders.next(random), pickVariant(), sheet, dueNs)
-                    .thenRun(room::release));
+            clerk.begin(orders.next(random), pickVariant(), sheet, dueNs, giveBackRoom);
             begun++;
         }
         paceAfter(0);
