@@ -46,13 +46,15 @@ records. The longest wait with one node paused was 390 to 520 ms.
   the exact count showed it: 207 objects too many.
 - After that fix, 14 minutes with 86 faults and 2.65 million calls found nothing, nor did two rounds that needed seven
   forced recoveries, one of them of the directory.
+- **A receive could wait almost two deadlines** at an unreachable shard: 3.8 s against 2 s, once in 305,000 calls, in a
+  shard outage.
 
 Four planted bugs, with `tools/plant-bugs --torture`:
 
 | bug | caught as |
 |---|---|
-| a write is confirmed from one copy | calls in the opposite order to the clock |
-| a deposed leader stays on and answers reads | the same |
+| a write is confirmed from one copy | two calls replaced the same value |
+| a deposed leader stays on and answers reads | calls in the opposite order to the clock |
 | no write barrier | a held reference reported freed |
 | the sweep misses one slot | 4,882 objects stored where 4,881 are reachable |
 
@@ -67,6 +69,10 @@ that another is elected. Whether torture would catch a missing confirmation alon
 - **A power cut once left every disk dead**, and the nodes were blamed for exiting. The kernel's log showed that unmounting
   had not released the file system, most likely because another mount namespace had a copy of the mount. Torture now removes the
   mount point as well, and checks that the disk works before it starts the node. It has not happened since.
+- **The proxy overloaded the machine.** Once outages lasted over 40 s, two runs each had over 11,000 calls past their
+  deadline. The first guess was other work on the machine. But peers redial across a cut about every second, and each such
+  connection kept threads polling until the cut healed. They now sleep, and give up after 20 s. No limit was changed. With
+  the same seed the late calls fell to one, the real bug above, and the outage peaked at 1.44 times live instead of 2.40.
 - Sends that overlap are unordered in a linearizable queue, so the first check would have let a program's messages
   overtake each other. Sends now go in bursts, and each names the one before.
 
