@@ -136,3 +136,10 @@ is out of touch now greets whoever calls it, and is sent the map.
 Found by review, minutes after it went in. To save a cache miss the marker stopped checking the generation of local
 edges, but the barrier still ignored stale ones. An object marked only through a stale edge would have had a real mark
 for it left out of the log, and a new leader could then have missed it. The barrier now seeds by slot too.
+
+## A deposed leader went on alone after both other disks were lost
+
+Acknowledged writes were undone with no operator and no new epoch, so references could be given out twice. Found in
+review: a test had been changed to restart the survivor, since "a leader that stayed up has every write". One that was
+paused has not. On waking it dropped one of the two empty members from its roster, and the level-up then counted only
+one voter as empty. Empty voters are now counted in the committed roster too.

@@ -57,7 +57,7 @@ record Verdict(Report best, SortedSet<Integer> needed, List<Integer> missing, St
     private static String levelUpObstacle(Map<Integer, Report> reports, Report best, SortedSet<Integer> needed) {
         if (best.isEmpty()) return "no member that has answered has any of its data";
         needed.addAll(best.possibleMembers());
-        List<Integer> lost = new ArrayList<>();
+        List<Integer> empty = new ArrayList<>();
         for (int node : best.possibleMembers()) {
             Report report = reports.get(node);
             if (report == null || !report.isEmpty()) continue;
@@ -65,14 +65,20 @@ record Verdict(Report best, SortedSet<Integer> needed, List<Integer> missing, St
             if (placement == null) return "node " + node + " has no data, and has not heard where the group is placed";
             // It may have left the group long ago, and then lost its tombstone with its disk.
             needed.addAll(placement.nodes());
-            boolean voted = Roster.nodes(best.roster().voters()).contains(node);
-            if (voted && placement.founders().isEmpty()) lost.add(node);
+            if (placement.founders().isEmpty()) empty.add(node);
         }
         // A forced recovery that was cut short leaves new voters that never had anything.
         boolean begun = best.committed().roster().epoch() == best.roster().epoch();
-        return lost.size() < best.roster().majority() || !begun
-                ? ""
-                : "nodes " + lost + " have lost its data, so only an operator can make it go on";
+        // The latest roster may be a deposed leader's, which drops one of the very two that went on without it.
+        boolean mayHaveLost = isMajority(empty, best.roster())
+                || isMajority(empty, committed(reports).roster());
+        return mayHaveLost && begun
+                ? "nodes " + empty + " have lost its data, so only an operator can make it go on"
+                : "";
+    }
+
+    private static boolean isMajority(List<Integer> nodes, Roster roster) {
+        return Roster.nodes(roster.voters()).stream().filter(nodes::contains).count() >= roster.majority();
     }
 
     /** Whether some member could still win an ordinary election, so that no level-up is needed. */

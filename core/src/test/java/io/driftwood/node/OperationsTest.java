@@ -13,6 +13,8 @@ import io.driftwood.wire.Verb;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OperationsTest {
     private static long held(ClusterStatus status, int node) {
@@ -125,12 +127,16 @@ class OperationsTest {
         }
     }
 
-    @Test
-    void groupsWhoseMajorityCameBackEmptyCanBeForcedOn() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void groupsWhoseMajorityCameBackEmptyCanBeForcedOn(boolean survivorRestarts) {
         try (TestCluster cluster = TestCluster.of(3)) {
             for (String address : List.of("n1", "n2")) cluster.destroy(address);
-            cluster.kill("n3"); // A leader that stayed up would know that it had every write, and need no operator.
-            TestCluster.SEEDS.forEach(cluster::start);
+            if (survivorRestarts) {
+                cluster.kill("n3");
+                cluster.start("n3");
+            }
+            for (String address : List.of("n1", "n2")) cluster.start(address);
             cluster.run(5000 * MS);
             TestCluster.Answer answer = cluster.ask("n1", Role.OPERATOR, Verb.RECOVER, "0 force");
             assertTrue(answer.ok(), answer.text());

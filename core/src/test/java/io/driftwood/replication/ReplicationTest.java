@@ -114,6 +114,23 @@ class ReplicationTest {
     }
 
     @Test
+    void aDeposedLeaderDoesNotGoOnAloneWithTwoEmptyDisks() {
+        cluster.run(500);
+        cluster.isolate(1);
+        cluster.node(1).pause(true);
+        cluster.run(2000);
+        cluster.awaitWrite();
+        for (int node = 2; node <= 3; node++)
+            cluster.node(node).restartWith(cluster.node(node).emptyDisk());
+        cluster.run(500);
+        cluster.cuts.clear();
+        // It still takes itself for the leader, and drops one of the two. That does not make the other a minority.
+        cluster.node(1).pause(false);
+        assertNoWrites();
+        assertTrue(status(1).problem().contains("only an operator"), status(1).problem());
+    }
+
+    @Test
     void aRosterThatMayNotBeCommittedExcusesNobodyFromALevelUp() {
         // Node 1 learns that node 3 has restarted, and drops it. But it is cut off from 2, so that is never committed.
         cluster.cuts.addAll(List.of(List.of(1, 2), List.of(2, 1)));
