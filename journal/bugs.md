@@ -143,3 +143,42 @@ Acknowledged writes were undone with no operator and no new epoch, so references
 review: a test had been changed to restart the survivor, since "a leader that stayed up has every write". One that was
 paused has not. On waking it dropped one of the two empty members from its roster, and the level-up then counted only
 one voter as empty. Empty voters are now counted in the committed roster too.
+
+## Kept replies could run every member of a shard out of memory
+
+Found in review; `LimitsTest` has this and the next five. A write of 50 bytes can read a 2 MB object, and its reply is
+kept on every member's Java heap. The bound was checked only as a frame entered the log, so a burst passed it, and would
+have again at each restart. Nor was there a bound over all programs, and an idle one's last reply stayed for good. Both
+bounds are now applied with the log (a request gets BUSY), and a notice releases large replies.
+
+## A frame of failing requests could hold a shard's nodes for minutes
+
+A request that failed left nothing in the reply, so it cost nothing of the frame's budget, though it might have made and
+unmade 65,000 objects or copied 4 MB. Undone work and growth are now counted, and a program has at most 64 reads and 64
+writes waiting at a leader.
+
+## A sweep during a checkpoint could run a node out of memory
+
+Whatever was freed ahead of the checkpoint's cursor was copied to the Java heap, which is far smaller than a shard may
+be. Those copies now wait off it.
+
+## A move to a shard that did not exist never ended
+
+The object stayed frozen, and took one of the shard's places for moves; a forged home did the same. The client library
+sends neither. Members' maps differ, so the leader now logs which shards are open, and a move must name only those.
+
+## A loan's frame number overflowed
+
+Only 38 bits of it were kept. After 2^38 frames to one shard, about a year at 9,000 a second, any notice would have ended
+a loan whose reply was still on its way, and a live object could have been freed. It is now compared by difference.
+
+## Marking by slot could free a live object after a failover
+
+Found in review, minutes after the tracer had stopped checking generations. An object that was marked only through a
+stale edge had its real mark left out of the log (G8), and the barrier ignored that edge when it was cut. The barrier now
+seeds by slot too (`RacesTest`).
+
+## Closing a member raced with its errand
+
+Found by reading. Abandoning a checkpoint touched the heap's snapshot while the second thread could be applying entries
+to it. The snapshot now ends when the machine is closed, which waits for the errand.

@@ -56,7 +56,9 @@ public final class Loans {
             held = stillHeld;
             // A later reply may have lent the object again, after the program wrote this notice.
             int kept = 0;
-            for (int i = 0; i < count; i++) if (lent[i] >>> SLOT_BITS > resolved) lent[kept++] = lent[i];
+            // By the difference, since only the low bits of the number are kept, and a busy program outgrows them.
+            for (int i = 0; i < count; i++)
+                if (lent[i] - (resolved << SLOT_BITS) >> SLOT_BITS > 0) lent[kept++] = lent[i];
             count = kept;
         }
         return exportAll || sent.length > 0;

@@ -266,6 +266,7 @@ public final class Heap {
 
     /** Starts a snapshot of every slot as it is now, in place of any other. */
     public Snapshot beginSnapshot() {
+        if (snapshot != null) snapshot.abandon();
         snapshot = new Snapshot(this);
         return snapshot;
     }
@@ -275,6 +276,7 @@ public final class Heap {
     }
 
     public void close() {
+        if (snapshot != null) snapshot.abandon();
         pages.close();
         slots.close();
     }

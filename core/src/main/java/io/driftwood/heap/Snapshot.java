@@ -1,21 +1,18 @@
 package io.driftwood.heap;
 
 import io.driftwood.wire.Writer;
-import java.util.ArrayDeque;
 
 /**
  * The heap at one instant, written out while it goes on changing. A cursor walks the slots, and a slot ahead of the
  * cursor that is about to change is copied out first. So each slot is written once, in no fixed order.
  */
 public final class Snapshot {
-    private static final int BACKLOG_CHUNK_BYTES = 64 << 10;
 
     private final Heap heap;
     private final int end;
     private final Bitmap savedEarly = new Bitmap();
-    private final ArrayDeque<Writer> backlog = new ArrayDeque<>();
+    private final Backlog backlog = new Backlog();
     private final long[] ahead = new long[64];
-    private int backlogBytes;
     private int cursor;
 
     Snapshot(Heap heap) {
@@ -26,26 +23,18 @@ public final class Snapshot {
     void save(int slot) {
         if (slot < cursor || slot >= end || savedEarly.get(slot)) return;
         savedEarly.set(slot);
-        if (backlog.isEmpty() || backlog.getLast().length() >= BACKLOG_CHUNK_BYTES) backlog.add(new Writer(1024));
-        Writer out = backlog.getLast();
-        backlogBytes -= out.length();
-        heap.writeSlot(slot, out);
-        backlogBytes += out.length();
+        heap.writeSlot(slot, backlog.next());
     }
 
     /** Appends whole slots, and returns whether any are left. */
     public boolean write(Writer out, int targetBytes) {
         int stop = out.length() + targetBytes;
-        while (!backlog.isEmpty() && out.length() < stop) {
-            Writer saved = backlog.remove();
-            out.raw(saved.array(), 0, saved.length());
-            backlogBytes -= saved.length();
-        }
+        while (backlog.bytes() > 0 && out.length() < stop) backlog.moveTo(out);
         for (; cursor < end && out.length() < stop; cursor++) {
             if (cursor % ahead.length == 0) fetchAhead();
             if (!savedEarly.get(cursor)) heap.writeSlot(cursor, out);
         }
-        if (cursor < end || !backlog.isEmpty()) return true;
+        if (cursor < end || backlog.bytes() > 0) return true;
         abandon();
         return false;
     }
@@ -57,10 +46,11 @@ public final class Snapshot {
     }
 
     public int backlogBytes() {
-        return backlogBytes;
+        return (int) Math.min(backlog.bytes(), Integer.MAX_VALUE);
     }
 
     public void abandon() {
+        backlog.clear();
         heap.end(this);
     }
 }

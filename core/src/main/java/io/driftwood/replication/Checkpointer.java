@@ -139,8 +139,13 @@ final class Checkpointer {
         else retryAtNs = context.nowNs() + 3 * context.settings().electionNs();
     }
 
-    void abandon() {
+    private void abandon() {
         if (source != null) source.abandon();
+        close();
+    }
+
+    /** It leaves the machine alone, which may be away on an errand. Closing the machine ends its side of a checkpoint. */
+    void close() {
         if (writer != null) writer.abandon();
         source = null;
         writer = null;

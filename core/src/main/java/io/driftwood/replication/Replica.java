@@ -141,7 +141,7 @@ final class Replica {
 
     /** Lets go of the machine, before the ledger is replaced or dropped. The next slice of work starts another. */
     void close() {
-        checkpointer.abandon();
+        checkpointer.close();
         if (loading != null) loading.close();
         if (errand != null) errand.closeMachine();
         else if (machine != null) machine.close();

@@ -41,7 +41,7 @@ public interface StateMachine {
     /** Roughly how large a checkpoint would be. */
     long sizeBytes();
 
-    /** Gives back its memory. Nothing is called afterwards. */
+    /** Gives back its memory, and that of any unfinished checkpoint. Nothing is called afterwards. */
     void close();
 
     /** A copy of the state at one instant, handed over in chunks. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the requests of a frame, each wholly or not at all. {@link Op} gives the layout of each operation. */
 final class Interpreter {
-    /** Once a frame has read or rewritten this much, its remaining requests get BUSY, and other programs get a turn. */
+    /** Once a frame has read, rewritten or undone this much, its other requests get BUSY, and others get a turn. */
     private static final int FRAME_BUDGET_BYTES = 1 << 20;
 
     private static final int MAX_RESERVE = 4096;
@@ -59,9 +59,13 @@ final class Interpreter {
         }
     }
 
-    /** Appends an outcome for each request to the reply, and returns how many there were. */
-    int run(Reader frame, boolean mayWrite, Writer reply, long number, @Nullable Loans loans) {
-        results.beginFrame(reply, number, loans);
+    /**
+     * Appends an outcome for each request to the reply, and returns how many there were.
+     *
+     * @param roomBytes a request whose results would take the reply past this gets BUSY
+     */
+    int run(Reader frame, boolean mayWrite, Writer reply, long number, @Nullable Loans loans, int roomBytes) {
+        results.beginFrame(reply, number, loans, roomBytes);
         int budgetEnd = reply.length() + FRAME_BUDGET_BYTES;
         int count = 0;
         for (; frame.hasMore(); count++) {
@@ -72,18 +76,18 @@ final class Interpreter {
                 runRequest(mayWrite);
                 results.endRequest();
             } catch (Failure failure) {
-                fail(failure);
+                budgetEnd -= fail(failure);
             } catch (MalformedException e) {
-                fail(new Failure("malformed request: " + e.getMessage()));
+                budgetEnd -= fail(new Failure("malformed request: " + e.getMessage()));
             }
             budgetEnd -= mutator.finish();
         }
         return count;
     }
 
-    private void fail(Failure failure) {
+    private int fail(Failure failure) {
         mutator.rollBack();
-        results.fail(failure);
+        return results.fail(failure);
     }
 
     private void runRequest(boolean mayWrite) {
@@ -332,6 +336,8 @@ final class Interpreter {
         if (destination == heap.shard()) return;
         if (destination == Refs.DIRECTORY || destination > Refs.MAX_SHARD)
             throw new Failure("there is no shard " + destination);
+        // Each step is repeated until it is answered, so a move that named no shard would never end.
+        if (!state.peers.get(destination) || !state.peers.get(Refs.shard(home))) throw new Failure(Outcome.BUSY);
         // T4. If the next move began before the last had shortened the way from home, its own compare-and-set there
         // could come first and fail, and then so would every later one: the chain of forwarders would grow for ever.
         if (state.arrivals.isArriving(heap.refAt(slot))) throw new Failure(Outcome.FROZEN);

@@ -17,8 +17,8 @@ import java.util.List;
  * of keeping.
  */
 final class Mutator {
-    /** The most that one request may copy aside. It bounds both the memory and the time that a request can take. */
-    private static final int MAX_SAVED_BYTES = 4 << 20;
+    /** The most that one request may rewrite. It bounds both the memory and the time that a request can take. */
+    private static final int MAX_REWRITTEN_BYTES = 4 << 20;
 
     private enum Change {
         CREATED,
@@ -43,6 +43,9 @@ final class Mutator {
     private final List<Runnable> otherUndo = new ArrayList<>();
     private Writer saved = new Writer();
     private Writer scratch = new Writer();
+
+    /** What this request has cost beyond its own bytes and its results: all that it rewrote or took back. */
+    private int workBytes;
 
     Mutator(Heap heap, Collector collector) {
         this.heap = heap;
@@ -148,14 +151,15 @@ final class Mutator {
 
     private int save(int slot) {
         int at = saved.length();
-        if (at > MAX_SAVED_BYTES)
-            throw new Failure("the request rewrites more than " + MAX_SAVED_BYTES + " bytes of objects");
+        if (workBytes > MAX_REWRITTEN_BYTES)
+            throw new Failure("the request rewrites more than " + MAX_REWRITTEN_BYTES + " bytes of objects");
         heap.copyImage(slot, saved);
         return at;
     }
 
     private void replaceWithScratch(int slot, int savedAt) {
         int size = scratch.length();
+        workBytes += Math.max(size, saved.length() - savedAt);
         if (size > Image.MAX_BYTES)
             throw new Failure("an object of " + size + " bytes is over the limit of " + Image.MAX_BYTES);
         if (!heap.hasRoomToReplace(slot, size, limitBytes)) throw new Failure(Outcome.HEAP_FULL);
@@ -176,6 +180,7 @@ final class Mutator {
     }
 
     void rollBack() {
+        workBytes += 8 * undoLength;
         while (undoLength > 0) {
             long old = undo[--undoLength];
             long change = undo[--undoLength];
@@ -191,16 +196,17 @@ final class Mutator {
         }
     }
 
-    /** Ends a request, making its changes final. Returns how many bytes it copied aside. */
+    /** Ends a request, making its changes final. Returns its work, in bytes. */
     int finish() {
         undoLength = 0;
         otherUndo.clear();
-        int savedBytes = saved.length();
-        if (savedBytes > 64 << 10) {
+        int spentBytes = workBytes;
+        workBytes = 0;
+        if (spentBytes > 64 << 10) {
             saved = new Writer();
             scratch = new Writer();
         }
         saved.truncate(0);
-        return savedBytes;
+        return spentBytes;
     }
 }

@@ -52,12 +52,12 @@ final class Reads {
         this.server = server;
     }
 
-    /** Drops the frame if too many are waiting. The program will send it again. */
-    void add(int program, Link from, Reader body) {
-        if (waitingBytes + body.remaining() > MAX_WAITING_BYTES) return;
+    /** Drops the frame, and returns false, if too many are waiting. The program will send it again. */
+    boolean add(int program, Link from, Reader body) {
+        if (waitingBytes + body.remaining() > MAX_WAITING_BYTES) return false;
         waitingBytes += 8 + body.remaining();
         next.frames.i32(program).i32(body.remaining()).raw(body.array(), body.position(), body.remaining());
-        next.links.add(from);
+        return next.links.add(from);
     }
 
     void flush() {

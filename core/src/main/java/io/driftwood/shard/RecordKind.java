@@ -13,7 +13,11 @@ enum RecordKind {
     MOVE,
     /** The body of a MOVE_ACK frame, at the source. */
     MOVE_ACK,
-    COLLECTOR;
+    COLLECTOR,
+    /** {@code shard:u16...}: shards that the leader's map shows as open, and that the log has not named yet. */
+    PEERS,
+    /** {@code program:i32 resolved:i64}: it has the replies up to that one, and has no WRITE on which to say so. */
+    RESOLVED;
 
     private static final RecordKind[] ALL = values();
 

@@ -17,14 +17,16 @@ final class Results {
     private @Nullable Loans loans;
     private long number;
     private int requestAt;
+    private long roomEnd;
 
     Results(Heap heap) {
         this.heap = heap;
     }
 
     /** @param lent null on a follower, which lends nothing */
-    void beginFrame(Writer reply, long frameNumber, @Nullable Loans lent) {
+    void beginFrame(Writer reply, long frameNumber, @Nullable Loans lent, int roomBytes) {
         out = reply;
+        roomEnd = (long) reply.length() + roomBytes;
         number = frameNumber;
         loans = lent;
     }
@@ -37,14 +39,18 @@ final class Results {
         out.endLength(requestAt);
     }
 
-    /** Replaces what the request has written so far. */
-    void fail(Failure failure) {
+    /** Replaces what the request has written so far, and returns how many bytes that was. */
+    int fail(Failure failure) {
+        int wasted = out.length() - requestAt;
         out.truncate(requestAt - 1).code(failure.outcome).bytes(failure.detail);
+        return wasted;
     }
 
     void checkSize() {
         if (out.length() - requestAt > MAX_BYTES)
             throw new Failure("the request's results are over " + MAX_BYTES + " bytes");
+        // One with no results always has room. A migration is such a one, and could not be taken back.
+        if (out.length() > Math.max(roomEnd, requestAt + 4)) throw new Failure(Outcome.BUSY);
     }
 
     /** For what is not a reference that the program will hold. */

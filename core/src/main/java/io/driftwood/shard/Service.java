@@ -3,9 +3,11 @@ package io.driftwood.shard;
 import io.driftwood.collector.Leader;
 import io.driftwood.collector.Loans;
 import io.driftwood.platform.Link;
+import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import java.util.List;
@@ -20,19 +22,21 @@ final class Service {
 
     static final int WRITE_HEAD_BYTES = 28;
 
-    /** A program that leaves this much in replies unclaimed has its writes dropped until it claims some. */
-    private static final int MAX_UNCLAIMED_BYTES = 16 << 20;
+    /** A program's last replies are kept until its next write, unless they are worth a record of their own. */
+    private static final int WORTH_FORGETTING_BYTES = 64 << 10;
 
     private final int shard;
     private final ShardState state;
     private final Interpreter interpreter;
     private final Batch log;
     private final Leader collector;
+    private final Routes routes;
     private final Reads reads;
     private final Watches watches;
     private final Int2ObjectHashMap<Guest> guests = new Int2ObjectHashMap<>();
     private final Reader peek = new Reader();
     private Writer out = new Writer();
+    private ClusterMap loggedMap = ClusterMap.EMPTY;
     private int guestsAfterTidying;
     final Referrers referrers;
     long requests;
@@ -42,18 +46,24 @@ final class Service {
         Link link;
         long lastProposed;
 
+        /** Frames that have not run yet. A tiny one can cost milliseconds, so their bytes are no bound. */
+        int readsWaiting;
+
+        int writesWaiting;
+
         Guest(Link link) {
             this.link = link;
         }
     }
 
-    Service(ShardState state, Interpreter interpreter, Batch log, Leader collector) {
+    Service(ShardState state, Interpreter interpreter, Batch log, Leader collector, Routes routes) {
+        this.routes = routes;
         this.shard = state.heap.shard();
         this.state = state;
         this.interpreter = interpreter;
         this.log = log;
         this.collector = collector;
-        this.reads = new Reads(log, state.lookahead, this::read);
+        this.reads = new Reads(log, state.lookahead, this::confirmed);
         this.referrers = new Referrers(state);
         this.watches = new Watches(shard, state.channels);
     }
@@ -63,7 +73,9 @@ final class Service {
         switch (type) {
             case READ -> {
                 Interpreter.checkFraming(peekPast(body, READ_HEAD_BYTES));
-                reads.add(program, from, body);
+                Guest guest = guest(program, from);
+                if (guest.readsWaiting < Message.MAX_WRITES_IN_FLIGHT && reads.add(program, from, body))
+                    guest.readsWaiting++;
             }
             case WRITE -> write(program, from, body);
             case NOTICE -> notice(program, from, body);
@@ -95,6 +107,12 @@ final class Service {
     }
 
     /** The leader has been confirmed since the frame came. */
+    private void confirmed(int program, Link from, Reader body) {
+        Guest guest = guests.get(program);
+        if (guest != null) guest.readsWaiting--;
+        read(program, from, body);
+    }
+
     private void read(int program, Link from, Reader body) {
         if (refuseIfFenced(program, from)) return;
         if (state.collector.horizon().lacksProgram(program)) {
@@ -106,7 +124,12 @@ final class Service {
         long number = body.i64();
         body.skip(8);
         requests += interpreter.run(
-                body, false, out.begin(Message.REPLY, shard).i64(number), number, collector.loansTo(program));
+                body,
+                false,
+                out.begin(Message.REPLY, shard).i64(number),
+                number,
+                collector.loansTo(program),
+                Integer.MAX_VALUE);
         from.send(out);
         if (out.length() > 1 << 20) out = new Writer();
     }
@@ -120,23 +143,41 @@ final class Service {
         Session session = state.sessions.get(program);
         if (session != null && number <= session.lastWrite) {
             // Q3 again. Applying a repeat forgets the horizon, and then answers it.
-            if (state.collector.horizon().lacksProgram(program)) propose(program, body);
+            if (state.collector.horizon().lacksProgram(program)) propose(program, guest, body);
             else session.resend(number, from);
             return;
         }
         // Keep repeats, and frames that have overtaken another, out of the log. The program sends them again.
         long last = Math.max(guest.lastProposed, session == null ? 0 : session.lastWrite);
         if (!Shard.isNext(number, previous, last, resolved)) return;
-        if (session != null && session.bytesAfter(resolved) > MAX_UNCLAIMED_BYTES) return;
-        if (propose(program, body)) guest.lastProposed = number;
+        if (session != null && session.bytesAfter(resolved) > Sessions.MAX_PROGRAM_BYTES) return;
+        if (propose(program, guest, body)) guest.lastProposed = number;
     }
 
-    private boolean propose(int program, Reader body) {
+    private boolean propose(int program, Guest guest, Reader body) {
+        if (guest.writesWaiting == Message.MAX_WRITES_IN_FLIGHT) return false;
+        if (loggedMap != routes.map()) logPeers(routes.map());
         Writer record = log.beginRecord(RecordKind.WRITE, 4 + body.remaining());
         if (record == null) return false;
         record.i32(program).raw(body.array(), body.position(), body.remaining());
         log.endRecord();
+        guest.writesWaiting++;
         return true;
+    }
+
+    /** T4: ahead of a write, which may be a migration to a shard that has just opened. */
+    private void logPeers(ClusterMap map) {
+        int[] news = map.shards().stream()
+                .filter(entry -> entry.open() && !state.peers.get(entry.id()))
+                .mapToInt(ClusterMap.ShardEntry::id)
+                .toArray();
+        if (news.length > 0) {
+            Writer record = log.beginRecord(RecordKind.PEERS, 2 * news.length);
+            if (record == null) return;
+            for (int peer : news) record.u16(peer);
+            log.endRecord();
+        }
+        loggedMap = map;
     }
 
     private Guest guest(int program, Link from) {
@@ -155,10 +196,13 @@ final class Service {
         guestsAfterTidying = guests.size();
     }
 
+    /** One of the program's WRITE frames is about to be applied. Returns where its reply should go. */
     @Nullable
-    Link linkTo(int program) {
+    Link applying(int program) {
         Guest guest = guests.get(program);
-        return guest == null ? null : guest.link;
+        if (guest == null) return null;
+        guest.writesWaiting--;
+        return guest.link;
     }
 
     Loans loansTo(int program) {
@@ -174,10 +218,20 @@ final class Service {
 
     private void notice(int program, Link from, Reader body) {
         long sequence = body.i64();
+        forgetLargeReplies(program, peekPast(body, 0).i64());
         collector.noteChange();
         // L2. Were a deposed leader to acknowledge an export, the real one would never hear of it.
         if (collector.loansTo(program).notice(sequence, body))
             log.confirm(() -> from.send(out.begin(Message.NOTICE_ACK, shard).i64(sequence)));
+    }
+
+    private void forgetLargeReplies(int program, long resolved) {
+        Session session = state.sessions.get(program);
+        if (session == null || session.bytes() - session.bytesAfter(resolved) < WORTH_FORGETTING_BYTES) return;
+        Writer record = log.beginRecord(RecordKind.RESOLVED, 12);
+        if (record == null) return;
+        record.i32(program).i64(resolved);
+        log.endRecord();
     }
 
     void endTurn() {

@@ -51,6 +51,10 @@ final class Session {
         start = 0;
     }
 
+    int bytes() {
+        return replies.length() - start;
+    }
+
     int bytesAfter(long resolved) {
         return replies.length() - after(resolved);
     }

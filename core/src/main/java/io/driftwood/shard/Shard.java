@@ -88,6 +88,13 @@ public final class Shard implements StateMachine {
                 case MOVE -> state.arrivals.applyQuestion(record);
                 case MOVE_ACK -> state.departures.applyAnswer(record);
                 case COLLECTOR -> state.collector.apply(record);
+                case PEERS -> {
+                    while (record.hasMore()) state.peers.set(record.u16());
+                }
+                case RESOLVED -> {
+                    Session session = state.sessions.get(record.i32());
+                    if (session != null) state.sessions.forget(session, record.i64());
+                }
             }
         }
         if (leadership != null) leadership.log.applied();
@@ -108,18 +115,21 @@ public final class Shard implements StateMachine {
         // Q3: the reply may show a new object to an absent program.
         if (state.collector.horizon().lacksProgram(program)) state.collector.forgetHorizon();
         Service service = leadership == null ? null : leadership.service;
-        Link link = service == null ? null : service.linkTo(program);
-        Session session = state.sessions.computeIfAbsent(program, _ -> new Session());
+        Link link = service == null ? null : service.applying(program);
+        Session session = state.sessions.open(program);
         long number = frame.i64();
         long resolved = frame.i64();
         if (!isNext(number, frame.i64(), session.lastWrite, resolved)) {
             if (link != null) session.resend(number, link);
             return;
         }
-        session.forget(resolved);
+        state.sessions.forget(session, resolved);
+        int keptBytes = session.bytes();
+        int roomBytes = state.sessions.roomBytes(session);
         Loans loans = service == null ? null : service.loansTo(program);
-        int count = interpreter.run(frame, true, session.beginReply(group.id(), number), number, loans);
+        int count = interpreter.run(frame, true, session.beginReply(group.id(), number), number, loans, roomBytes);
         session.endReply(link);
+        state.sessions.replied(session.bytes() - keptBytes);
         if (service != null) service.wrote(count, interpreter.sentTo);
         interpreter.sentTo.clear();
     }

@@ -7,8 +7,7 @@ import io.driftwood.collector.Surroundings;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.BitSet;
 import java.util.function.LongConsumer;
 
 /** All that a shard replicates. Only applying an entry changes it. */
@@ -23,7 +22,11 @@ final class ShardState implements Owner {
     final Pins pins = new Pins();
     final Departures departures;
     final Arrivals arrivals;
-    final Map<Integer, Session> sessions = new TreeMap<>();
+    final Sessions sessions = new Sessions();
+
+    /** The shards that are known to be open, which they then are for good. Members' maps differ, so the log says. */
+    final BitSet peers = new BitSet();
+
     private final Witness witness;
 
     /**
@@ -77,7 +80,7 @@ final class ShardState implements Owner {
 
     @Override
     public void fenced(Fence fence) {
-        sessions.keySet().removeIf(fence::excludes);
+        sessions.fenced(fence);
     }
 
     @Override
@@ -92,8 +95,8 @@ final class ShardState implements Owner {
         pins.write(out);
         departures.write(out);
         arrivals.write(out);
-        out.i32(sessions.size());
-        sessions.forEach((program, session) -> session.write(out.i32(program)));
+        sessions.write(out);
+        out.longs(peers.toLongArray());
     }
 
     void readHead(Reader in) {
@@ -104,6 +107,7 @@ final class ShardState implements Owner {
         pins.read(in);
         departures.read(in);
         arrivals.read(in);
-        for (int left = in.count(16); left > 0; left--) sessions.put(in.i32(), Session.read(in));
+        sessions.read(in);
+        peers.or(BitSet.valueOf(in.longs()));
     }
 }

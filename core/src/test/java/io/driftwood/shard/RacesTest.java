@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.collector.Command;
 import io.driftwood.collector.Phase;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Message;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -82,6 +84,25 @@ class RacesTest {
         rig.command(new Command.Sweep(1), rig.term - 1);
         assertEquals(Phase.GAVE_UP, rig.poll().phase());
         assertTrue(rig.leader.contains(garbage));
+    }
+
+    @Test
+    void g8AnObjectThatOnlyAStaleEdgeHadMarkedIsFoundByTheNextLeader() {
+        long object = rig.allocate();
+        // Only a migration can bring in a local reference unchecked. This one names the slot, but not the object.
+        Writer save =
+                new Writer().u16(Rig.OTHER_SHARD).i64(1).code(Move.Stage.SAVE).i64(0);
+        save.i64(Image.header(0, 1, 0, 0)).i64(object + 1);
+        rig.leader.fromNode(Message.MOVE, rig.otherShard, Reader.of(save.toArray()));
+        rig.arm(1);
+        rig.trace(1);
+        Writer mark = new Writer().u16(Rig.OTHER_SHARD).i64(1).i64(1).longs(new long[] {object});
+        rig.leader.fromNode(Message.SHARD_MARK, rig.otherShard, Reader.of(mark.toArray()));
+        rig.setRef(rig.leader.pins()[0], 0, Refs.NULL);
+        rig.failOver();
+        rig.settle();
+        sweep(1);
+        assertTrue(rig.leader.contains(object));
     }
 
     @Test

@@ -77,7 +77,7 @@ public enum Message {
     MOVE(Sender.NODE),
     MOVE_ACK(Sender.NODE);
 
-    /** A program keeps at most this many WRITE frames unanswered at one shard. */
+    /** A program keeps at most this many WRITE frames unanswered at one shard, and as many READ frames. */
     public static final int MAX_WRITES_IN_FLIGHT = 64;
 
     /** The longest READ or WRITE frame. */

@@ -8,7 +8,7 @@ public enum Outcome {
     MOVED,
     /** The target is being migrated. It can be read meanwhile; ask again shortly to write. */
     FROZEN,
-    /** The reply was already large, or the shard has too many moves, roots or tickets. Ask again. */
+    /** The shard has too many replies, moves or tickets, or has not heard of a shard that a move names. Ask again. */
     BUSY,
     HEAP_FULL,
     CHANNEL_FULL,
