@@ -60,6 +60,26 @@ class ChannelsTest {
     }
 
     @Test
+    void refusalsThatComeOutOfOrderLetNoSendOvertakeAnother() {
+        var first = send(0);
+        Sent earlier = stage.one(Message.WRITE);
+        var second = send(1);
+        stage.reply(stage.one(Message.WRITE), outcome(Outcome.CHANNEL_FULL));
+        // That refusal waits for the earlier reply, so this goes out, and may get in ahead of both.
+        var third = send(2);
+        Sent later = stage.one(Message.WRITE);
+        stage.reply(earlier, outcome(Outcome.BUSY));
+        stage.pass(20);
+        stage.none(Message.WRITE);
+        stage.reply(later, ok());
+        stage.pass(100);
+        stage.none(Message.WRITE);
+        failure(RefusedException.class, first);
+        failure(RefusedException.class, second);
+        assertNull(result(third));
+    }
+
+    @Test
     void aSendThatHasBeenOvertakenIsRefused() {
         var overtaken = send(0);
         var later = send(1);

@@ -13,6 +13,9 @@ final class History {
     /** By epoch and count. */
     private final Map<Long, Long> digests = new HashMap<>();
 
+    /** A forced recovery must keep the first epoch's entries up to here. */
+    private long kept;
+
     private long leadingTerm;
     long acknowledged;
     long reads;
@@ -21,6 +24,7 @@ final class History {
 
     /** After a forced recovery, what came later may be lost. */
     void rewindTo(long count) {
+        kept = count;
         acknowledged = Math.min(acknowledged, count);
     }
 
@@ -51,7 +55,8 @@ final class History {
             assertTrue(restored == 0 || restored == CHUNKS, "nothing is applied to half a checkpoint");
             while (entry.hasMore()) digest = 31 * digest + entry.u8();
             // By the term, since a new member may apply what an epoch kept before it has that epoch's roster.
-            long first = digests.computeIfAbsent((long) Terms.epoch(group.term()) << 32 | ++count, _ -> digest);
+            long epoch = ++count <= kept ? 0 : Terms.epoch(group.term());
+            long first = digests.computeIfAbsent(epoch << 32 | count, _ -> digest);
             assertEquals(
                     first,
                     digest,
