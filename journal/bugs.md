@@ -141,8 +141,9 @@ for it left out of the log, and a new leader could then have missed it. The barr
 
 Acknowledged writes were undone with no operator and no new epoch, so references could be given out twice. Found in
 review: a test had been changed to restart the survivor, since "a leader that stayed up has every write". One that was
-paused has not. On waking it dropped one of the two empty members from its roster, and the level-up then counted only
-one voter as empty. Empty voters are now counted in the committed roster too.
+paused has not. On waking it made one of the two empty members a learner and sent it its log, and the level-up then saw
+only one empty voter. A learner is now fed only once its roster is committed, and empty voters are counted in the
+committed roster too.
 
 ## Kept replies could run every member of a shard out of memory
 

@@ -77,6 +77,8 @@ leader adds a blank entry after each roster commits. Otherwise an idle group wou
 
 A group starts empty only on the processes that its placement names as founders, and only once. A level-up goes on with
 one voter empty, but not with a majority empty, unless the placement still names founders (so nothing was ever stored).
+A leader that was deposed unawares must not hide that, so it feeds no learner until the roster that names it is committed,
+and the majority is counted in the committed roster as well as the latest.
 An *old* disk can't be told from a good one, so two at once can lose writes unnoticed. That is outside the promise.
 
 ## Forced recovery

@@ -50,6 +50,7 @@ final class Feed {
 
     // Kept here for the leader's other parts.
     boolean voter;
+    boolean admitted;
     boolean eager;
     long probed;
     long confirmed;

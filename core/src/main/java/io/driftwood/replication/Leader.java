@@ -218,7 +218,10 @@ final class Leader {
         late = log.commitIndex() < log.lastIndex() && context.pacer().reached(waitingSinceNs + hedgeNs);
         for (int i = 0; i < feeds.size(); i++) {
             Feed feed = feeds.get(i);
-            more |= feed.advance(feed.eager || (late && feed.voter) || feed == heir);
+            // R4. A deposed leader can name a learner, but not commit that. Were it to fill the learner's empty disk
+            // with its own old log, a level-up would not see that the disk had been lost.
+            feed.admitted |= feed.voter || log.commitIndex() >= log.rosterIndex();
+            if (feed.admitted) more |= feed.advance(feed.eager || (late && feed.voter) || feed == heir);
         }
         confirmations.probe(feeds, hedgeNs);
         return more;
