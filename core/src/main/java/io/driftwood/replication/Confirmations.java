@@ -11,12 +11,19 @@ import java.util.List;
 final class Confirmations {
     private static final int PROBES_IN_FLIGHT = 4;
 
+    /** On a network with a round trip as short as this, packets are cheap enough not to be spaced out. */
+    private static final long NEAR_NS = 400_000;
+
     private final Member member;
     private final Context context;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private long asked;
     private long waitingSinceNs;
     private int retries;
+    private long probedNs;
+    private long timedSequence;
+    private long timedNs;
+    private long roundTripNs;
 
     Confirmations(Member member) {
         this.member = member;
@@ -34,6 +41,14 @@ final class Confirmations {
         return retries > 0;
     }
 
+    /**
+     * How long a probe or an entry waits after the last, while that is unanswered. The slower the network, the nearer
+     * this is to one for each round trip. An answer ends the wait, so it needs no timer (journal/scale.md).
+     */
+    long spacingNs() {
+        return Math.max(0, roundTripNs - NEAR_NS);
+    }
+
     /** Probes the eager voters, in the same packets as their appends; and all the voters if those are slow. */
     void probe(List<Feed> feeds, long hedgeNs) {
         if (tasks.isEmpty()) return;
@@ -45,14 +60,19 @@ final class Confirmations {
             waitingSinceNs = context.nowNs();
             context.pacer().reached(waitingSinceNs + patienceNs);
         }
+        int window = context.nowNs() - probedNs >= spacingNs() ? PROBES_IN_FLIGHT : 1;
         for (int i = 0; i < feeds.size(); i++) {
             Feed feed = feeds.get(i);
-            boolean usual = feed.eager && feed.probed < asked && feed.probesInFlight < PROBES_IN_FLIGHT;
+            boolean usual = feed.eager && feed.probed < asked && feed.probesInFlight < window;
             if (!feed.voter || feed.confirmed == asked || !(late || usual)) continue;
             member.frame(Signal.PROBE, feed.to()).i64(asked);
             context.post().send();
             feed.probed = asked;
             feed.probesInFlight++;
+            probedNs = context.nowNs();
+            if (timedSequence != 0) continue;
+            timedSequence = asked;
+            timedNs = probedNs;
         }
     }
 
@@ -60,6 +80,10 @@ final class Confirmations {
         if (sequence > feed.probed) return;
         feed.confirmed = Math.max(feed.confirmed, sequence);
         feed.probesInFlight = feed.confirmed == feed.probed ? 0 : Math.max(0, feed.probesInFlight - 1);
+        if (timedSequence == 0 || sequence < timedSequence) return;
+        timedSequence = 0;
+        // One long sample, as after a pause, says little about the next.
+        roundTripNs += (Math.min(context.nowNs() - timedNs, 4 * roundTripNs + NEAR_NS) - roundTripNs) / 8;
     }
 
     /** Runs the tasks that this leader and enough others have confirmed. */

@@ -33,6 +33,7 @@ final class Leader {
 
     private long seenCommitIndex;
     private long waitingSinceNs;
+    private long proposedNs;
     private boolean late;
 
     /** A roster whose commitment the log does not show yet, or 0. */
@@ -81,15 +82,17 @@ final class Leader {
     }
 
     boolean canPropose() {
+        int window = context.nowNs() - proposedNs >= confirmations.spacingNs() ? settings.entriesInFlight() : 1;
         return serving != null
                 && heir == null
-                && log.lastIndex() - log.commitIndex() < settings.entriesInFlight()
+                && log.lastIndex() - log.commitIndex() < window
                 && member.replica().isReady()
                 && context.storage().hasRoom();
     }
 
     void append(int kind, byte[] bytes, int length) {
         if (log.commitIndex() == log.lastIndex()) waitingSinceNs = context.nowNs();
+        proposedNs = context.nowNs();
         long index = log.lastIndex() + 1;
         int tag = Entry.tag(kind, index - log.commitIndex());
         consensus.propose(new Entry(index, Terms.count(term), tag, bytes, 0, length));
@@ -227,14 +230,14 @@ final class Leader {
         return more;
     }
 
-    /** Twice what the quickest voter usually takes, within bounds. */
+    /** Three times what the quickest voter usually takes, within bounds. */
     private long hedgeNs() {
         long quickestNs = Long.MAX_VALUE / 2;
         for (int i = 0; i < feeds.size(); i++) {
             Feed feed = feeds.get(i);
             if (feed.voter && feed.roundTripNs() > 0) quickestNs = Math.min(quickestNs, feed.roundTripNs());
         }
-        return Math.max(settings.hedgeNs(), Math.min(2 * quickestNs, settings.lazyNs()));
+        return Math.max(settings.hedgeNs(), Math.min(3 * quickestNs, settings.lazyNs()));
     }
 
     /** Whether a majority still answers. A leader that can speak but not hear must make way. */

@@ -56,6 +56,11 @@ final class Contact {
         return program.now() - sentNs > patienceNs() << Math.min(sendings, 4);
     }
 
+    /** How long a short frame waits after an unanswered one of its kind, so that a slow network gets fewer packets. */
+    long spacingNs() {
+        return Math.max(0, roundTripNs - MS) / 2;
+    }
+
     void measured(long sampleNs) {
         program.tempo.measured(sampleNs);
         roundTripNs += (Math.min(sampleNs, MOST_PATIENCE_NS) - roundTripNs) / 8;

@@ -118,14 +118,23 @@ final class Lane {
         }
         marks.flush(leader);
         long before = lastNumber;
-        while (!reads.isEmpty() && frames.size() - writesInFlight < READ_WINDOW && hasRoom(leader))
+        while (isDue(reads, false) && frames.size() - writesInFlight < READ_WINDOW && hasRoom(leader))
             send(pack(reads, false), leader);
         // R6: once a write has gone, it can no longer be refused. So it waits for a connection.
         if (!writes.isEmpty() && !leader.isConnected()) contact.check();
         else
-            while (!writes.isEmpty() && writesInFlight < WRITE_WINDOW && hasRoom(leader))
+            while (isDue(writes, true) && writesInFlight < WRITE_WINDOW && hasRoom(leader))
                 send(pack(writes, true), leader);
         if (lastNumber != before) loans.ride(leader);
+    }
+
+    /** Whether these should go now, or gather company until the last frame of their kind is answered or a while old. */
+    private boolean isDue(ArrayDeque<Request> queue, boolean writing) {
+        if (queue.isEmpty()) return false;
+        if (queue.size() >= requestsPerFrame || queuedBytes >= FRAME_BYTES) return true;
+        for (int i = frames.size() - 1; i >= 0; i--)
+            if (frames.get(i).writes == writing) return program.now() - frames.get(i).sentNs >= contact.spacingNs();
+        return true;
     }
 
     /** The shard keeps results until they are resolved, so one lost frame must not let others run far ahead. */
