@@ -45,6 +45,19 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--search-from", paramLabel = "R", description = "The first rate that the search tries.")
     private double searchFrom;
 
+    @Option(
+            names = "--ramp",
+            paramLabel = "R",
+            split = ",",
+            description = "Probes these rates until one fails twice, in place of the search.")
+    private List<Double> ramp = new ArrayList<>();
+
+    @Option(
+            names = "--p99-limit",
+            paramLabel = "MS",
+            description = "What a probe must meet, on a network too slow for the 10 ms that qualifies.")
+    private double limitMs = Trial.P99_LIMIT_MS;
+
     @Option(names = "--json", paramLabel = "FILE", description = "Default: bench.json, under --dir.")
     private @Nullable Path json;
 
@@ -68,7 +81,6 @@ public final class BenchCommand implements Callable<Integer> {
 
     private final PrintWriter out = new PrintWriter(System.out, true, Charset.defaultCharset());
     private final List<Trial> trials = new ArrayList<>();
-    private double limitMs = Trial.P99_LIMIT_MS;
 
     @Override
     public Integer call() throws InterruptedException {
@@ -91,6 +103,7 @@ public final class BenchCommand implements Callable<Integer> {
         require(
                 rate >= 0 && seconds >= 0 && warmUpS >= 0 && probeS > 0 && searchFrom >= 0,
                 "rates and times can't be negative");
+        require(limitMs > 0 && ramp.stream().allMatch(step -> step > 0), "--ramp and --p99-limit must be positive");
         require(!join || !options.startsCluster(), "--join needs --seeds");
         require(options.remotePlanners == 0 || !options.startsCluster(), "--remote-planners needs --seeds");
         require(
@@ -106,7 +119,10 @@ public final class BenchCommand implements Callable<Integer> {
 
     private Report measure(Job job, Outages outages) throws InterruptedException {
         int nodes = job.nodes();
-        if (rate > 0) {
+        if (!ramp.isEmpty()) {
+            double passed = climb(job);
+            fullRun(job, outages, rate > 0 ? rate : passed, false);
+        } else if (rate > 0) {
             fullRun(job, outages, rate, false);
         } else {
             double found = search(job);
@@ -115,6 +131,19 @@ public final class BenchCommand implements Callable<Integer> {
         }
         Trial last = trials.removeLast();
         return new Report(job.workload(), nodes, options, limitMs, trials, last, job.finish());
+    }
+
+    /** Returns the last rate of the ramp that passed, or else its first. */
+    private double climb(Job job) throws InterruptedException {
+        out.printf("Warming up for %d s, then probing rates until p99 is over %.0f ms.%n", warmUpS, limitMs);
+        job.trial(ramp.get(Math.min(1, ramp.size() - 1)), warmUpS, _ -> false);
+        double passed = ramp.getFirst();
+        for (double step : ramp) {
+            boolean atOnce = probe(job, step);
+            if (!atOnce && !probe(job, step)) break;
+            passed = step;
+        }
+        return passed;
     }
 
     private double search(Job job) throws InterruptedException {

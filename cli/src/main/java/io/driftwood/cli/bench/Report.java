@@ -155,8 +155,7 @@ record Report(
         }
         List<String> shortfalls = shortfalls(Trial.P99_LIMIT_MS);
         if (!shortfalls.isEmpty()) out.println("It does not qualify: " + String.join("; ", shortfalls) + ".");
-        if (limitMs != Trial.P99_LIMIT_MS)
-            out.printf("RELAXED: no rate met 10 ms, so the search used twice the unloaded p99, %.1f ms.%n", limitMs);
+        if (limitMs != Trial.P99_LIMIT_MS) out.printf("RELAXED: the limit on p99 was %.1f ms, not 10.%n", limitMs);
     }
 
     private static double ratio(double amount, double per) {
