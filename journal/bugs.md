@@ -183,3 +183,8 @@ seeds by slot too (`RacesTest`).
 
 Found by reading. Abandoning a checkpoint touched the heap's snapshot while the second thread could be applying entries
 to it. The snapshot now ends when the machine is closed, which waits for the errand.
+## A receive outlasted its deadline
+
+Torture (`--only shard-outage`) saw a receive with a deadline of 2 s refused after 3.8 s. Takes serve the oldest receive
+first, but each had a fresh deadline. When the oldest one's take was refused, it counted as served by a younger one's, and
+waited that out too. No take now outlasts the oldest receive's deadline, and each receive also keeps its own.

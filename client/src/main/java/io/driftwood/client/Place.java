@@ -1,11 +1,16 @@
 package io.driftwood.client;
 
 import io.driftwood.client.program.Where;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Where an object should go. */
 public final class Place {
     private static final Place ANYWHERE = new Place(Where.ANYWHERE, null);
+    /** Shared, so that they stay in the cache. */
+    private static final Place[] ON_SHARD = IntStream.range(0, 256)
+            .mapToObj(shard -> new Place(Where.shard(shard), null))
+            .toArray(Place[]::new);
 
     final Where where;
     final @Nullable Ref neighbour;
@@ -31,7 +36,7 @@ public final class Place {
     }
 
     public static Place onShard(int shard) {
-        return new Place(Where.shard(shard), null);
+        return shard >= 0 && shard < ON_SHARD.length ? ON_SHARD[shard] : new Place(Where.shard(shard), null);
     }
 
     @Override

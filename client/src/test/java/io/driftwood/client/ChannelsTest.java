@@ -158,6 +158,51 @@ class ChannelsTest {
         assertEquals(0, result(second).orElseThrow().refCount());
     }
 
+    @Test
+    void aReceiveDoesNotWaitOutTheDeadlineOfALaterOne() {
+        stage.down.add(1);
+        var unanswered = scope.async().read(channel);
+        stage.pass(1000);
+        var first = scope.async().receive(channel, Duration.ZERO);
+        stage.pass(4000);
+        var second = scope.async().receive(channel, Duration.ZERO);
+        stage.pass(1020);
+        failure(RefusedException.class, first);
+        stage.pass(4000);
+        failure(RefusedException.class, second);
+        failure(RefusedException.class, unanswered);
+    }
+
+    @Test
+    void aReceiveKeepsItsOwnDeadlineBehindAPatientOne() {
+        var patient = stage.heap.scope(Duration.ofMinutes(1)).async().receive(channel, Duration.ZERO);
+        var hasty = scope.async().receive(channel, Duration.ZERO);
+        stage.pass(5400);
+        failure(OutcomeUnknownException.class, hasty);
+        assertFalse(patient.isDone());
+    }
+
+    @Test
+    void takesGoAlongWithWritesOnlyWhileMessagesKeepComing() {
+        var first = scope.async().receive(channel, Duration.ofMinutes(1));
+        stage.reply(stage.one(Message.WRITE), MESSAGE);
+        stage.turn();
+        List<CompletableFuture<?>> waiting = new ArrayList<>();
+        for (int i = 0; i < 3; i++) waiting.add(scope.async().receive(channel, Duration.ofMinutes(1)));
+        stage.reply(stage.one(Message.WRITE), MESSAGE, EMPTY);
+        for (Sent more : stage.take(Message.WRITE))
+            stage.reply(more, more.requests().stream().map(take -> EMPTY).toArray(Writer[]::new));
+        var sent = send(0);
+        stage.reply(stage.one(Message.WRITE), ok(), MESSAGE, EMPTY);
+        assertTrue(first.isDone() && sent.isDone() && waiting.get(1).isDone());
+        for (Sent more : stage.take(Message.WRITE))
+            stage.reply(more, more.requests().stream().map(take -> EMPTY).toArray(Writer[]::new));
+        stage.pass(20);
+        var alone = send(1);
+        assertEquals(1, stage.one(Message.WRITE).requests().size());
+        assertFalse(alone.isDone());
+    }
+
     private CompletableFuture<Void> send(int number) {
         return scope.async().send(channel, new byte[] {(byte) number});
     }

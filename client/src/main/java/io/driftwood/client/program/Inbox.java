@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Inbox {
     private static final byte[] NOTHING = {};
     private static final long WATCH_NS = 250 * MS;
+    /** Lets a take that shares a receive's deadline be refused first. */
+    private static final long GRACE_NS = 50 * MS;
+
     private static final long LIVELY_NS = 10 * MS;
     private static final int TAKES_ALONG = 2;
     private static final int MAX_WIDTH = 256;
@@ -138,7 +141,15 @@ final class Inbox {
     private void take() {
         if (receivers.isEmpty()) return;
         taking++;
-        program.submit(new Take(), program.now() + receivers.element().timeoutNs);
+        program.submit(new Take(), takeDeadlineNs());
+    }
+
+    /** Any take may serve the oldest receive, so none may outlast that one's deadline. */
+    private long takeDeadlineNs() {
+        long nowNs = program.now();
+        for (Receiver receiver : receivers)
+            if (!receiver.overdue) return nowNs + Math.min(0, receiver.untilNs - nowNs) + receiver.timeoutNs;
+        return nowNs + receivers.element().timeoutNs;
     }
 
     private void watch() {
@@ -174,15 +185,17 @@ final class Inbox {
             Receiver receiver = receivers.remove();
             if (isGone(receiver)) continue;
             boolean timeIsUp = program.now() - receiver.untilNs >= 0;
+            // It has waited on a take that was made for a receive with a longer deadline.
+            boolean late = timeIsUp && program.now() - receiver.untilNs - receiver.timeoutNs > GRACE_NS;
             if (covered-- > 0 || !timeIsUp) {
-                if (overdue-- > 0 && timeIsUp && !receiver.overdue) {
+                if ((overdue-- > 0 || late) && timeIsUp && !receiver.overdue) {
                     receiver.overdue = true;
                     receiver.caller.overdue("a take from the channel has not been answered; it may bring a message");
                 }
             } else if (receiver.overdue || lastEmptyTake > receiver.afterTake) {
                 receiver.caller.done(NOTHING);
                 continue;
-            } else if (refusal != null || overdueTakes > 0) {
+            } else if (refusal != null || overdueTakes > 0 || late) {
                 receiver.caller.failed(refusal != null ? refusal : Failure.refused("the channel is out of reach"));
                 continue;
             } else {
