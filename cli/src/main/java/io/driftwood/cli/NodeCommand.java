@@ -82,6 +82,12 @@ final class NodeCommand implements Runnable {
     private @Nullable Address http;
 
     @Option(
+            names = "--loop-core",
+            paramLabel = "N",
+            description = "Keeps this core for the node's loop, and its other threads off it. Linux only.")
+    private @Nullable Integer loopCore;
+
+    @Option(
             names = "--shards-per-node",
             paramLabel = "N",
             description = "How many each node leads at first. Default: ${DEFAULT-VALUE}.")
@@ -171,6 +177,7 @@ final class NodeCommand implements Runnable {
                 credentials == null ? Credentials.NONE : Credentials.ofNode(credentials),
                 insecure,
                 http,
+                loopCore,
                 node);
     }
 

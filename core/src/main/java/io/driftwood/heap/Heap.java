@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's objects. Callers turn a reference into a slot once, with {@link #contains}, and then work by slot. */
 public final class Heap {
-    private static final int COMPACTION_SLICE_BYTES = 256 << 10;
+    private static final int COMPACTION_SLICE_BYTES = 48 << 10;
 
     private final int shard;
     private final Slots slots = new Slots();

@@ -41,7 +41,9 @@ public final class Server implements AutoCloseable {
 
     private void serve(ServerSettings settings) {
         var meter = new ProcessMeter(loop);
+        LoopCore core = settings.loopCore() == null ? null : new LoopCore(settings.loopCore());
         loop.start(() -> {
+            if (core != null) core.claim();
             var made = new Node(settings.node(), loop, loop, disk, meter, Witness.NONE);
             made.start();
             node = made;

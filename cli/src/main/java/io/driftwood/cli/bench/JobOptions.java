@@ -140,7 +140,9 @@ final class JobOptions {
                 .tls(tls)
                 .nodeOptions(nodeOptions.toArray(String[]::new))
                 .jvmOptions(nodeJvm.toArray(String[]::new))
-                .cores(number -> Cores.parse(nodeCores).share(number - 1, nodes));
+                .cores(
+                        number -> Cores.parse(nodeCores).share(number - 1, nodes),
+                        Cores.parse(nodeCores).size() % nodes == 0);
         return nodeMemory.isEmpty() ? plan : plan.memory(Units.parseBytes(nodeMemory));
     }
 }

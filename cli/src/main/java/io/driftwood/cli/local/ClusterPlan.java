@@ -27,6 +27,7 @@ public final class ClusterPlan {
     boolean tls;
     boolean detached;
     IntFunction<String> cores = _ -> "";
+    boolean coresAreExclusive;
 
     public ClusterPlan(Path directory, int nodes) {
         if (nodes < 3) throw new IllegalArgumentException("a cluster needs at least 3 nodes");
@@ -91,8 +92,9 @@ public final class ClusterPlan {
         return this;
     }
 
-    /** From a node's number to the cores that it may use, as {@code taskset -c} takes them, or "" for any. */
-    public ClusterPlan cores(IntFunction<String> coresOfNode) {
+    /** From a node's number to the cores that it may use, as {@code taskset -c} takes them, or "" for any. If no two nodes share any, each keeps one for its loop. */
+    public ClusterPlan cores(IntFunction<String> coresOfNode, boolean exclusive) {
+        coresAreExclusive = exclusive;
         cores = coresOfNode;
         return this;
     }

@@ -204,6 +204,8 @@ public final class LocalCluster implements AutoCloseable {
                 "--seeds", String.join(",", seeds()), "--data", data(number).toString()));
         command.addAll(List.of("--memory", String.valueOf(plan.memoryBytes)));
         if (isSecured()) command.add("--credentials=" + credentials(Certificates.NODE));
+        if (plan.coresAreExclusive && cores.contains(","))
+            command.add("--loop-core=" + cores.substring(0, cores.indexOf(',')));
         command.addAll(plan.nodeOptions);
         node(number).start(command);
         started.add(number);
