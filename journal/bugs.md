@@ -188,3 +188,7 @@ to it. The snapshot now ends when the machine is closed, which waits for the err
 Torture (`--only shard-outage`) saw a receive with a deadline of 2 s refused after 3.8 s. Takes serve the oldest receive
 first, but each had a fresh deadline. When the oldest one's take was refused, it counted as served by a younger one's, and
 waited that out too. No take now outlasts the oldest receive's deadline, and each receive also keeps its own.
+
+## A program that exited without closing held up full cycles for ten minutes
+
+Nothing told the directory, so it was only silent until its lease ended. The client now leaves from a shutdown hook.

@@ -5,6 +5,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.transport.EventLoop;
 import java.lang.ref.Cleaner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,6 +13,9 @@ import org.slf4j.LoggerFactory;
 /** An engine and the loop that runs it: our own thread and sockets, or the loop of whoever embeds the client. */
 final class Connection {
     private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
+
+    /** A little longer than the lease tries to leave. The loop may be the very thread that is waiting to exit. */
+    private static final long EXIT_MS = 3500;
 
     final Engine engine;
     private final @Nullable EventLoop ownLoop;
@@ -38,7 +42,28 @@ final class Connection {
         loop.spaceTurns(engine.program::turnSpacingNs).start(() -> engine);
         Connection connection = new Connection(engine, loop);
         var unused = loop.stopped().whenComplete((nothing, thrown) -> connection.stopped(thrown));
+        if (role == Link.Role.PROGRAM && options.closesAtExit) connection.closeAtExit();
         return connection;
+    }
+
+    /** A program that only vanished would hold up full cycles for the whole of its lease (T3). */
+    private void closeAtExit() {
+        Thread hook = new Thread(
+                () -> closeAsync()
+                        .completeOnTimeout(null, EXIT_MS, TimeUnit.MILLISECONDS)
+                        .join(),
+                "driftwood-exit");
+        unlessExiting(() -> Runtime.getRuntime().addShutdownHook(hook));
+        var unused =
+                closed.thenRun(() -> unlessExiting(() -> Runtime.getRuntime().removeShutdownHook(hook)));
+    }
+
+    private static void unlessExiting(Runnable changeOfHooks) {
+        try {
+            changeOfHooks.run();
+        } catch (IllegalStateException exiting) {
+            LOG.debug("the JVM is exiting already", exiting);
+        }
     }
 
     private void stopped(@Nullable Throwable thrown) {

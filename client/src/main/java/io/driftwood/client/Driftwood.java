@@ -147,7 +147,10 @@ public final class Driftwood implements AutoCloseable {
         return new Operator(connection, timeoutNs, false);
     }
 
-    /** Lets go of every handle and leaves the cluster. Calls in flight fail with {@link ClosedException}. */
+    /**
+     * Lets go of every handle and leaves the cluster. Calls in flight fail with {@link ClosedException}. This also
+     * happens when the JVM exits, unless it is killed or {@link Options#stayOpenAtExit} was asked for.
+     */
     @Override
     public void close() {
         connection.close();

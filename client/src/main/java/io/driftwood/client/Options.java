@@ -16,6 +16,7 @@ public final class Options {
     Duration deadline = Duration.ofSeconds(5);
     Duration connectTimeout = Duration.ofSeconds(30);
     Credentials credentials = Credentials.NONE;
+    boolean closesAtExit = true;
 
     private Options(List<String> seeds) {
         this.seeds = List.copyOf(seeds);
@@ -50,6 +51,16 @@ public final class Options {
     public Options neverExpire() {
         Options changed = copy();
         changed.leaseMs = NEVER;
+        return changed;
+    }
+
+    /**
+     * The client does not close by itself when the JVM exits. Shutdown hooks run in no order, so a program that uses the
+     * heap in one needs this, and should close the client there.
+     */
+    public Options stayOpenAtExit() {
+        Options changed = copy();
+        changed.closesAtExit = false;
         return changed;
     }
 
@@ -103,6 +114,7 @@ public final class Options {
         copy.deadline = deadline;
         copy.connectTimeout = connectTimeout;
         copy.credentials = credentials;
+        copy.closesAtExit = closesAtExit;
         return copy;
     }
 
