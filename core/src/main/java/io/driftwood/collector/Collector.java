@@ -84,6 +84,10 @@ public final class Collector {
         if (leader != null) leader.local.export(ref);
     }
 
+    public Phase phase() {
+        return state.phase;
+    }
+
     public boolean isFenced(int program) {
         return state.fence.excludes(program);
     }

@@ -5,6 +5,7 @@ import io.driftwood.simulator.check.Ghosts;
 import io.driftwood.simulator.check.Oracle;
 import io.driftwood.simulator.check.Promptness;
 import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.faults.Nemesis;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.CycleStatus;
 import org.agrona.collections.LongArrayList;
@@ -18,7 +19,7 @@ final class OutageWatch implements Cluster.CycleListener {
     private final Cluster cluster;
     private final Ghosts ghosts;
     private final Oracle oracle;
-    private final int absentShard;
+    private final Nemesis.Absent absent;
     private Promptness promptness;
     private LongArrayList old = new LongArrayList();
     private long horizon;
@@ -26,18 +27,19 @@ final class OutageWatch implements Cluster.CycleListener {
     private int fullCycles;
     private long sweptBefore;
 
-    OutageWatch(World world, Cluster cluster, Ghosts ghosts, Oracle oracle, int absentShard) {
+    OutageWatch(World world, Cluster cluster, Ghosts ghosts, Oracle oracle, Nemesis.Absent absent) {
         this.world = world;
         this.cluster = cluster;
         this.ghosts = ghosts;
         this.oracle = oracle;
-        this.absentShard = absentShard;
+        this.absent = absent;
         this.promptness = new Promptness(world, "partial");
     }
 
     @Override
     public void completed(boolean full) {
-        if (full) fullCycles++;
+        // An eviction from the storm may arrive late, and end the absent program's outage. Nothing else may.
+        if (full && absent.shard() == 0 && cluster.hasExpired(absent.program())) fullCycles++;
         CycleStatus cycle = cluster.cycle();
         if (full || cycle == null || cycle.horizon().isNone()) return;
         if (cycle.horizon().id() != horizon) {
@@ -52,14 +54,13 @@ final class OutageWatch implements Cluster.CycleListener {
         sweptBefore = oracle.swept();
         LongArrayList exempt = new LongArrayList();
         exempt.addAll(old);
-        Shard absent = ghosts.shard(absentShard);
-        if (absent != null) for (long ref : absent.objects()) exempt.addLong(ref);
+        Shard silent = ghosts.shard(absent.shard());
+        if (silent != null) for (long ref : silent.objects()) exempt.addLong(ref);
         promptness.cycleCompleted(oracle.garbageButBlanks(exempt));
         world.count("cycles: partial, in a clean outage");
     }
 
     boolean hasSeenEnough() {
-        // An eviction from the storm may arrive late, and end the absent program's outage.
-        return Math.max(promptness.cycles(), absentShard == 0 ? fullCycles : 0) > Promptness.PROMISED_CYCLES;
+        return Math.max(promptness.cycles(), fullCycles) > Promptness.PROMISED_CYCLES;
     }
 }

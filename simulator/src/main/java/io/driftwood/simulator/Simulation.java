@@ -11,6 +11,7 @@ import io.driftwood.simulator.check.Promptness;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.faults.Fault;
+import io.driftwood.simulator.faults.LostMajority;
 import io.driftwood.simulator.faults.Nemesis;
 import io.driftwood.simulator.workload.Program;
 import io.driftwood.simulator.workload.Workload;
@@ -31,6 +32,7 @@ public final class Simulation {
     private static final long PATIENCE_NS = 40 * SECOND;
 
     private static final long LOOK_EVERY_NS = 20 * MS;
+    private static final int LEAST_GIVEN_UP = 10;
 
     private final World world;
     private final Scenario scenario;
@@ -85,6 +87,7 @@ public final class Simulation {
         storm();
         heal();
         if (scenario.faults().contains(Fault.CLEAN_OUTAGE)) cleanOutage();
+        if (scenario.faults().contains(Fault.LOST_MAJORITY)) loseMajority();
         collectUnderLoad();
         audit();
         if (world.violation() == null) workload.checkHistories();
@@ -129,6 +132,17 @@ public final class Simulation {
         cluster.onCycle(watch);
         awaitCycles("cycles stop in a clean outage", watch::hasSeenEnough);
         cluster.onCycle(_ -> {});
+        heal();
+    }
+
+    private void loseMajority() {
+        await("the cluster does not repair itself", nemesis::isRepaired);
+        LostMajority fault = nemesis.lostMajority();
+        if (world.violation() != null || !fault.strike()) return;
+        for (long endNs = world.nowNs() + PATIENCE_NS;
+                world.nowNs() < endNs && world.violation() == null && !cluster.isRepaired();
+                world.runFor(SECOND)) fault.forceWhatIsStuck();
+        fault.count();
         heal();
     }
 
@@ -193,8 +207,11 @@ public final class Simulation {
     private void awaitCycles(String complaint, BooleanSupplier goal) {
         long easeAtNs = world.nowNs() + PATIENCE_NS / 2;
         if (scenario.tuning().hasTinyOwed()) {
+            long givenUp = ghosts.cyclesGivenUp();
             await(complaint, () -> goal.getAsBoolean() || world.nowNs() >= easeAtNs);
             if (world.nowNs() < easeAtNs) return;
+            // Only that excuses them. A cycle that is stuck, or is abandoned for another reason, does not.
+            if (ghosts.cyclesGivenUp() - givenUp < LEAST_GIVEN_UP) world.fail(complaint, cluster.describe());
             world.count("cycles: starved by a tiny bound on owed");
             workload.stop();
         }

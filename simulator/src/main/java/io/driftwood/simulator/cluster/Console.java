@@ -25,13 +25,16 @@ public final class Console implements Actor {
 
     public void ask(Verb verb, String arguments) {
         Machine coordinator = cluster.leaderOf(Refs.DIRECTORY);
-        if (coordinator == null) return;
+        if (coordinator != null) ask(coordinator, verb, arguments);
+    }
+
+    public void ask(Machine node, Verb verb, String arguments) {
         Writer frame = new Writer()
                 .begin(Message.ASK, Refs.DIRECTORY)
                 .i64(++asked)
                 .string(verb.word())
                 .string(arguments);
-        process.run(() -> process.link(coordinator.host().address()).send(frame));
+        process.run(() -> process.link(node.host().address()).send(frame));
     }
 
     @Override

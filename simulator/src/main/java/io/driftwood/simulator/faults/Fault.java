@@ -45,7 +45,9 @@ public enum Fault {
     /** A program is cut off from the directory alone, expires, and carries on. */
     ZOMBIE,
     /** After the storm: one shard or one program is wholly absent, and new garbage must go on being reclaimed. */
-    CLEAN_OUTAGE;
+    CLEAN_OUTAGE,
+    /** After the storm: a node is gone for good while others restart, and an operator forces its groups on. */
+    LOST_MAJORITY;
 
     /** As on the command line, such as {@code power-cut}. */
     public String word() {
@@ -60,7 +62,7 @@ public enum Fault {
     /** Whether it strikes at a moment, rather than lasting for a whole part of the run. */
     public boolean isBlow() {
         return switch (this) {
-            case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE -> false;
+            case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY -> false;
             default -> true;
         };
     }

@@ -177,7 +177,7 @@ public final class Nemesis {
             case JOIN -> machines.join();
             case DRAIN -> machines.drain(victim, durationNs + SECOND);
             case PROGRAM_PAUSE, PROGRAM_CUT, PROGRAM_DEATH, PROGRAM_CLOSE, ZOMBIE -> strikeProgram(fault, durationNs);
-            case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE -> false;
+            case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY -> false;
         };
     }
 
@@ -222,15 +222,23 @@ public final class Nemesis {
         console.ask(Verb.EVICT, Integer.toString(program));
     }
 
-    /** Until {@link #heal}, a shard or a program is wholly absent. Returns the shard, or 0 if it is only a program. */
-    public int beginCleanOutage() {
+    public LostMajority lostMajority() {
+        return new LostMajority(world, dice, cluster, console);
+    }
+
+    /** Either may be 0. */
+    public record Absent(int shard, int program) {}
+
+    /** Until {@link #heal}, a shard or a program is wholly absent, or one of each. */
+    public Absent beginCleanOutage() {
         List<Program> patient =
                 workload.programs().stream().filter(Program::isPatient).toList();
         int[] shards = cluster.openShards();
         boolean ofProgram = !patient.isEmpty() && workload.programs().size() > 1 && dice.chance(50);
-        if (ofProgram) network.isolate(dice.pick(patient), 3600 * SECOND);
+        Program program = ofProgram ? dice.pick(patient) : null;
+        if (program != null) network.isolate(program, 3600 * SECOND);
         int shard = !ofProgram || dice.chance(25) ? dice.oneOf(shards) : 0;
         if (shard != 0) network.silenceGroup(shard, 3600 * SECOND);
-        return shard;
+        return new Absent(shard, program == null ? 0 : program.id());
     }
 }
