@@ -93,6 +93,17 @@ were only cut off still serve each other: force only when they are really gone.
 A power cut needs every member back, or an operator. So does one member gone for good and a second restarting before
 the first is replaced. And while a restarted member is a learner, the group needs both of the others.
 
+A failover needs several writes to the disk, one after another: the candidate's term, the vote, the new term's first
+entry. In the test cluster, with every disk operation slowed, writes resumed after a leader was killed in (median of 40 seeds):
+
+| each operation | 1 ms | 100 ms | 350 ms | 700 ms | 1.5 s |
+|---|---|---|---|---|---|
+| writes waited | 11 ms | 0.4 s | 2.2 s | 5.3 s | 12.5 s |
+
+That is the likely cause of the one benchmark run in which a shard was out of reach for over 5 s after a kill. Its nodes
+shared a disk on which syncs were known to stall, and everything had slowed the second before the kill. It is not proved:
+the logs were gone, and three repeats with the data in memory, on a machine as overloaded, showed nothing like it.
+
 ## How it is tested
 
 `ReplicationTest` has a script for each case above. `RandomFaultsTest` puts one group on seven nodes through 60 faults
