@@ -39,7 +39,7 @@ final class Connection {
             if (engine.cluster() != 0) LOG.warn("{} refused the connection: {}", address, reason);
             else engine.program.close(new Failure(Failure.Kind.BAD_ARGUMENT, address + ": " + reason), () -> {});
         });
-        loop.spaceTurns(engine.program::turnSpacingNs).start(() -> engine);
+        loop.spaceTurns(() -> engine.program.turnSpacingNs(options.lingerNs)).start(() -> engine);
         Connection connection = new Connection(engine, loop);
         var unused = loop.stopped().whenComplete((nothing, thrown) -> connection.stopped(thrown));
         if (role == Link.Role.PROGRAM && options.closesAtExit) connection.closeAtExit();

@@ -9,12 +9,16 @@ import java.util.function.Supplier;
 /** How to connect. Each method gives a changed copy: {@code Options.seeds("10.0.0.1:7400").name("planner-3")}. */
 public final class Options {
     static final long NEVER = -1;
+    private static final Duration LONGEST_LINGER = Duration.ofMillis(10);
 
     final List<String> seeds;
     String name = "program";
     long leaseMs;
     Duration deadline = Duration.ofSeconds(5);
     Duration connectTimeout = Duration.ofSeconds(30);
+    /** Negative unless it has been chosen. */
+    long lingerNs = -1;
+
     Credentials credentials = Credentials.NONE;
     boolean closesAtExit = true;
 
@@ -78,6 +82,19 @@ public final class Options {
         return changed;
     }
 
+    /**
+     * While many calls are in flight, packets leave at most this often, so that more calls share each. That saves CPU
+     * here and on the nodes, and adds up to this much to a call. A program with few calls in flight never waits. Unless
+     * this is set, it is a part of the measured round trip: nothing if that is short, and at most 0.4 ms.
+     */
+    public Options linger(Duration linger) {
+        if (linger.isNegative() || linger.compareTo(LONGEST_LINGER) > 0)
+            throw new BadArgumentException("the linger must be from 0 to 10 ms, not " + linger);
+        Options changed = copy();
+        changed.lingerNs = linger.toNanos();
+        return changed;
+    }
+
     /** Uses TLS, with the {@code program} or {@code operator} directory that {@code driftwood certs} makes. */
     public Options credentials(java.nio.file.Path directory) {
         return with(() -> Credentials.ofToken(directory));
@@ -113,6 +130,7 @@ public final class Options {
         copy.leaseMs = leaseMs;
         copy.deadline = deadline;
         copy.connectTimeout = connectTimeout;
+        copy.lingerNs = lingerNs;
         copy.credentials = credentials;
         copy.closesAtExit = closesAtExit;
         return copy;

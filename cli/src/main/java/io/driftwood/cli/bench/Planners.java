@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -35,11 +36,12 @@ public final class Planners implements AutoCloseable {
             command.addAll(options.plannerJvm);
             command.addAll(List.of("-cp", System.getProperty("java.class.path"), Planners.class.getName()));
             command.addAll(List.of(String.join(",", seeds), Objects.toString(credentials, ""), options.name, clock));
+            command.add(Integer.toString(options.lingerUs));
             start(command);
         }
     }
 
-    /** One planner. The arguments are the seeds, the credentials' directory or "", the fleet, and the clock's name. */
+    /** One planner. The arguments are the seeds, the credentials' directory or "", the fleet, the clock, the linger. */
     public static void main(String[] args) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> {
             thrown.printStackTrace();
@@ -47,6 +49,7 @@ public final class Planners implements AutoCloseable {
         });
         Thread.ofPlatform().daemon().start(Planners::endWithParent);
         Options options = connection(List.of(args[0].split(",", -1)), args[1].isEmpty() ? null : Path.of(args[1]));
+        options = options.linger(Duration.of(Integer.parseInt(args[4]), ChronoUnit.MICROS));
         Desk.serve(options.name("planner-" + ProcessHandle.current().pid()), args[2], args[3]);
     }
 

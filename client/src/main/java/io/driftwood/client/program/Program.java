@@ -100,8 +100,8 @@ public final class Program implements Actor {
     }
 
     /** How long after this turn began the next is best begun. It is advice, for whoever runs the loop. */
-    public long turnSpacingNs() {
-        return tempo.spacingNs();
+    public long turnSpacingNs(long lingerNs) {
+        return tempo.spacingNs(lingerNs);
     }
 
     public void readClock() {

@@ -7,8 +7,11 @@ package io.driftwood.client.program;
  */
 final class Tempo {
     private static final int BUSY_REQUESTS = 16;
-    private static final int TURNS_PER_ROUND_TRIP = 2;
+    /** With quicker answers than this, a wait would cost callers who take turns more than the packets do. */
+    private static final long QUICK_NS = 500_000;
+
     private static final long MOST_SPACING_NS = 400_000;
+    private static final long LONGEST_SAMPLE_NS = 2_500_000;
 
     private int inFlight;
     private long roundTripNs;
@@ -23,10 +26,13 @@ final class Tempo {
 
     /** A stall counts for little, so that it does not slow the calls that come after it. */
     void measured(long sampleNs) {
-        roundTripNs += (Math.min(sampleNs, 2 * TURNS_PER_ROUND_TRIP * MOST_SPACING_NS) - roundTripNs) / 16;
+        roundTripNs += (Math.min(sampleNs, LONGEST_SAMPLE_NS) - roundTripNs) / 16;
     }
 
-    long spacingNs() {
-        return inFlight < BUSY_REQUESTS ? 0 : Math.min(MOST_SPACING_NS, roundTripNs / TURNS_PER_ROUND_TRIP);
+    /** @param lingerNs what the program has asked for, or negative */
+    long spacingNs(long lingerNs) {
+        if (inFlight < BUSY_REQUESTS) return 0;
+        if (lingerNs >= 0) return lingerNs;
+        return Math.max(0, Math.min(MOST_SPACING_NS, (roundTripNs - QUICK_NS) / 2));
     }
 }
