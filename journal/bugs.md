@@ -192,3 +192,10 @@ waited that out too. No take now outlasts the oldest receive's deadline, and eac
 ## A program that exited without closing held up full cycles for ten minutes
 
 Nothing told the directory, so it was only silent until its lease ended. The client now leaves from a shutdown hook.
+## A learner never caught up with a leader whose disk was slow to read
+
+After a restart it stayed up to 1,700 entries behind for 40 s, so its shards had two voters. Found by the simulator (seed
+29331 at 156c56c). We suspected appends dropped by the learner, but there were only seven. The leader read its log one page
+at a time with one read in flight: in that seed under two entries for each read of about 2.5 ms, which was about the rate at
+which the log grew. A read now covers the requests that wait behind it, up to eight pages. Switched on in the middle of that
+same run, it ended the stall.

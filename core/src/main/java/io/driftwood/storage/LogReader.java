@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads entries back, in the order asked, through a window: whoever wants one entry soon wants the next. */
 final class LogReader {
+    private static final int MAX_RUN_PAGES = 8;
+
     private record Request(long handle, int length, EntryCallback callback) {
         long end() {
             return handle + RECORD_HEADER_BYTES + length;
@@ -72,7 +74,7 @@ final class LogReader {
 
     private void fillWindow(Segment segment, Request request) {
         long start = request.handle & -disk.blockBytes();
-        int bytes = Format.roundUp(Math.max(pageBytes, (int) (request.end() - start)), disk.blockBytes());
+        int bytes = Format.roundUp(Math.max(pageBytes, (int) (endOfRun(request) - start)), disk.blockBytes());
         if (window.capacity() < bytes) window = disk.allocate(Math.max(bytes, 2 * window.capacity()));
         // What becomes durable during the read may or may not be in the window.
         long end = Math.min(start + bytes, log.durable());
@@ -86,6 +88,20 @@ final class LogReader {
             }
             serve();
         });
+    }
+
+    /**
+     * Where the waiting requests that follow on from the first one end. One read is in flight at a time, so at a page
+     * each, a disk that is slow to answer could feed a laggard no faster than the log grows.
+     */
+    private long endOfRun(Request first) {
+        long limit = Math.min(first.handle + (long) MAX_RUN_PAGES * pageBytes, log.durable());
+        long end = first.end();
+        for (Request request : requests) {
+            if (request.handle < first.handle || request.end() > limit) break;
+            end = Math.max(end, request.end());
+        }
+        return end;
     }
 
     private void checkAndDeliver(Segment segment, Request request) {

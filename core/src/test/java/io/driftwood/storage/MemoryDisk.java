@@ -15,6 +15,7 @@ public final class MemoryDisk implements Disk {
 
     private final Loop loop;
     private final TreeMap<String, byte[]> files = new TreeMap<>();
+    int reads;
 
     public MemoryDisk(Loop loop) {
         this.loop = loop;
@@ -61,6 +62,7 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public void read(String file, long offset, ByteBuffer into, Completion completion) {
+        reads++;
         later(completion, () -> readNow(file, offset, into));
     }
 

@@ -79,8 +79,13 @@ final class Rig {
 
     /** The entry's bytes, or why they can't be read. */
     Object read(int group, LogEntry entry) {
+        return readAll(group, List.of(entry)).getFirst();
+    }
+
+    /** Asks for them all at once. */
+    List<Object> readAll(int group, List<LogEntry> entries) {
         List<Object> answers = new ArrayList<>();
-        storage.group(group).read(entry.handle(), entry.length(), new EntryCallback() {
+        var callback = new EntryCallback() {
             @Override
             public void read(Reader bytes) {
                 answers.add(copy(bytes));
@@ -90,9 +95,10 @@ final class Rig {
             public void failed(String why) {
                 answers.add(why);
             }
-        });
+        };
+        for (LogEntry entry : entries) storage.group(group).read(entry.handle(), entry.length(), callback);
         settle();
-        return answers.getFirst();
+        return answers;
     }
 
     void checkChunks(int group, StoredCheckpoint checkpoint, CheckpointReader reader) {

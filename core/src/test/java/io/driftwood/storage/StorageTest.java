@@ -43,6 +43,14 @@ class StorageTest {
     }
 
     @Test
+    void aBacklogIsReadManyPagesAtATime() {
+        List<LogEntry> entries = rig.append(1, 200);
+        List<Object> read = rig.readAll(1, entries);
+        for (int i = 0; i < entries.size(); i++) assertArrayEquals(Rig.content(1, i + 1), (byte[]) read.get(i));
+        assertTrue(rig.disk.reads < entries.size() / 4, () -> rig.disk.reads + " reads");
+    }
+
+    @Test
     void anEntryLargerThanASegmentSurvives() {
         byte[] large = new byte[4 << 20];
         large[large.length - 1] = 9;
