@@ -38,7 +38,8 @@ ten million random schedules, and the simulator now checks the real code.
 
 What building it added:
 
-- **Those late marks are never sent at all.** So "quiet" is just an empty outbox, with no record of which marks are due.
+- **Those late marks never enter the marker's outbox.** So "quiet" is just an empty outbox, with no record of which marks
+  are due.
 - **A mark for a marked object is not logged** (G8), and the rest take 4 bytes. With two-way links, about half of all
   remote marks are edges back to where the trace came from.
 - **Tracing starts when a mark arrives**; only the acknowledgement waits for the log. A chain then costs a network hop
@@ -54,3 +55,19 @@ What building it added:
 - **New shards needed a rule of their own.** "They open between cycles" left one without the fence until its first
   TRACE, and an expired program could have used it to pass a freed reference on in a ticket. Now the coordinator logs the
   fence there before the shard is opened.
+
+## Keeping `owed` short (G9)
+
+At first `owed` only grew during a cycle, and a shard gave up at 2 million. A cycle long enough, under a load steady
+enough, would then have been given up every time. The options, by reasoning:
+
+| | |
+|---|---|
+| Delay writes while it is full | One silent shard would stop the writes of all the others. |
+| Don't record repeats | Every replan cuts a different reference, so it saves little; and the filter would have to be replicated. Repeats are dropped when sent instead. |
+| Let the leader alone remember the overflow | Any failover in the rest of that cycle would lose the cycle. |
+| **Send it early, and log that it was acknowledged** | One small record for each instalment. A second outbox keeps these marks out of G5. |
+
+Measured over seeds 0 to 119, each with the bound forced to 10, counting the members that gave up at least once: 23 without G9
+and 4 with it. With programs that rest an eighth as long, 73 and 4; and then with a bound of 32, 12 and 0.
+A cycle is still given up when a whole bound's worth of marks goes unanswered.

@@ -199,3 +199,10 @@ After a restart it stayed up to 1,700 entries behind for 40 s, so its shards had
 at a time with one read in flight: in that seed under two entries for each read of about 2.5 ms, which was about the rate at
 which the log grew. A read now covers the requests that wait behind it, up to eight pages. Switched on in the middle of that
 same run, it ended the stall.
+
+## Steady writes could make every cycle give up
+
+No cycle completed while the load lasted. Found by the simulator, in one seed of 60,000, with a tiny bound on `owed`.
+Nothing left `owed` before the cycle's end, so the bound was a limit on the remote references that one shard could cut in a
+whole cycle. For a while the simulator's check was relaxed to allow that. Now a leader sends `owed` early and has the log
+drop what is acknowledged (G9, `OwedTest`), and the check is strict again.

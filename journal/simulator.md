@@ -30,9 +30,9 @@ holds up every move and closes the programs, and that caught it three times in 5
 
 - The search for a linearization took minutes on a few seeds, trying every subset of overlapping reads. A read that fits
   now goes at once.
-- A bound on `owed` of 6 was below the 8 named roots, so no cycle could ever complete. It is 10. Even that can starve
-  cycles while the load lasts (one seed in 60,000), as G7 allows, so in those seeds the load stops after 20 s and cycles
-  must complete then. The same can happen at full size, if one shard cuts 2 million remote references in every cycle.
+- A bound on `owed` of 6 was below the 8 named roots, so no cycle could ever complete. It is 10. When that starved
+  cycles under load (one seed in 60,000) we blamed the simulator, and let those seeds stop their load. That was wrong: the
+  same could happen at full size. The check is as it was before, and the collector has G9 (see `bugs.md`).
 - The operator gave `undrain` once, and it could be lost. A lost node was not replaced when the rest had no room.
 - Partial cycles were counted against old garbage, when a dead program's request to join arrived late. And full cycles
   were not counted as progress when a late eviction had ended a clean outage.

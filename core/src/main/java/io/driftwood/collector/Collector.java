@@ -84,10 +84,6 @@ public final class Collector {
         if (leader != null) leader.local.export(ref);
     }
 
-    public Phase phase() {
-        return state.phase;
-    }
-
     public boolean isFenced(int program) {
         return state.fence.excludes(program);
     }
@@ -119,6 +115,7 @@ public final class Collector {
             }
             case FREE -> freeLocally(record);
             case FORGET -> forgetHorizon();
+            case PAID -> paid(record);
         }
         counters.slice(startNs, around.loop().nanoTime());
     }
@@ -157,6 +154,12 @@ public final class Collector {
             state.seeds.set(slot);
             if (leader != null) leader.marker.seeded(slot);
         }
+    }
+
+    private void paid(Reader record) {
+        if (record.i64() != state.cycle || !state.phase.isMarking()) return;
+        state.owed.dropUpTo(record.i64());
+        if (leader != null) leader.marker.paid();
     }
 
     private void sweep(Reader record) {

@@ -9,7 +9,7 @@ package io.driftwood.collector;
  * @param idleCycleNs the least time between cycles when nothing is being allocated
  * @param garbagePercent how much garbage, as a share of the live objects, the pace of cycles aims to stay under
  * @param leastGarbage allocations that are always allowed between cycles, and between local collections
- * @param maxOwed the bound on a shard's {@code owed} (G7)
+ * @param maxOwed the bound on a shard's {@code owed} (G7); a sixteenth of it is sent early (G9)
  * @param filterSize entries in each half of a leader's filter of marks; a power of two
  * @param directShards the most shards that the coordinator asks itself, without a tree
  */

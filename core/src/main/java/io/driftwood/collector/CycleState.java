@@ -8,7 +8,6 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.BitSet;
 import java.util.List;
-import org.agrona.collections.LongArrayList;
 
 /**
  * What a mark must not forget, and so is replicated: the same on every member, and changed only by the log. From it a
@@ -28,8 +27,7 @@ final class CycleState {
     /** This shard's objects that must be traced, unless they have been freed since or were born since TRACE. */
     final Bitmap seeds = new Bitmap();
 
-    /** Remote references that the barrier has caught, in order. */
-    LongArrayList owed = new LongArrayList();
+    Owed owed = new Owed();
 
     final Bitmap bornSinceArm = new Bitmap();
     final Bitmap bornSinceTrace = new Bitmap();
@@ -79,7 +77,7 @@ final class CycleState {
         if (!present.get(Refs.shard(ref))) return false;
         // G7: the cycle is given up, rather than the write refused.
         if (owed.size() == maxOwed) end(Phase.GAVE_UP);
-        else owed.addLong(ref);
+        else owed.add(ref);
         return false;
     }
 
@@ -106,7 +104,7 @@ final class CycleState {
         seeds.clearAll();
         bornSinceArm.clearAll();
         bornSinceTrace.clearAll();
-        owed = new LongArrayList();
+        owed = new Owed();
     }
 
     /**
@@ -134,7 +132,8 @@ final class CycleState {
     }
 
     void write(Writer out) {
-        out.i64(cycle).code(phase).bool(opening).longs(present.toLongArray()).longs(owed.toLongArray());
+        out.i64(cycle).code(phase).bool(opening).longs(present.toLongArray());
+        owed.write(out);
         fence.write(out);
         kept.write(out);
         for (Bitmap bits : List.of(seeds, bornSinceArm, bornSinceTrace, fresh)) bits.write(out);
@@ -145,7 +144,7 @@ final class CycleState {
         phase = Phase.read(in);
         opening = in.bool();
         present = BitSet.valueOf(in.longs());
-        for (long ref : in.longs()) owed.addLong(ref);
+        owed.read(in);
         fence = Fence.read(in);
         kept = Horizon.read(in);
         for (Bitmap bits : List.of(seeds, bornSinceArm, bornSinceTrace, fresh)) bits.read(in);

@@ -3,7 +3,6 @@ package io.driftwood.collector;
 import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
-import io.driftwood.platform.Loop;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
@@ -26,6 +25,7 @@ final class Marker {
     private final Counters counters;
     private final Tracer tracer;
     private final MarkFilter filter;
+    private final Prepayer prepayer;
     private final long[] arrivals = new long[128];
 
     /** Null unless this leader has marks for the current cycle. */
@@ -34,9 +34,9 @@ final class Marker {
     private long work;
 
     /** How much of {@code owed} has gone into the outbox, and how much of it dates from before the latest work. */
-    private int owedQueued;
+    private long owedQueued;
 
-    private int owedDue;
+    private long owedDue;
 
     Marker(Heap heap, CycleState state, Proposer log, Surroundings around, Counters counters) {
         this.heap = heap;
@@ -46,29 +46,30 @@ final class Marker {
         this.counters = counters;
         this.tracer = new Tracer(heap, this::queue);
         this.filter = new MarkFilter(around.settings().filterSize());
+        this.prepayer = new Prepayer(heap.shard(), state, log, around, counters);
     }
 
     /** At TRACE, or when a new leader finds a mark under way. */
     void begin() {
-        Loop loop = around.loop();
         outbox = new Outbox(
-                heap.shard(),
-                state.cycle,
-                loop.random().nextLong(),
-                around.routes(),
-                around.settings().resendNs(),
-                counters,
-                loop.nanoTime());
+                heap.shard(), state.cycle, around, counters, around.loop().nanoTime());
         filter.clear();
         // Q1: a cycle that opens a horizon frees nothing, so it has nothing to trace.
         tracer.begin(word -> state.opening ? 0 : state.seeds.word(word), state.bornSinceTrace::word);
-        owedQueued = 0;
+        owedQueued = state.owed.paid();
         // G5. The last leader may have done work whose marks it never sent, so all of owed is due again.
         countWork();
     }
 
     void end() {
         outbox = null;
+        prepayer.end();
+    }
+
+    /** G9: what has left {@code owed} was acknowledged, which is all that G5 asks of it. */
+    void paid() {
+        owedQueued = Math.max(owedQueued, state.owed.paid());
+        owedDue = Math.max(owedDue, state.owed.paid());
     }
 
     private boolean isTracing() {
@@ -89,12 +90,12 @@ final class Marker {
 
     /**
      * G5. An edge that is cut before its holder is scanned is owed before this work, and must be acknowledged. One
-     * that is cut later was seen by the scan. So marks owed after the latest work are not even sent, which is why
+     * that is cut later was seen by the scan. So marks owed after the latest work are not waited for, which is why
      * traffic cannot keep a mark from ending.
      */
     private void countWork() {
         work++;
-        owedDue = state.owed.size();
+        owedDue = state.owed.end();
     }
 
     long work() {
@@ -112,6 +113,11 @@ final class Marker {
 
     /** Does a slice of marking if there is any to do, and sends what is ready. Returns whether it did a slice. */
     boolean slice(int budget, long nowNs, Alarm alarm) {
+        boolean prepaid = prepayer.slice(nowNs, alarm);
+        return mark(budget, nowNs, alarm) || prepaid;
+    }
+
+    private boolean mark(int budget, long nowNs, Alarm alarm) {
         Outbox marks = outbox;
         if (marks == null || !isTracing()) return false;
         boolean scans = canScan(marks);
@@ -119,8 +125,8 @@ final class Marker {
             tracer.scan(budget);
             countWork();
         }
-        for (int stop = Math.min(owedDue, owedQueued + budget); scans && owedQueued < stop; owedQueued++) {
-            queue(state.owed.getLong(owedQueued));
+        for (long stop = Math.min(owedDue, owedQueued + budget); scans && owedQueued < stop; owedQueued++) {
+            queue(state.owed.get(owedQueued));
         }
         if (!marks.isEmpty()) alarm.ringWithin(marks.send(!canScan(marks), nowNs), nowNs);
         return scans;
@@ -164,8 +170,10 @@ final class Marker {
 
     void acknowledged(int destination, long cycle, long token) {
         // G7: a mark of another cycle went into seeds that have been cleared since.
-        if (outbox != null && cycle == state.cycle)
-            outbox.acknowledge(destination, token, around.loop().nanoTime());
+        if (cycle != state.cycle) return;
+        long nowNs = around.loop().nanoTime();
+        if (outbox != null) outbox.acknowledge(destination, token, nowNs);
+        prepayer.acknowledged(destination, token, nowNs);
     }
 
     long residentBytes() {

@@ -73,13 +73,13 @@ final class Outbox {
         }
     }
 
-    /** @param firstToken random, so that an acknowledgement meant for an earlier leader matches nothing */
-    Outbox(int source, long cycle, long firstToken, Routes routes, long resendNs, Counters counters, long nowNs) {
+    Outbox(int source, long cycle, Surroundings around, Counters counters, long nowNs) {
         this.source = source;
         this.cycle = cycle;
-        this.nextToken = firstToken;
-        this.routes = routes;
-        this.resendNs = resendNs;
+        // Random, so that an acknowledgement meant for another outbox matches nothing.
+        this.nextToken = around.loop().random().nextLong();
+        this.routes = around.routes();
+        this.resendNs = around.settings().resendNs();
         this.counters = counters;
         this.shortBatchesPaidToNs = nowNs - SHORT_BATCH_BURST * SHORT_BATCH_GAP_NS;
         this.nextResendCheckNs = nowNs;

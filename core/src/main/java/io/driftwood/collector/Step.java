@@ -17,7 +17,9 @@ enum Step {
     /** {@code ref...}: what a local collection found. */
     FREE,
     /** Q3: the horizon is broken. */
-    FORGET;
+    FORGET,
+    /** {@code cycle:i64 position:i64}: so much of {@code owed} has been acknowledged (G9). */
+    PAID;
 
     private static final Step[] ALL = values();
 

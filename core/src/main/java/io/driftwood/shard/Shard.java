@@ -2,7 +2,6 @@ package io.driftwood.shard;
 
 import io.driftwood.collector.Loans;
 import io.driftwood.collector.Participant;
-import io.driftwood.collector.Phase;
 import io.driftwood.heap.Bitmap;
 import io.driftwood.platform.Link;
 import io.driftwood.replication.Group;
@@ -208,10 +207,6 @@ public final class Shard implements StateMachine {
     /** The shard must contain it. */
     public void copyImage(long ref, Writer out) {
         state.heap.copyImage(Refs.slot(ref), out);
-    }
-
-    public Phase phase() {
-        return state.collector.phase();
     }
 
     public long[] pins() {

@@ -42,11 +42,18 @@ final class Rig implements AutoCloseable {
     private long number;
     private long lastWrite;
     private long notices;
-    private final ShardContext context = new ShardContext(new Clock(), routes, CollectorSettings.DEFAULT, Witness.NONE);
-    Shard leader = newMember();
-    Shard follower = newMember();
+    private final ShardContext context;
+    Shard leader;
+    Shard follower;
 
     Rig(long limitBytes) {
+        this(limitBytes, CollectorSettings.DEFAULT);
+    }
+
+    Rig(long limitBytes, CollectorSettings settings) {
+        context = new ShardContext(new Clock(), routes, settings, Witness.NONE);
+        leader = newMember();
+        follower = newMember();
         int[] nodes = {1};
         routes.update(new ClusterMap(
                 1,

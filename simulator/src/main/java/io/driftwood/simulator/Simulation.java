@@ -32,7 +32,6 @@ public final class Simulation {
     private static final long PATIENCE_NS = 40 * SECOND;
 
     private static final long LOOK_EVERY_NS = 20 * MS;
-    private static final int LEAST_GIVEN_UP = 10;
 
     private final World world;
     private final Scenario scenario;
@@ -130,7 +129,7 @@ public final class Simulation {
         world.log("A CLEAN OUTAGE BEGINS");
         OutageWatch watch = new OutageWatch(world, cluster, ghosts, oracle, nemesis.beginCleanOutage());
         cluster.onCycle(watch);
-        awaitCycles("cycles stop in a clean outage", watch::hasSeenEnough);
+        await("cycles stop in a clean outage", watch::hasSeenEnough);
         cluster.onCycle(_ -> {});
         heal();
     }
@@ -151,8 +150,7 @@ public final class Simulation {
         cluster.onCycle(full -> {
             if (full) promptness.cycleCompleted(oracle.garbageButBlanks(new LongArrayList()));
         });
-        awaitCycles(
-                "cycles do not complete under load", () -> evictTheDead() && promptness.cycles() >= PROMISED_CYCLES);
+        await("cycles do not complete under load", () -> evictTheDead() && promptness.cycles() >= PROMISED_CYCLES);
     }
 
     private void audit() {
@@ -201,21 +199,6 @@ public final class Simulation {
             }
         }
         return all;
-    }
-
-    /** G7: a load that outruns the bound on owed makes every cycle give up. Then they must complete once it stops. */
-    private void awaitCycles(String complaint, BooleanSupplier goal) {
-        long easeAtNs = world.nowNs() + PATIENCE_NS / 2;
-        if (scenario.tuning().hasTinyOwed()) {
-            long givenUp = ghosts.cyclesGivenUp();
-            await(complaint, () -> goal.getAsBoolean() || world.nowNs() >= easeAtNs);
-            if (world.nowNs() < easeAtNs) return;
-            // Only that excuses them. A cycle that is stuck, or is abandoned for another reason, does not.
-            if (ghosts.cyclesGivenUp() - givenUp < LEAST_GIVEN_UP) world.fail(complaint, cluster.describe());
-            world.count("cycles: starved by a tiny bound on owed");
-            workload.stop();
-        }
-        await(complaint, goal);
     }
 
     private void await(String complaint, BooleanSupplier goal) {

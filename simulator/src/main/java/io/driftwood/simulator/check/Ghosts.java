@@ -1,7 +1,6 @@
 package io.driftwood.simulator.check;
 
 import io.driftwood.collector.CollectorSettings;
-import io.driftwood.collector.Phase;
 import io.driftwood.platform.Loop;
 import io.driftwood.replication.Group;
 import io.driftwood.shard.Shard;
@@ -32,7 +31,6 @@ public final class Ghosts implements AutoCloseable {
     private final Map<Integer, Ghost> ghosts = new TreeMap<>();
     private int digestEvery = 16;
     private long entries;
-    private long cyclesGivenUp;
     private Witness watcher = Witness.NONE;
 
     private static final class Ghost {
@@ -84,9 +82,7 @@ public final class Ghosts implements AutoCloseable {
                     if (count % digestEvery == 0) ghost.digests.put(count, ghost.shard.digest());
                     ghost.entryHashes.addInt(hash);
                     entries++;
-                    boolean hadGivenUp = ghost.shard.phase() == Phase.GAVE_UP;
                     ghost.shard.apply(new Reader().wrap(entry, offset, length));
-                    if (!hadGivenUp && ghost.shard.phase() == Phase.GAVE_UP) cyclesGivenUp++;
                 } else if (count > ghost.entryHashes.size() || ghost.entryHashes.getInt((int) count - 1) != hash) {
                     world.fail(
                             "a committed entry was lost",
@@ -103,11 +99,6 @@ public final class Ghosts implements AutoCloseable {
                 if (contains(ref)) world.fail("members disagree", "only " + node + " frees " + Refs.format(ref));
             }
         };
-    }
-
-    /** How many times a shard has left a cycle (G7). */
-    public long cyclesGivenUp() {
-        return cyclesGivenUp;
     }
 
     /** How many entries have been committed, in all shards. */

@@ -32,13 +32,6 @@ public record Tuning(
             ReplicationSettings.DEFAULT,
             StorageSettings.SMALL);
 
-    /** Just above the workload's eight named roots, which are all owed at TRACE. */
-    private static final int TINY_OWED = 10;
-
-    public boolean hasTinyOwed() {
-        return collector.maxOwed() == TINY_OWED;
-    }
-
     /** Sizes so tiny that a few hundred requests meet every bound, slice, checkpoint and copy. */
     public static Tuning draw(Dice dice) {
         var directory = new DirectorySettings(
@@ -50,7 +43,7 @@ public record Tuning(
                 dice.oneOf(100, 200, 400) * MS,
                 dice.oneOf(5, 42),
                 dice.oneOf(1, 4, 20),
-                dice.oneOf(TINY_OWED, 1 << 20, 1 << 20, 1 << 20, 1 << 20),
+                dice.oneOf(10, 1 << 20, 1 << 20, 1 << 20, 1 << 20),
                 dice.oneOf(2, 4, 64),
                 dice.oneOf(1, 24, 24));
         ReplicationSettings usual = ReplicationSettings.DEFAULT;
