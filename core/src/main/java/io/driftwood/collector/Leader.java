@@ -9,8 +9,11 @@ import java.util.function.Consumer;
 
 /** The collector's work that only a shard's leader does. It lasts for one term. */
 public final class Leader implements Participant {
-    /** Roughly what it takes to visit an object or a reference. */
-    private static final long NS_PER_WORK = 30;
+    /** With two or three references in an object, the heap is marked by the time that it has grown by a ninth. */
+    private static final long WORK_PER_ALLOCATION = 30;
+
+    /** However little is allocated, a busy loop gives collection about a tenth of its time. */
+    private static final long NS_PER_LEAST_WORK = 400;
 
     private final Heap heap;
     private final CycleState state;
@@ -23,6 +26,7 @@ public final class Leader implements Participant {
     final Marker marker;
     final LocalCollector local;
     private long sliceEndNs;
+    private long allocatedAtSlice;
 
     Leader(Heap heap, CycleState state, Owner owner, Proposer log, Surroundings around, Counters counters) {
         this.heap = heap;
@@ -112,15 +116,19 @@ public final class Leader implements Participant {
     }
 
     /**
-     * Does at most one slice of collection, and returns whether it did. A request passes through many turns, so a slice
-     * is kept to about half of what the rest of the turn took: short when the loop is quick, and still a third of the
-     * time when it is swamped.
+     * Does at most one slice of collection, and returns whether it did. A request passes through many turns, and waits
+     * for a slice in each, so the work is spread as thinly as will keep up with allocation.
      */
     public boolean slice() {
         long startNs = loop.nanoTime();
-        int budget = Math.clamp((startNs - sliceEndNs) / (2 * NS_PER_WORK), Math.ceilDiv(sliceWork, 8), sliceWork);
-        boolean worked =
-                marker.slice(budget, startNs, alarm) || sweeper.slice(budget) || local.slice(budget, startNs, alarm);
+        long due = Math.max(
+                WORK_PER_ALLOCATION * (heap.allocated() - allocatedAtSlice),
+                (startNs - sliceEndNs) / NS_PER_LEAST_WORK);
+        int budget = Math.clamp(due, Math.ceilDiv(sliceWork, 32), sliceWork);
+        allocatedAtSlice = heap.allocated();
+        boolean worked = marker.slice(budget, startNs, alarm)
+                || sweeper.slice(sliceWork / 4 + 1)
+                || local.slice(budget, startNs, alarm);
         sliceEndNs = worked ? loop.nanoTime() : startNs;
         if (worked) counters.slice(startNs, sliceEndNs);
         return worked;

@@ -1,5 +1,6 @@
 package io.driftwood.replication;
 
+import io.driftwood.wire.Floor;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -24,6 +25,7 @@ final class Confirmations {
     private long timedSequence;
     private long timedNs;
     private long roundTripNs;
+    private final Floor floor = new Floor();
 
     Confirmations(Member member) {
         this.member = member;
@@ -46,7 +48,7 @@ final class Confirmations {
      * this is to one for each round trip. An answer ends the wait, so it needs no timer (journal/scale.md).
      */
     long spacingNs() {
-        return Math.max(0, roundTripNs - NEAR_NS);
+        return floor.isOver(NEAR_NS) ? Math.max(0, roundTripNs - NEAR_NS) : 0;
     }
 
     /** Probes the eager voters, in the same packets as their appends; and all the voters if those are slow. */
@@ -83,6 +85,7 @@ final class Confirmations {
         if (timedSequence == 0 || sequence < timedSequence) return;
         timedSequence = 0;
         // One long sample, as after a pause, says little about the next.
+        floor.add(context.nowNs() - timedNs);
         roundTripNs += (Math.min(context.nowNs() - timedNs, 4 * roundTripNs + NEAR_NS) - roundTripNs) / 8;
     }
 

@@ -44,8 +44,8 @@ final class JobOptions {
     @Option(names = "--scatter", description = "Puts remote objects on uniformly random nodes.")
     boolean scatter;
 
-    @Option(names = "--linger-us", paramLabel = "US", description = "How often a busy planner sends. Default: 400.")
-    int lingerUs = 400;
+    @Option(names = "--linger-us", paramLabel = "US", description = "How often a busy planner sends. Default: 100.")
+    int lingerUs = 100;
 
     @Option(names = "--build", paramLabel = "HOW", description = "Plans are built in `steps`, or `reserved` (default).")
     Planner.Build build = Planner.Build.RESERVED;

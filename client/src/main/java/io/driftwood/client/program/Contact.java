@@ -3,6 +3,7 @@ package io.driftwood.client.program;
 import static io.driftwood.client.program.Program.MS;
 
 import io.driftwood.platform.Link;
+import io.driftwood.wire.Floor;
 import io.driftwood.wire.Routes;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class Contact {
     private long quietSinceNs;
     private long nextSearchNs;
     private long roundTripNs;
+    private final Floor floor = new Floor();
 
     Contact(Program program, Lane lane) {
         this.program = program;
@@ -58,11 +60,12 @@ final class Contact {
 
     /** How long a short frame waits after an unanswered one of its kind, so that a slow network gets fewer packets. */
     long spacingNs() {
-        return Math.max(0, roundTripNs - MS) / 2;
+        return floor.isOver(MS) ? Math.max(0, roundTripNs - MS) / 2 : 0;
     }
 
     void measured(long sampleNs) {
         program.tempo.measured(sampleNs);
+        floor.add(sampleNs);
         roundTripNs += (Math.min(sampleNs, MOST_PATIENCE_NS) - roundTripNs) / 8;
     }
 
