@@ -206,3 +206,10 @@ No cycle completed while the load lasted. Found by the simulator, in one seed of
 Nothing left `owed` before the cycle's end, so the bound was a limit on the remote references that one shard could cut in a
 whole cycle. For a while the simulator's check was relaxed to allow that. Now a leader sends `owed` early and has the log
 drop what is acknowledged (G9, `OwedTest`), and the check is strict again.
+
+## A segment's opening summaries could fill it
+
+After a forced recovery a follower never caught up. Found by the simulator's `lost-majority`, in 2 of 16,000 seeds, both
+with 4 KB segments. Rosters then carry an account of the loss, and the summaries of a node's groups came to a whole
+segment, so every record began another and the disk fell behind for good. A segment now holds at least as much again as
+its summaries. Switched on in the middle of those runs, that ended the stall. Real segments are far too large for it.

@@ -42,6 +42,9 @@ final class SharedLog {
     /** Where in the head the batch after the sealed ones begins. */
     private int nextOffset;
 
+    /** How much of the head its opening summaries take. */
+    private int openingBytes;
+
     private long position;
     private long durable;
     private long pendingBytes;
@@ -76,10 +79,16 @@ final class SharedLog {
     /** Ends a full batch or segment. True if a segment began, which must get its summaries next (S3). */
     boolean advance() {
         if (open != null && open.length >= Batch.FULL_BYTES) seal(open);
-        if (Segment.offsetOf(position) < settings.segmentBytes()) return false;
+        // Were the summaries alone to fill a segment, each record would begin another, and cost all of them again.
+        if (Segment.offsetOf(position) < Math.max(settings.segmentBytes(), 2 * openingBytes)) return false;
         if (open != null) seal(open);
         head = beginSegment(head.sequence() + 1, position);
         return true;
+    }
+
+    /** The new segment has its summaries. */
+    void opened() {
+        openingBytes = Segment.offsetOf(position);
     }
 
     /** Returns the record's position. Records added with no {@link #advance} or flush between them are atomic. */

@@ -159,6 +159,7 @@ public final class Storage {
     void advance() {
         if (!log.advance()) return;
         groups.values().forEach(GroupLog::summarise); // S3
+        log.opened();
         trim();
     }
 
