@@ -91,5 +91,5 @@ With the freight planner, which blocks a virtual thread for each replan, the loo
 and a fifth of that was waking those threads. Boxing the keys of location hints was 5% of the loop, since the hottest
 objects are the ones that have migrated; they are now in a table of longs.
 
-Not settled: the windows of 8 READ and 16 WRITE frames for each shard. Windows of 1 and 2 sent a third as many packets,
-but the machine was too loaded for the latencies of those runs to mean anything.
+Windows of 1 READ and 2 WRITE frames for each shard sent a third as many packets as 8 and 16, but the machine was too
+loaded for the latencies of those runs to mean anything. [planner-cpu.md](planner-cpu.md) takes it from there.

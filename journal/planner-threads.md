@@ -35,5 +35,5 @@ which the loader, the audit and the tests use. A planner process is now one busy
 A failure that nobody waits for is silent, so the planner process turns each into a crash (`Clerk.orDie`). More planner processes
 mean smaller frames at the nodes, so where the nodes are the limit, fewer planners may do better.
 
-**The pacer's tick.** Waking for every arrival would be a turn of the loop, and a packet, for almost every replan. It wakes at
-most every 0.2 ms. The wait counts as latency. I did not measure other ticks.
+**The pacer's tick.** Waking for every arrival would be a turn of the loop, and a packet, for almost every replan. It woke at
+most every 0.2 ms, and the wait counts as latency. [planner-cpu.md](planner-cpu.md) says why that is now 50 µs.

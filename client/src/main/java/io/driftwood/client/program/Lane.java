@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class Lane {
     private static final int FRAME_BYTES = 64 << 10;
     private static final int FRAME_REQUESTS = 512;
-    private static final int READ_WINDOW = 8;
-    private static final int WRITE_WINDOW = 16;
+    private static final int READ_WINDOW = 24;
+    private static final int WRITE_WINDOW = 32;
     private static final int MAX_QUEUED = 1 << 18;
     private static final long MAX_QUEUED_BYTES = 256 << 20;
     private static final int MAX_LINK_BYTES = 2 << 20;

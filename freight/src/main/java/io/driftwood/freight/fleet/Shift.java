@@ -27,7 +27,7 @@ final class Shift {
     private static final int AT_ONCE_PER_NODE = 12;
 
     /** The pacer wakes no more often than this. The wait counts as latency. */
-    private static final long TICK_NS = 200_000;
+    private static final long TICK_NS = 50_000;
 
     /** Nor less often than this, so that it notices the stop. */
     private static final long LONGEST_SLEEP_NS = 50_000_000;

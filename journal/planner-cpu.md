@@ -1,0 +1,93 @@
+# What a replan costs a planner, and what it waits for
+
+**The problem.** A replan took about 31 µs of a planner's CPU at best, so 8 cores could not reach 300,000 a second. Worse, a
+planner that fell behind during warm-up took three times that, and might never catch up. The aim was 10 to 12 µs.
+
+**Where it ended.** A saturated planner takes 15.5 to 16.7 µs, or 55,000 replans a second (400 to 500 in flight, `a82e95b`, the
+quietest run; one under more noise took 25). **The aim was missed.** At a third of that load it takes 25 to 50 µs, since the
+packets are smaller. By then the limit was latency and not the planners' CPU, so the work turned to that.
+
+All figures are from a 32-vCPU machine with a load of 30 to over 200 from other work. Options were run at the same moment on
+neighbouring cores, or alternated every 200 ms within one run. Trust the ratios, and no p99 here. "Closed loop" is a scratch
+program that keeps so many replans in flight against 4 nodes; the rest is `./driftwood bench --plain`.
+
+## The profile
+
+It is flat, and its warmest frames do almost nothing: they are the first to touch an object after a round trip. A replan
+allocates 9.7 KB (13.1 KB under ZGC, which has no compressed pointers) in over a hundred objects, and comes back to them four or
+five times. So the cost rises with how many are in flight, and I take it to be cache misses; these machines have no counters to
+prove it. Sending packets is the largest single item: 12 to 17%, about 20 µs each.
+
+## The JVM
+
+Closed loop, 128 in flight, µs of the whole process for each replan. Each block was run side by side.
+
+| | µs | |
+|---|---|---|
+| ZGC | 39 to 43 | its heap is shared memory, which got no huge pages |
+| Serial, huge pages, compact headers | 30 to 35 | |
+| | | |
+| Serial, 16 MB young | 31 to 36 | 2 ms pauses, 13 a second |
+| **G1**, 64 MB young, huge pages, compact headers | 26 to 36 | 2 to 3 ms pauses, 2 a second |
+| | | |
+| G1, with its own allocation prefetch | 26.2 | |
+| `AllocatePrefetchInstr=3`, and with twice the distance | 26.9, 27.3 | no gain |
+
+**Wrong guess:** that a young generation small enough to stay in the cache would win. At 8 MB, 256 replans in flight overflow
+the survivor spaces, and collection took 31% of the CPU. When a planner under Serial fell behind, it was 59%, with a full
+collection of 262 ms. G1 costs the same when all is well. Its young generation is 256 MB, so that few replans meet a pause.
+
+The JIT needs about 4 s of CPU in each planner, so one that has a single core is slow for 10 to 20 s.
+`PerMethodTrapLimit=0` keeps rare branches from undoing compiled code, and costs 24 to 25 µs of user time against 18. It stays,
+for the sake of the p99. Less inlining on top of it changed nothing.
+
+## Falling behind
+
+A planner that was behind began 256 replans a turn, up to 16,384 in flight: 160 MB, none of it in any cache, at 95 µs a replan. It
+now begins 12 a turn for each node, which bounds what is in flight whenever the planner is the bottleneck. This was not measured
+apart from the other changes.
+
+## Lingering
+
+A busy program can rest between turns, deaf to its sockets, so that calls share packets and nobody pays to wake it.
+
+| Load | No linger | Up to 0.4 ms |
+|---|---|---|
+| closed loop, 128 replans in flight | 1.08 packets, 40 µs | 0.56 packets, 30 µs |
+| open loop, p50 | 3.1 to 3.6 ms | 4.9 to 5.2 ms (0.8 ms: 7.8 to 9.2) |
+| closed loop of single calls, 64 in flight | 255,000/s | 182,000/s |
+
+**Wrong guess:** that half a round trip would be a free default (`a82e95b`). Callers who take turns lose a quarter of their
+throughput by it. And it adds about a whole linger to each round, not half: a reply that just misses a turn waits for the next.
+So the default waits only when round trips are over 0.5 ms, and `Options.linger` lets a program choose. With that default, the
+single calls could not be told from no linger through the noise.
+
+## Latency
+
+One planner at 15,000 a second, with a linger of 0.1 ms, alternating within one run:
+
+| | before | after |
+|---|---|---|
+| the pacer's tick, from 200 µs to 20: mean wait to begin | 185 µs | 110 µs |
+| the same: p50 | 3.3 to 3.6 ms | 3.1 to 3.2 ms |
+| windows, from 8 READ and 16 WRITE frames to 32 and 60: flushes that left reads behind | 3.6% | 0.2% |
+| the same, for writes | 0.6% | 0.1% |
+
+The tick is now 50 µs and the windows are 24 and 32, which together stay under the 64 frames that a shard allows. None of 783,117
+blanks had to be waited for.
+
+**Hand-offs.** A receiver used to wait for a send to commit, then for the WAKE, and then for its take to commit. Now, while
+messages keep coming, two takes go along with each write to the channel's shard, so a take can follow a send into the log before
+that has committed. By counting, a hand-off is then about three rounds of writes (fill; send and take; publish) where a plain
+replan is two, and it was four and a wake. It can't be fewer: the receiver must not publish before the fills are safe.
+
+## Small things, not measured singly
+
+A batch's results no longer have a future each. Terminals are drawn from an alias table. The planner's chain of futures is two
+stages shorter. Together they did not change the allocation by more than 1%, and I could not see them through the noise.
+
+## Not done
+
+- Writing a new plan while the old one is still being read would hide a round. A real planner could not, so this one doesn't.
+- Encoding records straight into requests, and reusing requests' buffers, would save about a fifth of the allocation.
+- A shard could pass a read on to the next shard itself, which would save a hop for each remote link.
