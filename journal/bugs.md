@@ -213,3 +213,9 @@ After a forced recovery a follower never caught up. Found by the simulator's `lo
 with 4 KB segments. Rosters then carry an account of the loss, and the summaries of a node's groups came to a whole
 segment, so every record began another and the disk fell behind for good. A segment now holds at least as much again as
 its summaries. Switched on in the middle of those runs, that ended the stall. Real segments are far too large for it.
+
+## Five of 100,000 seeds did not repair themselves
+
+At 983c063. Seeds 12865 and 63818 were the log read a page at a time, and 27775 and 28874 were summaries that filled a
+segment: each passes at that commit with the fixes above switched on in mid-run. Seed 14858 was the simulator's own mistake
+(see `simulator.md`). With the slowest disks and the smallest heaps, pages and segments forced on, 800 seeds now pass.

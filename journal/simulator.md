@@ -21,7 +21,7 @@ aim at them nor repeat them. The design had been checked only as a model, in whi
 
 ## Planted bugs
 
-All 20 are caught. On the first try 19 were, within 1,500 seeds; the slowest were a missing pin at a migration's
+All are caught. Of the first 20, 19 were on the first try, within 1,500 seeds; the slowest were a missing pin at a migration's
 destination (seed 1,319), a stale read (1,175), old objects not seeded (399) and one-round termination (294). The missing
 pin at the source was not, because the program that asks for a move holds the object until the move is over. A fault now
 holds up every move and closes the programs, and that caught it three times in 564 seeds.
@@ -33,6 +33,9 @@ holds up every move and closes the programs, and that caught it three times in 5
 - A bound on `owed` of 6 was below the 8 named roots, so no cycle could ever complete. It is 10. When that starved
   cycles under load (one seed in 60,000) we blamed the simulator, and let those seeds stop their load. That was wrong: the
   same could happen at full size. The check is as it was before, and the collector has G9 (see `bugs.md`).
+- A node that was gone for good counted as replaced while it had no member yet. In seed 14858 at 983c063 the directory,
+  which had not missed it, then placed three new shards on it, and the storm cut all power. That takes an operator (R4), and
+  is what `lost-majority` is for. The storm now also waits until the coordinator knows that the node is dead.
 - The operator gave `undrain` once, and it could be lost. A lost node was not replaced when the rest had no room.
 - Partial cycles were counted against old garbage, when a dead program's request to join arrived late. And full cycles
   were not counted as progress when a late eviction had ended a clean outage.

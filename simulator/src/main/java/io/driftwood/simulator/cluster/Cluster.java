@@ -168,6 +168,19 @@ public final class Cluster implements AutoCloseable {
         return map.rootShard() != 0 && groups().allMatch(this::isRepaired);
     }
 
+    /** Whether the coordinator counts on no node that is gone for good. */
+    public boolean knowsWhoIsGone() {
+        Machine coordinator = leaderOf(Refs.DIRECTORY);
+        Node node = coordinator == null ? null : coordinator.node();
+        ClusterStatus status = node == null ? null : node.status();
+        if (status == null) return false;
+        return status.nodes().stream()
+                .filter(each -> each.state() != ClusterStatus.NodeState.DEAD)
+                .filter(each -> each.state() != ClusterStatus.NodeState.DRAINED)
+                .map(each -> byAddress.get(each.address()))
+                .noneMatch(Machine::isGone);
+    }
+
     /** Whether an operator would see every running node ready, and nothing left to move. */
     public boolean isAtRest() {
         boolean settled = false;

@@ -48,7 +48,8 @@ final class MachineFaults {
     }
 
     private boolean mayCrash(Machine victim) {
-        if (awaitsReplacement && cluster.isRepaired()) awaitsReplacement = false;
+        // A node that had no member may yet be given some, until the directory knows that it has gone.
+        if (awaitsReplacement && cluster.isRepaired() && cluster.knowsWhoIsGone()) awaitsReplacement = false;
         return !awaitsReplacement && victim.node() != null;
     }
 
