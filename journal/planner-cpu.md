@@ -77,9 +77,20 @@ The tick is now 50 µs and the windows are 24 and 32, which together stay under 
 blanks had to be waited for.
 
 **Hand-offs.** A receiver used to wait for a send to commit, then for the WAKE, and then for its take to commit. Now, while
-messages keep coming, two takes go along with each write to the channel's shard, so a take can follow a send into the log before
+messages keep coming, a take goes along with each write to the channel's shard, so a take can follow a send into the log before
 that has committed. By counting, a hand-off is then about three rounds of writes (fill; send and take; publish) where a plain
 replan is two, and it was four and a wake. It can't be fewer: the receiver must not publish before the fills are safe.
+
+Measured, it gained less than that count suggests, perhaps because the logs were in memory, where a write is cheap. In two runs of
+the full mix, alternating, with two takes going along each time:
+
+| p50 | without | with |
+|---|---|---|
+| hand-offs | 5.7 and 4.6 ms | 5.2 and 4.4 ms |
+| other replans | 3.6 and 2.9 ms | 3.7 and 3.1 ms |
+
+The p99 went one way in one run and the other way in the other. Since the empty takes cost the other replans something, only one
+goes along now, unless they keep finding messages. That version, and any version on a disk, was not measured against none.
 
 ## Small things, not measured singly
 

@@ -193,7 +193,7 @@ class ChannelsTest {
         for (Sent more : stage.take(Message.WRITE))
             stage.reply(more, more.requests().stream().map(take -> EMPTY).toArray(Writer[]::new));
         var sent = send(0);
-        stage.reply(stage.one(Message.WRITE), ok(), MESSAGE, EMPTY);
+        stage.reply(stage.one(Message.WRITE), ok(), MESSAGE);
         assertTrue(first.isDone() && sent.isDone() && waiting.get(1).isDone());
         for (Sent more : stage.take(Message.WRITE))
             stage.reply(more, more.requests().stream().map(take -> EMPTY).toArray(Writer[]::new));

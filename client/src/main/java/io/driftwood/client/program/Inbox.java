@@ -26,7 +26,6 @@ final class Inbox {
     private static final long GRACE_NS = 50 * MS;
 
     private static final long LIVELY_NS = 10 * MS;
-    private static final int TAKES_ALONG = 2;
     private static final int MAX_WIDTH = 256;
     private static final int MAX_RECEIVERS = 1 << 16;
 
@@ -105,7 +104,7 @@ final class Inbox {
     boolean takeAlong() {
         lively = program.now() - lastMessageNs < LIVELY_NS;
         if (!lively || !program.lanes.get(Refs.shard(channel)).hasQueuedWrites()) return lively;
-        for (int left = Math.min(TAKES_ALONG, receivers.size() - taking); left > 0; left--) take();
+        for (int left = Math.min(width / 2, receivers.size() - taking); left > 0; left--) take();
         return true;
     }
 
