@@ -6,12 +6,13 @@ import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** R2: READ frames wait here until a majority has confirmed the leader, once for all that came in a turn. */
+/** Frames of reads wait here, so that all that came in a turn are confirmed (R2), and fetched from memory, together. */
 final class Reads {
     private static final int MAX_WAITING_BYTES = 8 << 20;
 
-    private final Batch log;
+    private final Consumer<Runnable> gate;
     private final Lookahead lookahead;
     private final Server server;
     private final ArrayDeque<Round> spare = new ArrayDeque<>();
@@ -46,9 +47,10 @@ final class Reads {
         }
     }
 
-    Reads(Batch log, Lookahead lookahead, Server server) {
+    /** @param gate runs a turn's frames when their time has come */
+    Reads(Consumer<Runnable> gate, Lookahead lookahead, Server server) {
         this.lookahead = lookahead;
-        this.log = log;
+        this.gate = gate;
         this.server = server;
     }
 
@@ -62,7 +64,8 @@ final class Reads {
 
     void flush() {
         if (next.links.isEmpty()) return;
-        log.confirm(next);
+        Round round = next;
         next = spare.isEmpty() ? new Round() : spare.remove();
+        gate.accept(round);
     }
 }

@@ -95,9 +95,13 @@ final class Report implements Roots.Scanner {
         if (markingReply) visit(ref);
     }
 
+    void endReply() {
+        markingReply = false;
+    }
+
     /** The frame has been answered and its references taken, or it has been given up. */
     void resolved(Frame frame) {
-        markingReply = false;
+        endReply();
         if (frame.inReport) oneFewer();
     }
 
