@@ -17,6 +17,16 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
     private static final int BATCH_REFS = 1024;
     private static final int BATCHES_IN_FLIGHT = 16;
+
+    /**
+     * Batches in flight to all destinations together. Without it, a slow network has every leader resending to every
+     * shard, which keeps it slow. A silent shard may fill it, but the mark could not end without that shard anyway.
+     */
+    private static final int WINDOW = 48;
+
+    private static final int SHORT_BATCH_WINDOW = 16;
+
+    private static final int MOST_DOUBLINGS = 2;
     private static final int SPARE_FRAMES = 32;
 
     /** Scanning pauses while so many marks are unacknowledged. Receiving never does, so there is no deadlock. */
@@ -42,7 +52,10 @@ final class Outbox {
     private final ArrayDeque<Destination> waiting = new ArrayDeque<>();
 
     private final ArrayDeque<Writer> spareFrames = new ArrayDeque<>();
-    private boolean hasFullBatch;
+    /** Those with a full batch that only the window holds back. */
+    private final ArrayDeque<Destination> filled = new ArrayDeque<>();
+
+    private int batchesInFlight;
     private int unacknowledged;
     private long nextToken;
     private long shortBatchesPaidToNs;
@@ -66,6 +79,8 @@ final class Outbox {
         final ArrayDeque<Batch> unsent = new ArrayDeque<>();
         final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
         boolean isWaiting;
+        boolean isFilled;
+        int doublings;
         long lastProgressNs;
 
         Destination(int shard) {
@@ -100,7 +115,7 @@ final class Outbox {
         Batch batch = to.unsent.peekLast();
         if (batch == null || batch.refs == BATCH_REFS) batch = addBatch(to);
         batch.frame.i64(ref);
-        hasFullBatch |= ++batch.refs == BATCH_REFS;
+        if (++batch.refs == BATCH_REFS) noteIfFilled(to);
         unacknowledged++;
     }
 
@@ -139,7 +154,10 @@ final class Outbox {
             if (spareFrames.size() < SPARE_FRAMES) spareFrames.add(batch.frame);
             unacknowledged -= batch.refs;
             to.lastProgressNs = nowNs;
-            sendFullBatches(to, nowNs);
+            to.doublings = 0;
+            batchesInFlight--;
+            noteIfFilled(to);
+            sendFullBatches(nowNs);
             if (!to.unsent.isEmpty()) enqueue(to);
             return;
         }
@@ -150,11 +168,10 @@ final class Outbox {
      * @return how soon to be called again even if nothing happens
      */
     long send(boolean drained, long nowNs) {
-        if (hasFullBatch) for (Destination to : destinations) sendFullBatches(to, nowNs);
-        hasFullBatch = false;
+        sendFullBatches(nowNs);
         if (nowNs - nextResendCheckNs >= 0) resendOverdue(nowNs);
         shortBatchesPaidToNs = Math.max(shortBatchesPaidToNs - nowNs, -SHORT_BATCH_BURST * SHORT_BATCH_GAP_NS) + nowNs;
-        while (drained && !waiting.isEmpty()) {
+        while (drained && batchesInFlight < SHORT_BATCH_WINDOW && !waiting.isEmpty()) {
             if (shortBatchesPaidToNs - nowNs > 0) return shortBatchesPaidToNs - nowNs;
             Destination to = waiting.remove();
             to.isWaiting = false;
@@ -166,10 +183,23 @@ final class Outbox {
         return resendNs / 2;
     }
 
-    private void sendFullBatches(Destination to, long nowNs) {
-        while (!to.unsent.isEmpty()
-                && to.unsent.getFirst().refs == BATCH_REFS
-                && to.inFlight.size() < BATCHES_IN_FLIGHT) sendFirst(to, nowNs);
+    private void sendFullBatches(long nowNs) {
+        while (batchesInFlight < WINDOW && !filled.isEmpty()) {
+            Destination to = filled.remove();
+            to.isFilled = false;
+            if (canSendFull(to)) sendFirst(to, nowNs);
+            noteIfFilled(to);
+        }
+    }
+
+    private static boolean canSendFull(Destination to) {
+        return !to.unsent.isEmpty() && to.unsent.getFirst().refs == BATCH_REFS && to.inFlight.size() < BATCHES_IN_FLIGHT;
+    }
+
+    private void noteIfFilled(Destination to) {
+        if (to.isFilled || !canSendFull(to)) return;
+        to.isFilled = true;
+        filled.add(to);
     }
 
     private void sendFirst(Destination to, long nowNs) {
@@ -177,6 +207,7 @@ final class Outbox {
         Bytes.putI32(batch.frame.array(), batch.countAt, batch.refs);
         if (to.inFlight.isEmpty()) to.lastProgressNs = nowNs;
         to.inFlight.add(batch);
+        batchesInFlight++;
         counters.marksSent += batch.refs;
         transmit(to, batch);
     }
@@ -184,7 +215,8 @@ final class Outbox {
     private void resendOverdue(long nowNs) {
         nextResendCheckNs = nowNs + resendNs / 4;
         for (Destination to : destinations) {
-            if (to.inFlight.isEmpty() || nowNs - to.lastProgressNs < resendNs) continue;
+            if (to.inFlight.isEmpty() || nowNs - to.lastProgressNs < resendNs << to.doublings) continue;
+            to.doublings = Math.min(MOST_DOUBLINGS, to.doublings + 1);
             to.lastProgressNs = nowNs;
             for (Batch batch : to.inFlight) transmit(to, batch);
             // In case the guess is dead: any other member will answer with a redirect, or as the new leader.

@@ -11,6 +11,9 @@ import java.util.function.IntToLongFunction;
 
 /** One command to a set of shards, repeated to the silent ones until each has answered once. */
 final class Round {
+    private static final int SHARDS_AT_ONCE = 64;
+    private static final int MOST_PATIENCE = 4;
+
     private final Relay relay;
     private final Command command;
     private final Map<Integer, Relay.Target> waiting = new TreeMap<>();
@@ -48,7 +51,9 @@ final class Round {
     }
 
     void repeatIfOlder(long ageNs, long nowNs) {
-        if (waiting.isEmpty() || isCancelled || nowNs - askedAtNs < ageNs) return;
+        // When many are silent, it is likelier that the network is slow, and asking them all again would not help it.
+        long patienceNs = ageNs * Math.min(MOST_PATIENCE, 1 + waiting.size() / SHARDS_AT_ONCE);
+        if (waiting.isEmpty() || isCancelled || nowNs - askedAtNs < patienceNs) return;
         askedAtNs = nowNs;
         // Q1: a late answer to another round may have ended its silence, which must be counted afresh.
         waiting.keySet().forEach(asked::accept);

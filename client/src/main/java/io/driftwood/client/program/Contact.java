@@ -17,6 +17,7 @@ final class Contact {
     private static final long LEAST_PATIENCE_NS = 50 * MS;
     private static final long MOST_PATIENCE_NS = 300 * MS;
     private static final long SEARCH_NS = 20 * MS;
+    private static final int FEW_SILENT = 8;
 
     private final Program program;
     private final Routes routes;
@@ -98,8 +99,14 @@ final class Contact {
         if (silent) return;
         if (!expecting) quietSinceNs = program.now();
         silent = true;
-        nextSearchNs = program.now();
+        program.lanes.silent++;
+        nextSearchNs = program.now() + crowdingNs();
         program.lanes.watch(lane);
+    }
+
+    /** Many silent shards mean an overloaded network more often than as many failovers, and searching adds to it. */
+    private long crowdingNs() {
+        return Math.min(1000 * MS, Math.max(0, program.lanes.silent - FEW_SILENT) * 2 * MS);
     }
 
     /** Only a leader answers, so this node is one, or was a moment ago. */
@@ -107,6 +114,7 @@ final class Contact {
         if (silent && from != leader())
             for (int node : routes.members(lane.shard))
                 if (routes.toNode(node) == from) routes.redirect(lane.shard, routes.term(lane.shard), node);
+        if (silent) program.lanes.silent--;
         silent = false;
         expecting = stillExpecting;
         quietSinceNs = program.now();
@@ -119,6 +127,7 @@ final class Contact {
         // A failover takes a few hundred milliseconds. After that, look less often, and less still for nobody.
         long silentNs = silentNs();
         nextSearchNs = nowNs + Math.max(SEARCH_NS, Math.min(silentNs / 16, hasWork ? 100 * MS : 1000 * MS));
+        nextSearchNs += crowdingNs();
         Link leader = leader();
         if (leader != null) lane.ping(leader);
         for (int node : routes.members(lane.shard)) {

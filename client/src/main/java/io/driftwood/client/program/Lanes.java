@@ -18,6 +18,9 @@ final class Lanes {
     private @Nullable Lane[] byShard = new Lane[0];
     private boolean ticking;
 
+    /** How many lanes are searching for a leader. Kept by {@link Contact}. */
+    int silent;
+
     Lanes(Program program) {
         this.program = program;
     }
