@@ -38,6 +38,7 @@ final class Outbox {
      */
     private static final long SHORT_BATCH_GAP_NS = 500_000;
 
+    private static final long GAP_NS_PER_DESTINATION = 5_000;
     private static final int SHORT_BATCH_BURST = 16;
 
     private final int source;
@@ -178,7 +179,7 @@ final class Outbox {
             // It is queued again when an acknowledgement comes, and its batch grows meanwhile.
             if (to.unsent.isEmpty() || to.inFlight.size() > 1) continue;
             sendFirst(to, nowNs);
-            shortBatchesPaidToNs += SHORT_BATCH_GAP_NS;
+            shortBatchesPaidToNs += Math.max(SHORT_BATCH_GAP_NS, GAP_NS_PER_DESTINATION * destinations.size());
         }
         return resendNs / 2;
     }
@@ -193,7 +194,9 @@ final class Outbox {
     }
 
     private static boolean canSendFull(Destination to) {
-        return !to.unsent.isEmpty() && to.unsent.getFirst().refs == BATCH_REFS && to.inFlight.size() < BATCHES_IN_FLIGHT;
+        return !to.unsent.isEmpty()
+                && to.unsent.getFirst().refs == BATCH_REFS
+                && to.inFlight.size() < BATCHES_IN_FLIGHT;
     }
 
     private void noteIfFilled(Destination to) {

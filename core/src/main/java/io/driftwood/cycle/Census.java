@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the shards last said of themselves, and who has been silent. */
 final class Census {
+    private static final int SHARDS_PER_PATIENCE = 200;
+
     private final Registry registry;
     private final Relay relay;
     private final Loop loop;
@@ -86,7 +88,9 @@ final class Census {
         return isTooLong(registry.silenceNs(program));
     }
 
+    /** Among very many shards, one is always slow. Each absence abandons a cycle, so then none would ever end. */
     private boolean isTooLong(long silenceNs) {
-        return Math.min(silenceNs, loop.nanoTime() - awakeSinceNs) > settings.absentNs();
+        long patienceNs = settings.absentNs() * (1 + latest.size() / SHARDS_PER_PATIENCE);
+        return Math.min(silenceNs, loop.nanoTime() - awakeSinceNs) > patienceNs;
     }
 }

@@ -106,7 +106,7 @@ final class Contact {
 
     /** Many silent shards mean an overloaded network more often than as many failovers, and searching adds to it. */
     private long crowdingNs() {
-        return Math.min(1000 * MS, Math.max(0, program.lanes.silent - FEW_SILENT) * 2 * MS);
+        return Math.min(1000 * MS, Math.max(0, program.lanes.silent - FEW_SILENT) * 2L * MS);
     }
 
     /** Only a leader answers, so this node is one, or was a moment ago. */
