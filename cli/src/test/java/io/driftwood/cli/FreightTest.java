@@ -45,11 +45,9 @@ class FreightTest extends SmallCluster {
     }
 
     @Test
-    void racingPlannersBalanceHoweverTheyBuild() throws Exception {
+    void racingPlannersBalance() throws Exception {
         try (OrderBook book = load("racing")) {
-            List<Planner> planners = List.of(
-                    new Planner(book, new Share(0, 2), Planner.Build.STEPS),
-                    new Planner(book, new Share(1, 2), Planner.Build.RESERVED));
+            List<Planner> planners = List.of(new Planner(book, new Share(0, 2)), new Planner(book, new Share(1, 2)));
             AtomicInteger won = new AtomicInteger();
             inParallel(16, thread -> {
                 Planner planner = planners.get(thread % 2);

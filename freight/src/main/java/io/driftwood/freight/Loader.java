@@ -52,7 +52,7 @@ public final class Loader {
             for (long number = from; number < to; number++) {
                 Handle<Order> order = graph.declare(Order.class, shard);
                 Blueprint blueprint = Blueprint.first(book, number, random);
-                Blueprint.Parts parts = blueprint.draw(new InSteps(scope, graph, sites.choose(shard, random)), order);
+                Blueprint.Parts parts = blueprint.draw(new InSteps(graph, sites.choose(shard, random)), order);
                 graph.define(order, blueprint.order(parts.shipment()));
                 orders.add(order);
             }

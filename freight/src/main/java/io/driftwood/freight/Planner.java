@@ -25,7 +25,6 @@ public final class Planner {
 
     private final OrderBook book;
     private final Share seat;
-    private final Build build;
     private final Ledger ledger = new Ledger();
     private final AtomicLong plansMade = new AtomicLong();
     private final long startNs = System.nanoTime();
@@ -39,14 +38,8 @@ public final class Planner {
 
     private record Rotation(long turn, Sites sites) {}
 
-    /** How a plan that spans shards is written. journal/building-a-plan.md compares them. */
-    public enum Build {
-        STEPS,
-        RESERVED
-    }
-
     /** A new plan, which its builder has yet to commit. */
-    private record Drawn(Plan old, Blueprint blueprint, Blueprint.Parts parts, Builder builder) {
+    private record Drawn(Plan old, Blueprint blueprint, Blueprint.Parts parts, ReservedAhead builder) {
         Proposal proposal(int tag, long startNs) {
             return new Proposal(
                     old.order().handle(),
@@ -62,11 +55,6 @@ public final class Planner {
 
     /** @param seat which of the book's planners this is */
     public Planner(OrderBook book, Share seat) {
-        this(book, seat, Build.RESERVED);
-    }
-
-    public Planner(OrderBook book, Share seat, Build build) {
-        this.build = build;
         this.book = book;
         this.seat = seat;
         rotation = rotate(0);
@@ -131,8 +119,7 @@ public final class Planner {
 
     private CompletableFuture<Drawn> draw(TypedScope scope, long order, long plan, RandomGenerator random) {
         Sites.Layout layout = sites().choose(book.shardOf(order), random);
-        Builder builder =
-                build == Build.STEPS ? new InSteps(scope, scope.graph(), layout) : new ReservedAhead(scope, layout);
+        ReservedAhead builder = new ReservedAhead(scope, layout);
         long seen = versionsSeen.get((int) (order % REMEMBERED_ORDERS));
         return book.readAsync(scope, order).thenCombine(builder.ready(), (old, _) -> {
             if (seen >>> 32 == order && old.version() < (int) seen)

@@ -38,8 +38,8 @@ final class ReservedAhead implements Builder {
         batchFor(Part.ORDER);
     }
 
-    @Override
-    public CompletableFuture<?> ready() {
+    /** Completes when objects can be declared. */
+    CompletableFuture<?> ready() {
         return blanks;
     }
 
@@ -61,14 +61,14 @@ final class ReservedAhead implements Builder {
         else batchOf[part].allocate(object, value);
     }
 
-    @Override
-    public CompletableFuture<Void> commit() {
+    /** Writes them all. */
+    CompletableFuture<Void> commit() {
         boolean usesOrdersShard = Part.NEW.stream().anyMatch(part -> batchOf[part.ordinal()] == batches.getFirst());
         return TypedBatch.commitAll(usesOrdersShard ? batches : batches.subList(1, batches.size()));
     }
 
-    @Override
-    public CompletableFuture<TypedBatch> commitAlmost() {
+    /** Writes all but what can wait for the returned batch, which is on the order's shard. */
+    CompletableFuture<TypedBatch> commitAlmost() {
         return TypedBatch.commitAll(batches.subList(1, batches.size())).thenApply(_ -> batches.getFirst());
     }
 

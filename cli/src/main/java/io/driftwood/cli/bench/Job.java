@@ -131,7 +131,7 @@ final class Job implements Fleet.Observer {
     private void load() throws InterruptedException {
         if (options.remotePlanners > 0)
             out.printf("Waiting for %d planners on other machines.%n", options.remotePlanners);
-        fleet.muster(options.name, options.allPlanners(), options.build);
+        fleet.muster(options.name, options.allPlanners());
         long orders = workload().orders();
         out.printf("Loading %,d orders with %d planners, from seed %d.%n", orders, options.allPlanners(), options.seed);
         long beganNs = System.nanoTime();

@@ -3,7 +3,6 @@ package io.driftwood.cli.bench;
 import io.driftwood.cli.admin.CommandException;
 import io.driftwood.cli.admin.Units;
 import io.driftwood.cli.local.ClusterPlan;
-import io.driftwood.freight.Planner;
 import io.driftwood.freight.Workload;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,9 +45,6 @@ final class JobOptions {
 
     @Option(names = "--linger-us", paramLabel = "US", description = "How often a busy planner sends. Default: 100.")
     int lingerUs = 100;
-
-    @Option(names = "--build", paramLabel = "HOW", description = "Plans are built in `steps`, or `reserved` (default).")
-    Planner.Build build = Planner.Build.RESERVED;
 
     @Option(names = "--chain", paramLabel = "N", description = "Adds a chain of N objects with 30%% of links remote.")
     long chain;

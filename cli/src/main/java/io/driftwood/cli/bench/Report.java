@@ -12,7 +12,6 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
@@ -61,7 +60,6 @@ record Report(
                 .put("stored_at_end", verdict.stored())
                 .put("nodes", nodes)
                 .put("planners", options.allPlanners())
-                .put("build", options.build.name().toLowerCase(Locale.ROOT))
                 .put("tls", options.tls)
                 .put("node_cores", options.nodeCores)
                 .put("planner_cores", options.plannerCores)

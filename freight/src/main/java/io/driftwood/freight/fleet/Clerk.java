@@ -55,7 +55,7 @@ final class Clerk {
         this.schema = schema;
         this.seat = seat;
         this.reports = reports;
-        planner = new Planner(book, new Share(seat.index(), seat.of()), Planner.Build.valueOf(seat.build()));
+        planner = new Planner(book, new Share(seat.index(), seat.of()));
     }
 
     /** What this starts goes on for as long as the client does. */

@@ -10,7 +10,6 @@ import io.driftwood.freight.Findings;
 import io.driftwood.freight.Ledger;
 import io.driftwood.freight.Parallel;
 import io.driftwood.freight.Patience;
-import io.driftwood.freight.Planner;
 import io.driftwood.freight.fleet.Tally.Count;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -73,7 +72,7 @@ public final class Fleet implements AutoCloseable {
     }
 
     /** Waits for so many desks to join the fleet that is named after this order book, and seats them. */
-    public void muster(String book, int count, Planner.Build build) throws InterruptedException {
+    public void muster(String book, int count) throws InterruptedException {
         Patience.run(
                 () -> scope.setRoot(root(book), scope.allocate(Memo.Office.class, new Memo.Office(reports, book))));
         try {
@@ -89,7 +88,6 @@ public final class Fleet implements AutoCloseable {
                 Memo.Sit sit = new Memo.Sit(
                         index,
                         count,
-                        build.name(),
                         next.tray(),
                         next.clock().equals(desk.clock()),
                         previous.tray(),

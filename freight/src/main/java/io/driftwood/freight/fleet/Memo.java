@@ -14,14 +14,7 @@ sealed interface Memo {
     sealed interface Command extends Memo {}
 
     /** The desks form a ring, in which each hands replans to the next. */
-    record Sit(
-            int index,
-            int of,
-            String build,
-            Ref nextTray,
-            boolean nextSharesClock,
-            Ref previousTray,
-            boolean previousSharesClock)
+    record Sit(int index, int of, Ref nextTray, boolean nextSharesClock, Ref previousTray, boolean previousSharesClock)
             implements Command {}
 
     record Load() implements Command {}
