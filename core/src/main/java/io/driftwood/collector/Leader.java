@@ -25,7 +25,6 @@ public final class Leader implements Participant {
     private final Sweeper sweeper;
     final Marker marker;
     final LocalCollector local;
-    private boolean mustGiveUp;
     private long sliceEndNs;
     private long allocatedAtSlice;
 
@@ -40,18 +39,11 @@ public final class Leader implements Participant {
         this.marker = new Marker(heap, state, log, around, counters);
         this.sweeper = new Sweeper(heap, state, marker, log);
         this.local = new LocalCollector(heap, state, owner, log, around.settings(), loop.nanoTime());
-        mustGiveUp = state.phase.isMarking();
-    }
-
-    /** The last leader's marks died with it. Returns false until the log has taken the record that says so. */
-    private boolean giveUpInherited() {
-        if (mustGiveUp) mustGiveUp = !sweeper.proposeEnd(Phase.GAVE_UP);
-        return !mustGiveUp;
+        if (state.phase == Phase.TRACING) marker.begin();
     }
 
     @Override
     public void command(Command command, long verdictTerm, Consumer<Answer> reply) {
-        if (!giveUpInherited()) return;
         boolean mustBeLogged = switch (command) {
             case Command.Poll _ -> false;
             case Command.Open _ -> true;

@@ -7,25 +7,26 @@ import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's part in the global mark (G3 to G5).
  *
- * <p>Marks that arrive are kept only here, so a new leader gives up any cycle that it finds open.
+ * <p>G8. Whatever is marked here can be reached from the committed {@code seeds}, or from seeds that have been
+ * proposed, along local edges that still exist: the barrier seeds the target of every edge that goes. So a new leader
+ * finds it all again, and a mark for an object that is marked already needs no place in the log.
  */
 final class Marker {
     private final Heap heap;
     private final CycleState state;
+    private final Proposer log;
     private final Surroundings around;
     private final Counters counters;
     private final Tracer tracer;
     private final MarkFilter filter;
     private final Prepayer prepayer;
     private final long[] arrivals = new long[128];
-
-    /** The marks that arrived before TRACE. */
-    private final Bitmap early = new Bitmap();
 
     /** Null unless this leader has marks for the current cycle. */
     private @Nullable Outbox outbox;
@@ -40,6 +41,7 @@ final class Marker {
     Marker(Heap heap, CycleState state, Proposer log, Surroundings around, Counters counters) {
         this.heap = heap;
         this.state = state;
+        this.log = log;
         this.around = around;
         this.counters = counters;
         this.tracer = new Tracer(heap, this::queue);
@@ -47,13 +49,13 @@ final class Marker {
         this.prepayer = new Prepayer(heap.shard(), state, log, around, counters);
     }
 
-    /** At TRACE. */
+    /** At TRACE, or when a new leader finds a mark under way. */
     void begin() {
         outbox = new Outbox(
                 heap.shard(), state.cycle, around, counters, around.loop().nanoTime());
         filter.clear();
         // Q1: a cycle that opens a horizon frees nothing, so it has nothing to trace.
-        tracer.begin(word -> state.opening ? 0 : state.seeds.word(word) | early.word(word), state.bornSinceTrace::word);
+        tracer.begin(word -> state.opening ? 0 : state.seeds.word(word), state.bornSinceTrace::word);
         owedQueued = state.owed.paid();
         // G5. The last leader may have done work whose marks it never sent, so all of owed is due again.
         countWork();
@@ -61,7 +63,6 @@ final class Marker {
 
     void end() {
         outbox = null;
-        early.clearAll();
         prepayer.end();
     }
 
@@ -135,13 +136,19 @@ final class Marker {
         return !marks.isFull() && (tracer.hasGrey() || owedQueued < owedDue);
     }
 
-    /** G4. Tracing starts at once, and the acknowledgement waits for nothing. */
+    /**
+     * G4. Tracing starts at once, so a chain across shards advances at the speed of the network. Only the
+     * acknowledgement waits for the log: until then the sender is not quiet, and will tell the next leader.
+     */
     void receive(long cycle, Reader refs, Runnable acknowledge) {
         int count = refs.count(8);
         if (count > Message.MAX_REFS) throw new MalformedException("too many marks in one frame");
         if (cycle != state.cycle || !state.phase.isMarking()) return;
+        Writer record = Step.SEED.begin(log, 8 + 4 * count);
+        if (record == null) return;
+        record.i64(cycle);
         boolean tracing = isTracing();
-        Bitmap known = tracing ? tracer.marked : early;
+        Bitmap known = tracing ? tracer.marked : state.seeds;
         for (int left = count; left > 0; ) {
             int news = 0;
             for (; left > 0 && news < arrivals.length; left--) {
@@ -152,12 +159,13 @@ final class Marker {
             for (int i = 0; i < news; i++) if (!heap.contains(arrivals[i])) arrivals[i] = Refs.NULL;
             for (int i = 0; i < news; i++) {
                 if (arrivals[i] == Refs.NULL) continue;
+                record.i32(Refs.slot(arrivals[i]));
                 if (tracing) tracer.shade(Refs.slot(arrivals[i]));
-                else early.set(Refs.slot(arrivals[i]));
             }
         }
+        log.endRecord();
         counters.marksReceived += count;
-        acknowledge.run();
+        log.afterApply(acknowledge);
     }
 
     void acknowledged(int destination, long cycle, long token) {
