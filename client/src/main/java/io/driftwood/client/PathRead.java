@@ -10,15 +10,12 @@ import io.driftwood.wire.Refs;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A read that follows a {@link Path}: one request for each stretch that lies together on a shard.
- *
- * <p>It goes on to the next stretch on the strength of a preview, so the shards confirm their leaders side by side rather
- * than one after another. The caller sees nothing until all have. If a preview turns out stale, the read starts again. */
+/** A read that follows a {@link Path}: one request for each stretch that lies together on a shard. */
 final class PathRead implements Runnable {
     /** In place of a field: the path starts at the object itself. */
     static final int ITSELF = -1;
 
-    final Promise<View> promise;
+    final Promise<View> promise = new Promise<>();
     private final Owner owner;
     private final Program program;
     private final Ref start;
@@ -27,16 +24,8 @@ final class PathRead implements Runnable {
     private long deadlineNs;
     private int unanswered = 1;
     private @Nullable View root;
-    private boolean trustsPreviews = true;
-    private boolean hasUsedPreview;
-    private boolean isAbandoned;
 
     PathRead(Owner owner, Ref start, int field, Path path, long timeoutNs) {
-        this(new Promise<>(), owner, start, field, path, timeoutNs);
-    }
-
-    private PathRead(Promise<View> promise, Owner owner, Ref start, int field, Path path, long timeoutNs) {
-        this.promise = promise;
         this.owner = owner;
         this.program = owner.engine.program;
         this.start = start;
@@ -55,26 +44,12 @@ final class PathRead implements Runnable {
         program.submit(first, deadlineNs);
     }
 
-    private void startAgain() {
-        if (isAbandoned || promise.isDone()) return;
-        isAbandoned = true;
-        if (owner.hand.isReleased()) {
-            promise.failed(Owner.CLOSED);
-            return;
-        }
-        PathRead again = new PathRead(promise, owner, start, first.field, first.path, timeoutNs);
-        again.trustsPreviews = false;
-        again.deadlineNs = deadlineNs;
-        program.submit(again.first, deadlineNs);
-    }
-
     private final class Stretch extends Request {
         private final long id;
         private final int field;
         private final Path path;
         private final @Nullable View parent;
         private final int edgeOfParent;
-        private boolean isPreviewed;
 
         Stretch(long id, int field, Path path, @Nullable View parent, int edgeOfParent) {
             super(16 + path.ops.length);
@@ -90,31 +65,7 @@ final class PathRead implements Runnable {
         }
 
         @Override
-        protected boolean wantsPreview() {
-            return trustsPreviews && (path.edges > 0 || field != ITSELF);
-        }
-
-        @Override
-        protected void onPreview(Reader in) {
-            if (!wantsPreview()) return;
-            isPreviewed = true;
-            hasUsedPreview = true;
-            take(in);
-        }
-
-        @Override
-        protected void onPreviewVoid() {
-            if (isPreviewed) startAgain();
-        }
-
-        @Override
         protected void onReply(Reader in) {
-            if (!isPreviewed) take(in);
-            if (--unanswered == 0 && !isAbandoned && !promise.isDone()) promise.done(root);
-        }
-
-        private void take(Reader in) {
-            if (isAbandoned) return;
             // A closed scope holds nothing, so the references in this reply could not safely be followed.
             if (owner.hand.isReleased() && (path.edges > 0 || field != ITSELF)) promise.failed(Owner.CLOSED);
             if (promise.isDone()) return;
@@ -123,6 +74,7 @@ final class PathRead implements Runnable {
             View view = field == ITSELF ? visit(id, path, in) : followField(in);
             if (parent == null) root = view;
             else parent.followed[edgeOfParent] = view;
+            if (--unanswered == 0) promise.done(root);
         }
 
         private @Nullable View followField(Reader in) {
@@ -157,9 +109,7 @@ final class PathRead implements Runnable {
 
         @Override
         protected void onFailure(Failure failure) {
-            // A deposed leader's preview may lead to an object that has been freed since.
-            if (hasUsedPreview && failure.kind() == Failure.Kind.FREED) startAgain();
-            else if (!isAbandoned) promise.failed(failure);
+            promise.failed(failure);
         }
     }
 }

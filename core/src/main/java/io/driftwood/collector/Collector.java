@@ -117,7 +117,9 @@ public final class Collector {
             case FORGET -> forgetHorizon();
             case PAID -> paid(record);
         }
-        counters.slice(startNs, around.loop().nanoTime());
+        // A follower does this aside, where it keeps no request waiting.
+        if (leader == null) counters.collectorNs += around.loop().nanoTime() - startNs;
+        else counters.slice(startNs, around.loop().nanoTime());
     }
 
     private void obey(Command command) {

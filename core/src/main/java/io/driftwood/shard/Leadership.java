@@ -42,8 +42,7 @@ final class Leadership {
         this.nextMoveCheckNs = startNs;
         this.log = new Batch(group, routes, this::clockMs);
         this.collector = state.collector.startLeading(log);
-        this.service = new Service(
-                state, interpreter, log, collector, routes, loop.random().nextLong());
+        this.service = new Service(state, interpreter, log, collector, routes);
         for (Move move : state.departures.all()) move.asked = false;
     }
 

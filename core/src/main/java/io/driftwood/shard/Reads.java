@@ -6,13 +6,12 @@ import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
-/** Frames of reads wait here, so that all that came in a turn are confirmed (R2), and fetched from memory, together. */
+/** R2: READ frames wait here until a majority has confirmed the leader, once for all that came in a turn. */
 final class Reads {
     private static final int MAX_WAITING_BYTES = 8 << 20;
 
-    private final Consumer<Runnable> gate;
+    private final Batch log;
     private final Lookahead lookahead;
     private final Server server;
     private final ArrayDeque<Round> spare = new ArrayDeque<>();
@@ -47,10 +46,9 @@ final class Reads {
         }
     }
 
-    /** @param gate runs a turn's frames when their time has come */
-    Reads(Consumer<Runnable> gate, Lookahead lookahead, Server server) {
+    Reads(Batch log, Lookahead lookahead, Server server) {
         this.lookahead = lookahead;
-        this.gate = gate;
+        this.log = log;
         this.server = server;
     }
 
@@ -64,8 +62,7 @@ final class Reads {
 
     void flush() {
         if (next.links.isEmpty()) return;
-        Round round = next;
+        log.confirm(next);
         next = spare.isEmpty() ? new Round() : spare.remove();
-        gate.accept(round);
     }
 }

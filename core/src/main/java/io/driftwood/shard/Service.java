@@ -32,13 +32,11 @@ final class Service {
     private final Leader collector;
     private final Routes routes;
     private final Reads reads;
-    private final Reads previews;
     private final Watches watches;
     private final Int2ObjectHashMap<Guest> guests = new Int2ObjectHashMap<>();
     private final Reader peek = new Reader();
     private Writer out = new Writer();
     private ClusterMap loggedMap = ClusterMap.EMPTY;
-    private long nextToken;
     private int guestsAfterTidying;
     final Referrers referrers;
     long requests;
@@ -58,17 +56,14 @@ final class Service {
         }
     }
 
-    /** @param firstToken random, so that no other leader's confirmation matches a preview of this one's */
-    Service(ShardState state, Interpreter interpreter, Batch log, Leader collector, Routes routes, long firstToken) {
+    Service(ShardState state, Interpreter interpreter, Batch log, Leader collector, Routes routes) {
         this.routes = routes;
         this.shard = state.heap.shard();
         this.state = state;
         this.interpreter = interpreter;
         this.log = log;
         this.collector = collector;
-        this.reads = new Reads(log::confirm, state.lookahead, this::confirmed);
-        this.previews = new Reads(Runnable::run, state.lookahead, this::preview);
-        this.nextToken = firstToken;
+        this.reads = new Reads(log, state.lookahead, this::confirmed);
         this.referrers = new Referrers(state);
         this.watches = new Watches(shard, state.channels);
     }
@@ -76,11 +71,10 @@ final class Service {
     void receive(Message type, int program, Link from, Reader body) {
         if (refuseIfFenced(program, from)) return;
         switch (type) {
-            case READ, READ_AHEAD -> {
+            case READ -> {
                 Interpreter.checkFraming(peekPast(body, READ_HEAD_BYTES));
                 Guest guest = guest(program, from);
-                Reads queue = type == Message.READ ? reads : previews;
-                if (guest.readsWaiting < Message.MAX_WRITES_IN_FLIGHT && queue.add(program, from, body))
+                if (guest.readsWaiting < Message.MAX_WRITES_IN_FLIGHT && reads.add(program, from, body))
                     guest.readsWaiting++;
             }
             case WRITE -> write(program, from, body);
@@ -114,30 +108,9 @@ final class Service {
 
     /** The leader has been confirmed since the frame came. */
     private void confirmed(int program, Link from, Reader body) {
-        readEnded(program);
-        read(program, from, body);
-    }
-
-    private void readEnded(int program) {
         Guest guest = guests.get(program);
         if (guest != null) guest.readsWaiting--;
-    }
-
-    /**
-     * R2, the other way round: read now, and confirm afterwards. If no later leader had been elected by then, none had been
-     * when the read ran.
-     */
-    private void preview(int program, Link from, Reader body) {
-        if (state.collector.isFenced(program) || state.collector.horizon().lacksProgram(program)) {
-            if (!reads.add(program, from, body)) readEnded(program);
-            return;
-        }
-        long token = nextToken++;
-        run(program, from, body, out.begin(Message.PREVIEW, shard).i64(token));
-        log.confirm(() -> {
-            readEnded(program);
-            from.send(out.begin(Message.CONFIRMED, shard).i64(token));
-        });
+        read(program, from, body);
     }
 
     private void read(int program, Link from, Reader body) {
@@ -148,15 +121,16 @@ final class Service {
             if (collector.proposeToForgetHorizon()) log.afterApply(() -> read(program, from, Reader.of(frame)));
             return;
         }
-        run(program, from, body, out.begin(Message.REPLY, shard));
-    }
-
-    private void run(int program, Link from, Reader body, Writer reply) {
         long number = body.i64();
         body.skip(8);
-        requests +=
-                interpreter.run(body, false, reply.i64(number), number, collector.loansTo(program), Integer.MAX_VALUE);
-        from.send(reply);
+        requests += interpreter.run(
+                body,
+                false,
+                out.begin(Message.REPLY, shard).i64(number),
+                number,
+                collector.loansTo(program),
+                Integer.MAX_VALUE);
+        from.send(out);
         if (out.length() > 1 << 20) out = new Writer();
     }
 
@@ -261,7 +235,6 @@ final class Service {
     }
 
     void endTurn() {
-        previews.flush();
         reads.flush();
     }
 }

@@ -75,14 +75,7 @@ public enum Message {
     SHARD_MARK_ACK(Sender.NODE),
     /** A step of a migration, from its source (T4). */
     MOVE(Sender.NODE),
-    MOVE_ACK(Sender.NODE),
-
-    /** A READ whose sender would like a PREVIEW, so as to follow edges to other shards while it is being confirmed. */
-    READ_AHEAD(Sender.PROGRAM),
-    /** {@code token:i64} and the body of a REPLY, from a leader that may have been deposed. No caller may see it yet. */
-    PREVIEW(Sender.NODE),
-    /** {@code token:i64}. A majority has confirmed the leader since it made that PREVIEW, which is now the reply (R2). */
-    CONFIRMED(Sender.NODE);
+    MOVE_ACK(Sender.NODE);
 
     /** A program keeps at most this many WRITE frames unanswered at one shard, and as many READ frames. */
     public static final int MAX_WRITES_IN_FLIGHT = 64;

@@ -43,8 +43,8 @@ final class JobOptions {
     @Option(names = "--scatter", description = "Puts remote objects on uniformly random nodes.")
     boolean scatter;
 
-    @Option(names = "--linger-us", paramLabel = "US", description = "How often a busy planner sends. Default: 100.")
-    int lingerUs = 100;
+    @Option(names = "--linger-us", paramLabel = "US", description = "How often a busy planner sends. Default: 0.")
+    int lingerUs;
 
     @Option(names = "--chain", paramLabel = "N", description = "Adds a chain of N objects with 30%% of links remote.")
     long chain;
@@ -110,12 +110,12 @@ final class JobOptions {
         return seeds.isEmpty();
     }
 
-    /** A planner is one busy thread. Unless told otherwise, they leave most of the machine to any nodes on it. */
+    /** A planner is one busy thread, and each lengthens every node's turn, so fewer than the cores is quicker. */
     int localPlanners() {
         if (planners >= 0) return planners;
         int cores = plannerCores.isEmpty()
                 ? Runtime.getRuntime().availableProcessors() / (startsCluster() ? 8 : 1)
-                : Cores.parse(plannerCores).size();
+                : Cores.parse(plannerCores).size() * 3 / 8;
         return Math.max(2, cores);
     }
 

@@ -61,11 +61,7 @@ final class Contact {
 
     /** How long a short frame waits after an unanswered one of its kind, so that a slow network gets fewer packets. */
     long spacingNs() {
-        return isNear() ? 0 : Math.max(0, roundTripNs - MS) / 2;
-    }
-
-    boolean isNear() {
-        return !floor.isOver(MS);
+        return floor.isOver(MS) ? Math.max(0, roundTripNs - MS) / 2 : 0;
     }
 
     void measured(long sampleNs) {

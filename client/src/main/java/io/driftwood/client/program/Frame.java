@@ -22,11 +22,6 @@ final class Frame {
     /** A reply that came before that of an earlier WRITE, and waits for it. */
     byte @Nullable [] earlyReply;
 
-    /** A reply to a READ that has not been confirmed, and the token that will confirm it. */
-    byte @Nullable [] preview;
-
-    long token;
-
     /** It was outstanding when the current report began (G2). */
     boolean inReport;
 

@@ -3,7 +3,6 @@ package io.driftwood.client.program;
 import static io.driftwood.client.program.Program.MS;
 
 import io.driftwood.platform.Link;
-import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -167,7 +166,7 @@ final class Lane {
     }
 
     private void send(Frame frame, Link to) {
-        Writer out = program.begin(frame.writes ? Message.WRITE : readType(frame), shard);
+        Writer out = program.begin(frame.writes ? Message.WRITE : Message.READ, shard);
         out.i64(frame.number).i64(resolved());
         if (frame.writes) out.i64(frame.previous);
         for (int i = 0; i < frame.requests.size(); i++) {
@@ -179,14 +178,6 @@ final class Lane {
         frame.sentNs = program.now();
         frame.sendings++;
         contact.expect();
-    }
-
-    /** A preview costs a packet more, so it is not asked for where packets are dear, or after any trouble. */
-    private Message readType(Frame frame) {
-        if (frame.sendings > 0 || !contact.isNear()) return Message.READ;
-        for (int i = 0; i < frame.requests.size(); i++)
-            if (frame.requests.get(i).wantsPreview()) return Message.READ_AHEAD;
-        return Message.READ;
     }
 
     void ping(Link to) {
@@ -211,11 +202,13 @@ final class Lane {
     }
 
     void replied(Link from, Reader in) {
-        Frame frame = frame(in.i64());
+        long number = in.i64();
+        Frame frame = null;
+        for (int i = 0; i < frames.size() && frame == null; i++)
+            if (frames.get(i).number == number) frame = frames.get(i);
         // Otherwise it is a ping's answer, a repeat, or the late answer to a read that was given up.
         if (frame != null) {
             checkReply(in, frame.requests.size());
-            if (frame.preview != null) for (Request request : frame.requests) request.onPreviewVoid();
             if (frame.sendings == 1) contact.measured(program.now() - frame.sentNs);
             // T2: writes are settled in the order that they ran, or a later take could hand over its message first.
             if (frame.writes && frame != firstWrite())
@@ -225,44 +218,6 @@ final class Lane {
                 settle(next, Reader.of(next.earlyReply));
         }
         heard(from);
-    }
-
-    /** The frame stays outstanding, and is sent again as a plain READ if no confirmation comes. */
-    void previewed(long token, Reader in) {
-        Frame frame = frame(in.i64());
-        if (frame == null || frame.writes || frame.preview != null) return;
-        checkReply(in, frame.requests.size());
-        frame.preview = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
-        frame.token = token;
-        // G2: these references are not taken again at the confirmation, so they are marked now.
-        program.report.beginReply(shard, frame);
-        try {
-            for (int i = 0; i < frame.requests.size(); i++) {
-                boolean isOk = Outcome.read(in) == Outcome.OK;
-                Reader result = program.result.slice(in, in.i32());
-                if (isOk && !frame.requests.get(i).released)
-                    frame.requests.get(i).onPreview(result);
-            }
-        } catch (MalformedException e) {
-            for (Request request : frame.requests) request.onPreviewVoid();
-        }
-        program.report.endReply();
-    }
-
-    void confirmed(Link from, long token) {
-        for (int i = 0; i < frames.size(); i++) {
-            Frame frame = frames.get(i);
-            if (frame.preview == null || frame.token != token) continue;
-            if (frame.sendings == 1) contact.measured(program.now() - frame.sentNs);
-            settle(frame, Reader.of(frame.preview));
-            break;
-        }
-        heard(from);
-    }
-
-    private @Nullable Frame frame(long number) {
-        for (int i = 0; i < frames.size(); i++) if (frames.get(i).number == number) return frames.get(i);
-        return null;
     }
 
     private @Nullable Frame firstWrite() {

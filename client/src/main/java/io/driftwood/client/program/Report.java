@@ -95,13 +95,9 @@ final class Report implements Roots.Scanner {
         if (markingReply) visit(ref);
     }
 
-    void endReply() {
-        markingReply = false;
-    }
-
     /** The frame has been answered and its references taken, or it has been given up. */
     void resolved(Frame frame) {
-        endReply();
+        markingReply = false;
         if (frame.inReport) oneFewer();
     }
 

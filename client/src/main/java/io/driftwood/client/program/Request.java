@@ -69,19 +69,6 @@ public abstract class Request extends Holding {
 
     protected abstract void onFailure(Failure failure);
 
-    /** Whether it is a read that can make use of its results before they are confirmed. */
-    protected boolean wantsPreview() {
-        return false;
-    }
-
-    /**
-     * Results that may be stale, so nothing of them may reach a caller. Unless {@link #onPreviewVoid} comes first, the next
-     * {@link #onReply} confirms them.
-     */
-    protected void onPreview(Reader in) {}
-
-    protected void onPreviewVoid() {}
-
     /** It is a write that has been sent, and its deadline has passed. It will still end as usual. */
     protected void onOverdue(String why) {}
 
