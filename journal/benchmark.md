@@ -34,5 +34,5 @@ taken over replanned orders alone, and the lesser counts.
 **Planners are run through the heap**, by a named root and channels. That works on many machines with no remote shell, and one
 machine uses the same path.
 
-**Known weak points.** Stored objects are sampled from heartbeats, so a brief peak can be missed. The longest pause is since each
-node started, so it blames the run for pauses during loading.
+**Known weak points.** Stored objects are sampled from heartbeats, so a brief peak can be missed. The longest pause reaches back
+a few seconds into the warm-up.

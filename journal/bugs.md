@@ -1,3 +1,6 @@
+# Bugs
+
+Each bug that a test, the simulator, torture or a review found: the symptom, how it was found, the cause and the fix.
 
 ## Slow disks unseated every leader
 
@@ -34,6 +37,7 @@ terms, and the founder stands only in later ones.
 It answered that the group was recovering by itself, because all its nodes were up. Found by reading the command against
 the rules of a level-up. It now goes by what the surviving members say stands in their way. The same review found that a
 shard forced on with two nodes never got a third; the planner now brings every shard back to three.
+
 ## A status call hung for good on a malformed answer
 
 Found by `FrameFuzzTest.damagedFramesToAClient`. The client took the question off its list and then decoded the answer.
@@ -45,6 +49,7 @@ Torture found 207 forwarders behind 12 objects that migrated often, and calls re
 The fault was in the design. A copy could move on before its own move had shortened the way from home; the second
 move's compare-and-set then came first and failed, and after that every later one did. The model had the same race, but
 counted forwarders as reachable and so saw nothing wrong. A copy now cannot move while it is still pinned.
+
 ## A level-up went on from an old log after a member had been replaced
 
 Acknowledged writes were lost, with only one bad disk. Found by `RandomFaultsTest` (seed 30530, one of 25,000). Of the
@@ -91,11 +96,13 @@ Found by Jazzer in `FrameFuzzTest.plausibleRequestsToANode`, after 218 inputs. A
 that it did not hold, between TRACE and SWEEP, froze an unmarked object. The sweep then broke an invariant, and since it
 was in the log, did so on every member. The client library never does this, but a node must not depend on that. A move
 that begins after TRACE now spares its object for that cycle, and a local collection skips a moving object.
+
 ## A cycle waited in ROOTS for ever
 
 No garbage was collected again, although every node and program was well. Found by the simulator, run with up to twelve
 nodes. A shard outgrew `owed` and gave up the cycle (G7) while programs were still reporting, so it acknowledged none of
 their marks; and in ROOTS the coordinator looked at the shards' answers only for silence. It now abandons the cycle.
+
 ## A forced recovery that was interrupted waited for the nodes that were gone
 
 Found by `RandomFaultsTest` (seed 34), once it forced recoveries. The survivor restarted before its new roster was
@@ -118,6 +125,7 @@ drained node when fewer than three others are left, and `status` says when no no
 Found by `RandomFaultsTest` (seed 111301). It answered nobody from that state and would have discarded it on joining, but
 it spent memory and time on it, and applied entries that the group had gone on without. A frozen member whose term is of
 a later epoch than its log now loads nothing.
+
 ## A new member caught up ever more slowly
 
 A learner was still hundreds of entries behind after 40 s, so a dead member was not replaced. Found by the simulator, in
@@ -135,7 +143,7 @@ is out of touch now greets whoever calls it, and is sent the map.
 
 Found by review, minutes after it went in. To save a cache miss the marker stopped checking the generation of local
 edges, but the barrier still ignored stale ones. An object marked only through a stale edge would have had a real mark
-for it left out of the log, and a new leader could then have missed it. The barrier now seeds by slot too.
+for it left out of the log, and a new leader could then have missed it. The barrier now seeds by slot too (`RacesTest`).
 
 ## A deposed leader went on alone after both other disks were lost
 
@@ -173,16 +181,11 @@ sends neither. Members' maps differ, so the leader now logs which shards are ope
 Only 38 bits of it were kept. After 2^38 frames to one shard, about a year at 9,000 a second, any notice would have ended
 a loan whose reply was still on its way, and a live object could have been freed. It is now compared by difference.
 
-## Marking by slot could free a live object after a failover
-
-Found in review, minutes after the tracer had stopped checking generations. An object that was marked only through a
-stale edge had its real mark left out of the log (G8), and the barrier ignored that edge when it was cut. The barrier now
-seeds by slot too (`RacesTest`).
-
 ## Closing a member raced with its errand
 
 Found by reading. Abandoning a checkpoint touched the heap's snapshot while the second thread could be applying entries
 to it. The snapshot now ends when the machine is closed, which waits for the errand.
+
 ## A receive outlasted its deadline
 
 Torture (`--only shard-outage`) saw a receive with a deadline of 2 s refused after 3.8 s. Takes serve the oldest receive
@@ -192,6 +195,7 @@ waited that out too. No take now outlasts the oldest receive's deadline, and eac
 ## A program that exited without closing held up full cycles for ten minutes
 
 Nothing told the directory, so it was only silent until its lease ended. The client now leaves from a shutdown hook.
+
 ## A learner never caught up with a leader whose disk was slow to read
 
 After a restart it stayed up to 1,700 entries behind for 40 s, so its shards had two voters. Found by the simulator (seed

@@ -29,7 +29,7 @@ The machine was overloaded by other work (a load of about 100 on 32 vCPUs), so o
 compared. In a profile of the futures, a quarter of the time was in the kernel, sending and waiting.
 
 **Chosen: futures**, for 1.6 to 1.8 times the replans. The replan is still a dozen lines, and every call keeps a blocking form,
-which the loader, the audit and the tests use. A planner process is now one busy thread, so `bench` starts one for each core.
+which the loader, the audit and the tests use. A planner process is now one busy thread, so `bench` at first started one for each core.
 
 **What it costs.** Nothing chained to a future may block, so the planner must know where the index's pages are before it starts.
 A failure that nobody waits for is silent, so the planner process turns each into a crash (`Clerk.orDie`). More planner processes

@@ -34,8 +34,9 @@ holds up every move and closes the programs, and that caught it three times in 5
   cycles under load (one seed in 60,000) we blamed the simulator, and let those seeds stop their load. That was wrong: the
   same could happen at full size. The check is as it was before, and the collector has G9 (see `bugs.md`).
 - A node that was gone for good counted as replaced while it had no member yet. In seed 14858 at 983c063 the directory,
-  which had not missed it, then placed three new shards on it, and the storm cut all power. That takes an operator (R4), and
-  is what `lost-majority` is for. The storm now also waits until the coordinator knows that the node is dead.
+  which had not missed it, then placed three new shards on it, and the storm cut all power. That takes an operator (R4), which
+  only `lost-majority` supplies. The storm now also waits until the coordinator knows that the node is dead. No fault aims at
+  forcing on a shard that was founded with a member already gone.
 - The operator gave `undrain` once, and it could be lost. A lost node was not replaced when the rest had no room.
 - Partial cycles were counted against old garbage, when a dead program's request to join arrived late. And full cycles
   were not counted as progress when a late eviction had ended a clean outage.
