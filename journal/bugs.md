@@ -223,3 +223,8 @@ its summaries. Switched on in the middle of those runs, that ended the stall. Re
 At 983c063. Seeds 12865 and 63818 were the log read a page at a time, and 27775 and 28874 were summaries that filled a
 segment: each passes at that commit with the fixes above switched on in mid-run. Seed 14858 was the simulator's own mistake
 (see `simulator.md`). With the slowest disks and the smallest heaps, pages and segments forced on, 800 seeds now pass.
+
+## Resends kept 1,000 nodes overloaded with no load
+
+Found on 100 virtual machines. Marks, the coordinator's questions and programs' searches were each repeated on a fixed timer
+for every silent shard, which kept the network slow enough to keep them silent. All three are bounded now: see `scale.md`.
