@@ -48,7 +48,11 @@ final class Confirmations {
      * this is to one for each round trip. An answer ends the wait, so it needs no timer (journal/scale.md).
      */
     long spacingNs() {
-        return floor.isOver(NEAR_NS) ? Math.max(0, roundTripNs - NEAR_NS) : 0;
+        return isNear() ? 0 : Math.max(0, roundTripNs - NEAR_NS);
+    }
+
+    boolean isNear() {
+        return !floor.isOver(NEAR_NS);
     }
 
     /** Probes the eager voters, in the same packets as their appends; and all the voters if those are slow. */
@@ -65,7 +69,7 @@ final class Confirmations {
         int window = context.nowNs() - probedNs >= spacingNs() ? PROBES_IN_FLIGHT : 1;
         for (int i = 0; i < feeds.size(); i++) {
             Feed feed = feeds.get(i);
-            boolean usual = feed.eager && feed.probed < asked && feed.probesInFlight < window;
+            boolean usual = (feed.eager || isNear()) && feed.probed < asked && feed.probesInFlight < window;
             if (!feed.voter || feed.confirmed == asked || !(late || usual)) continue;
             member.frame(Signal.PROBE, feed.to()).i64(asked);
             context.post().send();

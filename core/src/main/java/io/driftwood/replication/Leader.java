@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One member's one term as leader. Just enough followers for a majority are <em>eager</em>, and get each entry and
  * probe at once. The rest get entries in batches, unless the eager ones are late; then whoever answers first becomes
- * eager.
+ * eager. That saves packets where they are dear. On a quick network every voter is treated as eager, since the quicker
+ * of two answers has a much shorter tail than one.
  */
 final class Leader {
     private static final byte[] NOTHING = {};
@@ -224,7 +225,8 @@ final class Leader {
             // R4. A deposed leader can name a learner, but not commit that. Were it to fill the learner's empty disk
             // with its own old log, a level-up would not see that the disk had been lost.
             feed.admitted |= feed.voter || log.commitIndex() >= log.rosterIndex();
-            if (feed.admitted) more |= feed.advance(feed.eager || (late && feed.voter) || feed == heir);
+            if (feed.admitted)
+                more |= feed.advance(feed.eager || ((late || confirmations.isNear()) && feed.voter) || feed == heir);
         }
         confirmations.probe(feeds, hedgeNs);
         return more;
