@@ -70,6 +70,8 @@ that more of the protocol is ours to get right. The tests are the guard.
 
 ## Eager and lazy followers
 
+This now holds only on a slow network: see [third-member.md](third-member.md).
+
 The leader sends at once only to as many followers as a majority needs. If an entry or a probe has waited twice as long
 as the quickest follower usually takes (at least 2 ms, at most 10), it asks the others too, and one that answers first
 becomes eager. Swapping whenever the lazy one happened to win was rejected: groups with the same partners would stop
