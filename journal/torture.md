@@ -38,7 +38,7 @@ A bare limit of 5 ms fails on any busy machine, and a limit widened until it pas
 verdicts, and a control decides between "broken" and "inconclusive". **Every calm spell so far has been inconclusive**:
 the control itself was woken 7 to 32 ms late, and the slowest probe of a run took 14 to 359 ms. Promise 5 is neither shown
 nor refuted until torture has run on an idle machine, and the rule that would call it broken has met only hand-made
-records. The longest wait with one node paused was 390 to 520 ms.
+records. The longest wait with one node paused was 390 to 520 ms in those early runs; see also [the results](#results-4-january-2027).
 
 ## What it found
 
@@ -75,6 +75,32 @@ that another is elected. Whether torture would catch a missing confirmation alon
   the same seed the late calls fell to one, the real bug above, and the outage peaked at 1.44 times live instead of 2.40.
 - Sends that overlap are unordered in a linearizable queue, so the first check would have let a program's messages
   overtake each other. Sends now go in bursts, and each names the one before.
+
+## Results, 4 January 2027
+
+Six nodes on one 32-core virtual machine, with each node's file system in memory. Each was run once. The hour had
+8 cores of a busy machine. The other two overlapped, on 16 cores each.
+
+| | `--minutes 60 --keep-going` | `--minutes 8` | `--minutes 3 --only one-node-paused` |
+|---|---|---|---|
+| commit, seed | cc4c8be, 7 | d7b1a7c, 938251 | d7b1a7c, 568370 |
+| **violations** | **1** | 0 | 0 |
+| calls checked | 13,980,305 | 2,733,899 | 1,295,163 |
+| faults; complete cycles | 297; 2,852 | 31; 568 | 5; 150 |
+| forced recoveries | 23 | 5 | 0 |
+| one node paused: longest wait | 908 ms | 482 ms | 581 ms |
+| the same: bystanders' p99 over their usual | 0.77 | 0.89 | 0.91 |
+| outages: most stored over live | 2.08 | 1.32 | |
+| probe: p50, p99.9, max, in ms | 2.2, 72, 120 | 1.0, 6.7, 12.8 | 1.0, 7.3, 18.9 |
+| control's max, in ms | 19.4 | 13.5 | 13.7 |
+| calm spells within 5 ms | 0 of 36 | 0 of 5 | 0 of 5 |
+
+- **The hour failed**, on promise 6: in round 18 a receive with a deadline of 2 s was refused after 3,864 ms. It has the
+  marks of the late receive above, which that commit still had and 0268d47 fixed. No hour has been run since the fix.
+- The 8 minutes reached neither `kill-shard` nor `program-outage`.
+- **Promise 5 is not shown.** All 46 spells were inconclusive, even with cores to spare. One hiccup of 1 ms anywhere in a
+  spell makes it so, and that can hide a real stall. In the last spell of the third run, four probes of one shard waited 10 to
+  19 ms while the control was under 1 ms late. The record can't say whether that was collection, the JVM, the proxy or one stalled core.
 
 ## Not covered
 
