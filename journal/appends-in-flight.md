@@ -1,0 +1,21 @@
+# One append in flight, or several
+
+**The problem.** With one append in flight, as MicroRaft has it, batches grow by themselves and packets are few, but a
+write may wait for a whole round trip and a sync before it is even sent.
+
+The variant that was measured set four windows to 1 together: entries in flight, probes in flight, and a program's READ
+and WRITE frames (against 4, 4, 8 and 16). So the figures are not for appends alone. It changed only those constants in
+`623493c`, and was not kept in the history.
+
+| | several | one |
+|---|---|---|
+| loopback, 60,000/s, three alternating runs: p50 | 5.0-10.7 ms | 10.3-12.5 ms |
+| the same: server cores busy | 4.5-4.8 | 3.7-4.0 |
+| 8 virtual machines, a round trip of 1 ms, 16,667/s, one run each: p50 / p99 | 21 / 253 ms | 19 / 50 ms |
+| the same: packets a replan | 6.8 | 3.5 |
+
+On the virtual machines the variant also waited 8 ms rather than 2 before asking the lazy follower. The p99 on loopback
+was too noisy at that commit to compare.
+
+**Chosen: both.** Several are in flight where the network is quick. Where its least round trip is slow, sends are spaced
+by the round trip, which comes close to one at a time ([scale.md](scale.md)).
