@@ -228,3 +228,8 @@ segment: each passes at that commit with the fixes above switched on in mid-run.
 
 Found on 100 virtual machines. Marks, the coordinator's questions and programs' searches were each repeated on a fixed timer
 for every silent shard, which kept the network slow enough to keep them silent. All three are bounded now: see `scale.md`.
+
+## Open: a cluster that does not repair itself
+
+At `b0b9bd4`, `./driftwood simulate --seed 16910` ends with "the cluster does not repair itself". It is the only failure
+in seeds 0 to 17,999, and is one of progress, not of safety. It has not been diagnosed.
