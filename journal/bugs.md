@@ -229,7 +229,11 @@ segment: each passes at that commit with the fixes above switched on in mid-run.
 Found on 100 virtual machines. Marks, the coordinator's questions and programs' searches were each repeated on a fixed timer
 for every silent shard, which kept the network slow enough to keep them silent. All three are bounded now: see `scale.md`.
 
-## Open: a cluster that does not repair itself
+## A replacement was taken for growth, and then nothing fitted
 
-At `b0b9bd4`, `./driftwood simulate --seed 16910` ends with "the cluster does not repair itself". It is the only failure
-in seeds 0 to 17,999, and is one of progress, not of safety. It has not been diagnosed.
+Three shards stayed at two copies although a new node had joined for the one that died. Found by the simulator (seed 16910
+at 3a15ab1, the only one of 18,000). Newcomers were placed after two heartbeats, but a node counts as up for four, so the
+coordinator saw four nodes: it made a fourth shard and moved members off two healthy nodes. Programs then filled more than
+three nodes could hold. Placing now waits until every node that counts as up has reported the map that lists the newcomer,
+and one empty node is kept aside for each that is doubtful. With that, the seed runs exactly as before up to the wrong plan,
+which is not made. `OperationsTest` and `PlannerTest` each fail without their half of the fix.

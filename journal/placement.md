@@ -41,6 +41,8 @@ Counted by `PlannerTest`, with one shard for each node and a cluster that obeys 
   Leases use the same clock.
 - At most two groups are copied to a node at once, and only if they fit. Moves that can wait touch only groups at full
   strength, and wait until nodes have stopped arriving.
+- A node that joins as another dies is its replacement, not growth. So placing waits until every node has been heard
+  since the arrival, and an empty node is kept aside for each silent one until the grace period decides.
 - A node is never filled past its limit, even to restore a third copy: running out of memory would take its other
   members too. `status` says when no node has room. A drained node is used if fewer than three others are left.
 - A directory with a dead member and no spare node drops it, since a level-up waits for every member (R4).

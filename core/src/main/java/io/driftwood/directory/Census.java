@@ -128,6 +128,15 @@ public final class Census implements Observations {
         return nodes.values().stream().allMatch(heard -> heard.report != null || now - heard.atNs >= silentAfterNs);
     }
 
+    /** Whether every node that is heard has shown that it outlived this version of the map. */
+    boolean haveAllSeen(long mapVersion) {
+        for (var node : nodes.entrySet()) {
+            NodeReport report = node.getValue().report;
+            if (report != null && report.mapVersion() < mapVersion && isHeard(node.getKey())) return false;
+        }
+        return true;
+    }
+
     /** Every member of the group that any node has reported, silent nodes included. */
     List<Member> members(int group) {
         return groups.getOrDefault(group, List.of());

@@ -174,6 +174,18 @@ final class Layout {
         return group;
     }
 
+    /**
+     * Keeps an empty node out of this plan for each that may turn out to be dead. It can take all that node's members;
+     * were it given others first, the room that they left might be on nodes that are in the same groups already.
+     */
+    void setSparesAside() {
+        long doubtful = sites.stream()
+                .filter(site -> site.liveness == Liveness.DOUBTFUL && site.load() > 0)
+                .count();
+        usable.removeAll(
+                usable.stream().filter(site -> site.load() == 0).limit(doubtful).toList());
+    }
+
     boolean hasShardIds() {
         return highestShard < Refs.MAX_SHARD;
     }

@@ -45,6 +45,7 @@ final class MapEditor {
     private long plannedAtNs;
     private long firstArrivalNs;
     private long lastArrivalNs;
+    private long lastArrivalVersion;
 
     MapEditor(
             Ledger ledger,
@@ -143,7 +144,9 @@ final class MapEditor {
     /** Nodes that start together are placed together, but a steady trickle of them can't put placing off for ever. */
     private boolean isCalm(long now) {
         if (!census.isComplete() && now - firstArrivalNs < settings.silenceNs(byAddress.size())) return false;
-        return now - lastArrivalNs >= 2 * settings.heartbeatNs() || now - firstArrivalNs >= 20 * settings.heartbeatNs();
+        if (now - firstArrivalNs >= 20 * settings.heartbeatNs()) return true;
+        // A node that has just died still counts as up, and its replacement must not be taken for growth.
+        return now - lastArrivalNs >= 2 * settings.heartbeatNs() && census.haveAllSeen(lastArrivalVersion);
     }
 
     /** Whether the planner has nothing left to do. */
@@ -167,6 +170,7 @@ final class MapEditor {
         if (applicants.isEmpty()) return map;
         if (now - lastArrivalNs >= 2 * settings.heartbeatNs()) firstArrivalNs = now;
         lastArrivalNs = now;
+        lastArrivalVersion = map.version() + 1;
         List<NodeEntry> nodes = new ArrayList<>(map.nodes());
         int highest = map.highestNode();
         for (NodeEntry applicant : applicants.values()) {

@@ -41,6 +41,7 @@ final class Planner {
         planner.repairDirectory();
         for (Placed shard : layout.shards) planner.repair(shard);
         if (calm) {
+            layout.setSparesAside();
             planner.growDirectory();
             for (Placed shard : layout.shards) planner.resize(shard);
             boolean allPlaced = planner.placeNewShards();

@@ -227,6 +227,21 @@ class PlannerTest {
     }
 
     @Test
+    void anEmptyNodeIsKeptForEachThatIsDoubtfulSoThatFullShardsStillFit() {
+        for (int nodes = 3; nodes <= 12; nodes++) {
+            for (int lost = 1; lost <= nodes; lost++) {
+                Model model = new Model().join(nodes).settle();
+                model.map.shards().forEach(shard -> model.bytes.put(shard.id(), shard.limitBytes()));
+                model.down.put(lost, Observations.Liveness.DOUBTFUL);
+                assertEquals(0, model.join(1).settle().copies);
+                model.down.put(lost, Observations.Liveness.DEAD);
+                assertEquals(3, model.settle().copies);
+                assertEquals(0, model.on(lost).count());
+            }
+        }
+    }
+
+    @Test
     void aMemberIsNotPutWhereItDoesNotFit() {
         Model model = new Model().join(6).settle();
         model.map.shards().forEach(shard -> model.bytes.put(shard.id(), 2 * GB - 1));

@@ -48,6 +48,25 @@ class OperationsTest {
         }
     }
 
+    /** It used to be taken for growth, and the heap then outgrew the nodes that were really there. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5, 7})
+    void aNodeThatJoinsAsAnotherDiesIsKeptToTakeItsPlace(int nodes) {
+        try (TestCluster cluster = TestCluster.of(nodes)) {
+            List<ClusterStatus.Group> before = cluster.status().shards();
+            String victim = cluster.coordinator().equals("n3") ? "n2" : "n3";
+            int id = cluster.node(victim).id();
+            cluster.destroy(victim);
+            cluster.start("spare");
+            cluster.run(2500 * MS);
+            assertEquals(0, held(cluster.status(), cluster.node("spare").id()), "not before the grace period");
+            cluster.run(2500 * MS);
+            ClusterStatus after = cluster.awaitSettled(nodes);
+            assertEquals(before.size(), after.shards().size());
+            assertEquals(0, held(after, id));
+        }
+    }
+
     @Test
     void aNodeIsDrainedStoppedAndForgotten() {
         try (TestCluster cluster = TestCluster.of(4)) {
