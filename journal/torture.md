@@ -75,6 +75,12 @@ that another is elected. Whether torture would catch a missing confirmation alon
   the same seed the late calls fell to one, the real bug above, and the outage peaked at 1.44 times live instead of 2.40.
 - Sends that overlap are unordered in a linearizable queue, so the first check would have let a program's messages
   overtake each other. Sends now go in bursts, and each names the one before.
+- **The lease check was blind on separate machines, both ways.** The joint check knew of no faults, and so called 125 calls
+  violations. They were three expiries, all on one machine, within 0.13 s of each other and 14.5 s after its writes to one
+  shard had stopped being answered: the end of a 14 s partition. Meanwhile each machine's own check took the whole run for one
+  fault, and would have excused any expiry at all. A program's calls can't settle it: these three went on being answered by
+  shards on their own side. So the old rule stands unchanged, and `--faults` tells it of outside faults; and a second rule was
+  added, that the program's process must itself have lost the coordinator. The old record has neither, and stays a failure.
 
 ## Results, 4 January 2027
 

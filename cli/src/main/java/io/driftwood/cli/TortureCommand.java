@@ -73,6 +73,13 @@ final class TortureCommand implements Callable<Integer> {
     List<Path> records = new ArrayList<>();
 
     @Option(
+            names = "--faults",
+            paramLabel = "FILE",
+            description =
+                    "For --check: the faults that were made from outside, as lines of START END KIND in Unix seconds.")
+    List<Path> faultLogs = new ArrayList<>();
+
+    @Option(
             names = "--clock-error",
             paramLabel = "TIME",
             description = "For --check: how far apart the machines' clocks may have been. Default: 0ms.")
@@ -82,7 +89,7 @@ final class TortureCommand implements Callable<Integer> {
     public Integer call() {
         Summary summary = records.isEmpty()
                 ? Torture.run(plan(), System.out)
-                : Torture.check(records, clockError.toNanos() / 1000, System.out);
+                : Torture.check(records, faultLogs, clockError.toNanos() / 1000, System.out);
         if (json != null) summary.write(json);
         return summary.violations() == 0 ? 0 : 1;
     }

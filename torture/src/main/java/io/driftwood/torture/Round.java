@@ -2,7 +2,7 @@ package io.driftwood.torture;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.driftwood.torture.check.OutcomeCheck;
+import io.driftwood.torture.check.LeaseCheck;
 import io.driftwood.torture.check.Promise;
 import io.driftwood.torture.fault.Recovery;
 import io.driftwood.torture.fault.Scenes;
@@ -126,7 +126,7 @@ final class Round {
     private String assignment(boolean probeOnly) {
         Assignment assignment = new Assignment(
                 rig.access(),
-                act == Act.PROGRAM_OUTAGE ? Stagehand.LONG_LEASE_MS : OutcomeCheck.LEASE_MS,
+                act == Act.PROGRAM_OUTAGE ? Stagehand.LONG_LEASE_MS : LeaseCheck.LEASE_MS,
                 root,
                 directory.toString(),
                 rig.sharedRoot(),
@@ -191,7 +191,7 @@ final class Round {
         return rig.sharedRoot().isEmpty()
                 && stagehand.roots().stream()
                         .allMatch(name -> name.startsWith(rig.name()) || !name.startsWith("torture"))
-                && watcher.await(Round::hasNoPrograms, OutcomeCheck.LEASE_MS).isPresent();
+                && watcher.await(Round::hasNoPrograms, LeaseCheck.LEASE_MS).isPresent();
     }
 
     private static boolean hasNoPrograms(ClusterStatus status) {

@@ -12,6 +12,7 @@ import io.driftwood.torture.machine.Lab;
 import io.driftwood.torture.machine.Os;
 import io.driftwood.torture.machine.ProgramProcess;
 import io.driftwood.torture.record.Clock;
+import io.driftwood.torture.record.FaultLog;
 import io.driftwood.torture.record.History;
 import io.driftwood.torture.record.Recorder;
 import io.driftwood.wire.ClusterStatus;
@@ -60,14 +61,15 @@ public final class Torture {
         return torture.summary;
     }
 
-    /** Checks records that are on disk already, as one. */
-    public static Summary check(List<Path> records, long clockErrorUs, PrintStream out) {
+    /** Checks records that are on disk already, as one, beside the logs of faults that were made from outside. */
+    public static Summary check(List<Path> records, List<Path> faultLogs, long clockErrorUs, PrintStream out) {
         Summary summary = new Summary(clockErrorUs);
         for (Path record : records) {
             if (!Files.isDirectory(record)) throw new IllegalArgumentException(record + " is not a directory");
         }
         History history = History.read(records);
         if (history.calls().isEmpty()) throw new IllegalArgumentException("there is no record in " + records);
+        for (Path log : faultLogs) history = history.with(FaultLog.read(log));
         Account account = new Account(out, records.getFirst().resolve("account.txt"));
         account.tell(history, summary.check(history));
         account.conclude(summary);

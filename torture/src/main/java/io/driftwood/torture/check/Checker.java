@@ -28,6 +28,7 @@ public final class Checker {
             ChannelCheck.check(calls).ifPresent(violations::add);
         violations.addAll(ShellCheck.check(history));
         violations.addAll(OutcomeCheck.check(history));
+        violations.addAll(LeaseCheck.check(history));
         violations.addAll(GarbageCheck.check(history));
         violations.addAll(timing.check(history));
         // Torture itself notices a node that died, or a cluster that never recovered, and writes it down.

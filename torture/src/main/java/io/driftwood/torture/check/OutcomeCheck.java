@@ -1,7 +1,6 @@
 package io.driftwood.torture.check;
 
 import io.driftwood.torture.record.Call;
-import io.driftwood.torture.record.Clock;
 import io.driftwood.torture.record.History;
 import io.driftwood.torture.record.Loads;
 import io.driftwood.torture.record.Outcome;
@@ -12,9 +11,6 @@ import java.util.List;
 public final class OutcomeCheck {
     /** The deadline that torture's programs ask of the client. */
     public static final long DEADLINE_MS = 2_000;
-
-    /** Their lease: longer than a 10 s pause, and short enough for some of them to expire. */
-    public static final long LEASE_MS = 14_000;
 
     /** For the program's own threads to be scheduled. */
     private static final long SLACK_US = 500_000;
@@ -48,24 +44,8 @@ public final class OutcomeCheck {
             case UNKNOWN -> {
                 if (call.op().equals("read")) add(Promise.REFUSAL, "a read ended in \"unknown\"", call);
             }
-            case EXPIRED -> {
-                if (disturbedUs(call.end()) < LEASE_MS * 1000 - 3 * Clock.SECOND_US)
-                    add(Promise.LEASES, "a program expired though nothing had kept it silent for its lease", call);
-            }
-            case PENDING, DONE, REFUSED -> {}
+            case PENDING, DONE, REFUSED, EXPIRED -> {}
         }
-    }
-
-    /** For how long some fault was in force, in the two leases before an instant. */
-    private long disturbedUs(long instant) {
-        long covered = instant - 2 * LEASE_MS * 1000;
-        long total = hiccups.cpuUs(covered, instant);
-        for (Call fault : faults) {
-            long end = Math.min(fault.latest(), instant);
-            total += Math.max(0, end - Math.max(covered, fault.start()));
-            covered = Math.max(covered, end);
-        }
-        return total;
     }
 
     private void deadline(Call call) {

@@ -1,12 +1,12 @@
 package io.driftwood.torture.fault;
 
-import io.driftwood.torture.check.OutcomeCheck;
+import io.driftwood.torture.check.LeaseCheck;
 import io.driftwood.torture.record.Clock;
 import java.util.List;
 
 /** Faults of a program, which is in the middle of every kind of call when it is struck. */
 final class ProgramFaults {
-    private static final int PAST_LEASE_MS = (int) OutcomeCheck.LEASE_MS + 3_000;
+    private static final int PAST_LEASE_MS = (int) LeaseCheck.LEASE_MS + 3_000;
 
     private ProgramFaults() {}
 

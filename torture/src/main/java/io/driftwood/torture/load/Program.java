@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The main class of a program's process. Its input is an {@link Assignment} and then "stop", for each round. */
@@ -45,19 +46,25 @@ public final class Program {
                 Recorder recorder = new Recorder(Path.of(assignment.recordDirectory()), name, clock);
                 Recorder shared = new Recorder(Path.of(assignment.sharedDirectory()), name, clock)) {
             while (running) {
+                long dialledUs = clock.nowUs();
                 assignment
                         .access()
                         .connect(name, assignment.leaseMs(), () -> running)
-                        .ifPresent(heap -> work(new Session(heap, recorder), status, shared));
+                        .ifPresent(heap -> work(new Session(heap, recorder), status, shared, dialledUs));
             }
         }
     }
 
-    private void work(Session connected, Watcher watcher, Recorder shared) {
+    private void work(Session connected, Watcher watcher, Recorder shared, long dialledUs) {
         try (Session session = connected) {
             Scope held = session.heap.scope(); // until the connection closes
             session.start(() -> session.inScope(_ -> startLoads(session, held, watcher, shared)));
+            Recorder own = session.recorder();
+            Contact contact = new Contact(
+                    session, assignment.sharedRoot().isEmpty() ? List.of(own) : List.of(own, shared), dialledUs);
+            contact.start(watcher);
             while (running && !session.isExpired()) Clock.sleepMs(20);
+            contact.end();
         }
     }
 

@@ -76,6 +76,10 @@ public record History(List<Call> calls) {
                 line.path("note").asText());
     }
 
+    public History with(List<Call> more) {
+        return new History(Stream.concat(calls.stream(), more.stream()).toList());
+    }
+
     public List<Call> of(String load) {
         return calls.stream().filter(call -> call.load().equals(load)).toList();
     }

@@ -28,6 +28,9 @@ public final class Loads {
     /** The read that is sent every millisecond. */
     public static final String PROBE = "probe";
 
+    /** A program's {@code life}, and each {@code contact} of its process with the coordinator. The key is its id. */
+    public static final String LEASE = "lease";
+
     /** The machine's worst hiccup in each tenth of a second. */
     public static final String CONTROL = "control";
 
@@ -37,7 +40,7 @@ public final class Loads {
     /** What torture saw or did between faults, such as {@code calm}, {@code count} and {@code outage}. */
     public static final String WATCH = "watch";
 
-    private static final Set<String> NOT_CALLS = Set.of(CONTROL, FAULT, WATCH);
+    private static final Set<String> NOT_CALLS = Set.of(LEASE, CONTROL, FAULT, WATCH);
 
     private Loads() {}
 

@@ -89,6 +89,12 @@ public final class Recorder implements AutoCloseable {
             return this;
         }
 
+        /** For something that is known to be worth a line only after it has begun. */
+        public Entry since(long startUs) {
+            start = startUs;
+            return this;
+        }
+
         /** A write is announced before it is sent, since its program may not live to say how it ended. */
         public Entry announce() {
             write(Outcome.PENDING, 0, start, 0);

@@ -14,6 +14,8 @@ import static io.driftwood.torture.check.Promise.REFUSAL;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each check must catch a hand-made bad record, and pass the nearest good one. */
@@ -110,6 +112,42 @@ class CheckerTest {
     void anExpiryNeedsASilence() {
         breaks(LEASES, "0-3000 fault pause_program done", "3000-3001 step walk expired");
         passes("0-16000 fault pause_program done", "16000-16001 step walk expired");
+    }
+
+    @Test
+    void aFaultThatSparedTheProgramDoesNotExcuseItsExpiry() {
+        String faults = "0-60000 fault outside_faults done";
+        String life = "0-40000 lease life expired";
+        breaks(LEASES, faults, life, contacts(0, 40_000, 1));
+        breaks(LEASES, faults, life, contacts(0, 30_000, 1));
+        passes(faults, life, contacts(0, 26_000, 1));
+        breaks(LEASES, faults, life, contacts(0, 16_000, 1), contacts(24_000, 32_000, 1));
+        // A silence that it outlived long ago is no excuse, and neither is the time before it joined.
+        breaks(LEASES, faults, life, contacts(20_000, 40_000, 1));
+        breaks(LEASES, faults, "35000-40000 lease life expired");
+        // Nor is another program's silence, nor a change of coordinator.
+        breaks(LEASES, faults, life, contacts(0, 40_000, 1), "0-40000 lease life expired key=other");
+        breaks(LEASES, faults, life, contacts(0, 30_000, 1), contacts(30_200, 40_000, 2));
+    }
+
+    @Test
+    void aDeposedCoordinatorProvesNothing() {
+        passes(
+                "26000-40000 fault split done",
+                "0-40000 lease life expired",
+                contacts(0, 26_000, 1),
+                contacts(33_000, 34_000, 1));
+    }
+
+    @Test
+    void aSilenceWithNoKnownFaultDoesNotExcuseAnExpiry() {
+        breaks(LEASES, "0-40000 lease life expired", contacts(0, 26_000, 1));
+    }
+
+    private static String contacts(int fromMs, int toMs, int term) {
+        return IntStream.iterate(fromMs, ms -> ms <= toMs, ms -> ms + 200)
+                .mapToObj(ms -> ms + "-" + (ms + 40) + " lease contact done result=" + term)
+                .collect(Collectors.joining("\n"));
     }
 
     @Test

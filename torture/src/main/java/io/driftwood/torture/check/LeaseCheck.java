@@ -1,0 +1,90 @@
+package io.driftwood.torture.check;
+
+import io.driftwood.torture.record.Call;
+import io.driftwood.torture.record.Clock;
+import io.driftwood.torture.record.History;
+import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * An expiry needs two independent excuses. Faults must have lasted nearly a lease, which only whoever made them can
+ * say. And they must have struck this program: its own process must have been out of touch with the coordinator.
+ */
+public final class LeaseCheck {
+    /** What torture's programs ask for: longer than a 10 s pause, and short enough for some of them to expire. */
+    public static final long LEASE_MS = 14_000;
+
+    private static final long LEASE_US = LEASE_MS * 1000;
+    private static final long LOOK_BACK_US = 2 * LEASE_US;
+
+    /** A coordinator that has been deposed may still answer, but not for this long. */
+    private static final long TENURE_US = 2 * Clock.SECOND_US;
+
+    /** Twice the time between renewals. */
+    private static final long LAPSE_US = Clock.SECOND_US;
+
+    private LeaseCheck() {}
+
+    public static List<Violation> check(History history) {
+        List<Violation> violations = new ArrayList<>();
+        List<Call> faults = history.of(Loads.FAULT);
+        Hiccups hiccups = new Hiccups(history);
+        for (Call call : history.calls()) {
+            if (call.outcome() != Outcome.EXPIRED) continue;
+            if (disturbedUs(faults, hiccups, call.end()) < LEASE_US - TENURE_US - LAPSE_US)
+                violations.add(new Violation(
+                        Promise.LEASES, "a program expired though no known fault had lasted for its lease", call));
+        }
+        for (List<Call> lines : history.byKey(Loads.LEASE)) {
+            for (Call life : lines) {
+                if (life.outcome() != Outcome.EXPIRED) continue;
+                long silenceUs = longestSilenceUs(life, lines);
+                if (silenceUs >= LEASE_US - LAPSE_US) continue;
+                String what = "a program expired though it was never out of the coordinator's reach for over "
+                        + silenceUs / 1000 + " ms";
+                violations.add(new Violation(Promise.LEASES, what, life));
+            }
+        }
+        return violations;
+    }
+
+    /** For how long some fault was in force, lately. */
+    private static long disturbedUs(List<Call> faults, Hiccups hiccups, long instant) {
+        long covered = instant - LOOK_BACK_US;
+        long total = hiccups.cpuUs(covered, instant);
+        for (Call fault : faults) {
+            long end = Math.min(fault.latest(), instant);
+            total += Math.max(0, end - Math.max(covered, fault.start()));
+            covered = Math.max(covered, end);
+        }
+        return total;
+    }
+
+    /** The longest time, lately, in which nothing proves that the true coordinator could hear the program. */
+    private static long longestSilenceUs(Call life, List<Call> lines) {
+        List<Call> contacts =
+                lines.stream().filter(line -> line.op().equals("contact")).toList();
+        long heard = Math.max(life.start(), life.end() - LOOK_BACK_US);
+        long longest = 0;
+        for (int i = 0; i < contacts.size(); i++) {
+            long instant = contacts.get(i).start();
+            if (instant < heard || !staysInTouch(contacts, i)) continue;
+            longest = Math.max(longest, instant - heard);
+            heard = instant;
+        }
+        return Math.max(longest, life.end() - heard);
+    }
+
+    /** Whether the coordinator of one term went on answering for so long that it can't have been deposed at first. */
+    private static boolean staysInTouch(List<Call> contacts, int first) {
+        for (int i = first + 1; i < contacts.size(); i++) {
+            Call earlier = contacts.get(i - 1);
+            Call later = contacts.get(i);
+            if (later.result() != earlier.result() || later.end() - earlier.start() > LAPSE_US) return false;
+            if (later.start() - contacts.get(first).start() >= TENURE_US) return true;
+        }
+        return false;
+    }
+}

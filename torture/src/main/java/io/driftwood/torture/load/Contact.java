@@ -1,0 +1,54 @@
+package io.driftwood.torture.load;
+
+import io.driftwood.torture.record.Clock;
+import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.Outcome;
+import io.driftwood.torture.record.Recorder;
+import io.driftwood.wire.ClusterStatus;
+import java.util.List;
+
+/**
+ * Writes down when a program's process could reach a coordinator that listed it, and how its life ended. It listens to
+ * the watcher, which has connections of its own, so it does nothing to help the program keep its lease.
+ */
+final class Contact {
+    private static final long PERIOD_MS = 150;
+
+    private final Session session;
+    private final List<Recorder> records;
+    private final int program;
+    private final List<Recorder.Entry> life;
+
+    /** @param dialledUs when it began to connect, since its lease may have begun long before it heard so */
+    Contact(Session session, List<Recorder> records, long dialledUs) {
+        this.session = session;
+        this.records = records;
+        program = session.heap.programId();
+        life = begin("life").stream().map(line -> line.since(dialledUs)).toList();
+    }
+
+    void start(Watcher watcher) {
+        session.start(() -> {
+            for (; session.isRunning(); Clock.sleepMs(PERIOD_MS)) {
+                List<Recorder.Entry> lines = begin("contact");
+                watcher.await(this::lists, PERIOD_MS * 4)
+                        .ifPresent(status -> lines.forEach(
+                                line -> line.done(status.directory().term())));
+            }
+        });
+    }
+
+    void end() {
+        life.forEach(line -> line.end(session.isExpired() ? Outcome.EXPIRED : Outcome.DONE, 0));
+    }
+
+    private boolean lists(ClusterStatus status) {
+        return status.programs().stream().anyMatch(listed -> listed.id() == program);
+    }
+
+    private List<Recorder.Entry> begin(String op) {
+        return records.stream()
+                .map(record -> record.begin(Loads.LEASE, op, Integer.toString(program)))
+                .toList();
+    }
+}
