@@ -232,8 +232,13 @@ for every silent shard, which kept the network slow enough to keep them silent. 
 ## A replacement was taken for growth, and then nothing fitted
 
 Three shards stayed at two copies although a new node had joined for the one that died. Found by the simulator (seed 16910
-at 3a15ab1, the only one of 18,000). Newcomers were placed after two heartbeats, but a node counts as up for four, so the
+at 3a15ab1, and 29322 likewise). Newcomers were placed after two heartbeats, but a node counts as up for four, so the
 coordinator saw four nodes: it made a fourth shard and moved members off two healthy nodes. Programs then filled more than
 three nodes could hold. Placing now waits until every node that counts as up has reported the map that lists the newcomer,
 and one empty node is kept aside for each that is doubtful. With that, the seed runs exactly as before up to the wrong plan,
 which is not made. `OperationsTest` and `PlannerTest` each fail without their half of the fix.
+
+## A program that could not reach one shard stopped all collection
+
+It held a cycle in ROOTS for as long as the cut lasted. Found by torture on separate machines. Its report now takes a
+detour through the coordinator (G10, [outages.md](outages.md)).

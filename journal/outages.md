@@ -20,3 +20,20 @@ The rules are Q1 to Q4 in `docs/collector.md`. Three things changed on the way f
 - **Only silence makes a party absent.** We considered also excluding a party that is heard but makes no progress, as
   in a partial cut. But such a party is nearly always in contact with programs too, so it would break each horizon at
   once, and the return to full cycles would only be delayed.
+
+## A program that is heard, but can't reach a shard
+
+On separate machines one such program held a cycle in ROOTS for 96 s. Its marks for that shard, and its unanswered writes
+there, could not get through, and it was not silent.
+
+| option (weighed on paper) | |
+|---|---|
+| Count the program as absent, or the shard | Each is still talking to the others, which is contact (Q3). Under load no horizon would last one cycle. |
+| Have the program stop all its calls | It turns one unreachable shard into a dead program, for the collector's sake. |
+| Route all its requests through another node | Useful, but then a write to a shard that is out of reach can no longer be refused. |
+| **Send only what the report waits for through the coordinator (G10)** | Cycles stay full, and the argument for safety is untouched. |
+
+A program uses the detour for one shard at a time, at most every 5 ms, so a slow network can't bring everything to the
+coordinator. The simulator's `program-half-cut` demands four full cycles under such a cut. Its first version failed seed 104
+with "garbage outlived three cycles", wrongly: a read of a path was stuck halfway, and held the object that it had come to,
+which the workload's books don't show. In that phase, what that one program reports now counts as live.

@@ -18,6 +18,7 @@ import io.driftwood.wire.Message;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -151,6 +152,53 @@ class ReportTest {
         assertEquals(0, stage.one(Message.LEAVE).number());
         stage.deliver(1, frame(Message.EXPIRED, 0).i32(Stage.PROGRAM));
         assertNull(result(closed));
+    }
+
+    @Test
+    void whatItOwesASilentShardGoesByTheCoordinatorAndNewRequestsDoNot() {
+        Ref far = stage.lend(scope, id(3, 1));
+        stage.down.add(3);
+        var swap = scope.async().swapRef(far, 0, null);
+        Sent stuck = stage.one(Message.WRITE);
+        stage.pass(100);
+        var later = scope.async().setRef(far, 0, a);
+        ask(1, Horizon.NONE, 1, 2, 3);
+        acknowledgeMarks();
+        stage.none(Message.DETOUR);
+        stage.pass(420);
+        List<Sent> carried = detoured();
+        assertEquals(
+                List.of(Message.MARK, Message.WRITE),
+                carried.stream().map(Sent::type).toList());
+        assertEquals(stuck.number(), carried.get(1).number());
+
+        Writer swapped = outcome(Outcome.OK, id(3, 4));
+        stage.deliver(1, back(Message.REPLY).i64(stuck.number()).raw(swapped.array(), 0, swapped.length()));
+        assertEquals(id(3, 4), result(swap).id());
+        stage.deliver(1, back(Message.MARK_ACK).raw(carried.get(0).body(), 0, 16));
+        stage.none(Message.REPORTED);
+        stage.pass(10);
+        stage.deliver(1, back(Message.MARK_ACK).raw(detoured().get(0).body(), 0, 16));
+        stage.one(Message.REPORTED);
+        stage.pass(5000);
+        stage.none(Message.DETOUR);
+        failure(RefusedException.class, later);
+    }
+
+    private List<Sent> detoured() {
+        List<Sent> carried = new ArrayList<>();
+        for (Sent detour : stage.take(Message.DETOUR)) {
+            Reader in = detour.in();
+            Message type = Message.read(in);
+            int shard = in.u16();
+            in.skip(12);
+            carried.add(new Sent(detour.node(), type, shard, in.rest()));
+        }
+        return carried;
+    }
+
+    private static Writer back(Message type) {
+        return frame(Message.DETOUR_BACK, 0).i32(Stage.PROGRAM).code(type).u16(3);
     }
 
     private long horizonAfter(long cycle) {

@@ -132,6 +132,10 @@ public final class Leadership {
         }
     }
 
+    public void sendToProgram(int program, Writer frame) {
+        leases.send(program, frame);
+    }
+
     public void ask(Ask ask) {
         switch (ask.verb()) {
             case STATUS, NODE_STATUS -> ask.answer(recentStatus()::write);

@@ -38,6 +38,7 @@ public final class Node implements Actor {
 
     private final Self self;
     private final Membership membership;
+    private final Detours detours;
     private boolean stopping;
     private boolean closed;
 
@@ -50,6 +51,7 @@ public final class Node implements Actor {
     public Node(NodeSettings settings, Loop loop, Network network, Disk disk, Host host, Witness witness) {
         self = new Self(settings, loop, network, Storage.open(disk, loop, settings.storage()));
         membership = new Membership(self, host, witness);
+        detours = new Detours(self, membership, this::fromProgram);
     }
 
     public void start() {
@@ -84,7 +86,8 @@ public final class Node implements Actor {
     private void fromProgram(Message type, int group, Link from, Reader body) {
         int program = body.i32();
         long key = body.i64();
-        boolean forDirectory = type == Message.RENEW || type == Message.LEAVE || type == Message.REPORTED;
+        boolean forDirectory =
+                type == Message.RENEW || type == Message.LEAVE || type == Message.REPORTED || type == Message.DETOUR;
         if (forDirectory != (group == Refs.DIRECTORY)) throw new MalformedException(type + " is not for that group");
         ProgramKeys keys = self.keys();
         if (keys != null && !keys.isValid(program, key))
@@ -93,6 +96,7 @@ public final class Node implements Actor {
         Shard shard = members == null ? null : members.ledShard(group);
         Leadership leadership = forDirectory ? membership.leadership() : null;
         if (shard != null) shard.fromProgram(type, program, from, body);
+        else if (leadership != null && type == Message.DETOUR) detours.forward(program, body);
         else if (leadership != null) leadership.fromProgram(type, program, from, body);
         else membership.redirect(from, group);
     }
@@ -166,6 +170,8 @@ public final class Node implements Actor {
             case CYCLE -> {
                 if (members != null) members.relay.receive(from, body);
             }
+            case DETOUR_ONWARD -> detours.deliver(body.i32(), from, body);
+            case DETOUR_BACK -> detours.answer(body.i32(), body);
             case SHARD_MARK, SHARD_MARK_ACK, MOVE, MOVE_ACK -> {
                 Shard shard = members == null ? null : members.ledShard(group);
                 if (shard != null) shard.fromNode(type, from, body);

@@ -35,6 +35,7 @@ public final class Simulation {
 
     private final World world;
     private final Scenario scenario;
+    private final Net net;
     private final Ghosts ghosts;
     private final Cluster cluster;
     private final Workload workload;
@@ -53,7 +54,7 @@ public final class Simulation {
     private Simulation(World world, Dice dice, Set<Fault> faults, Detail detail) {
         this.world = world;
         scenario = Scenario.draw(dice.split(), faults);
-        Net net = new Net(world, dice.split(), Weather.fair(scenario.latencyNs()));
+        net = new Net(world, dice.split(), Weather.fair(scenario.latencyNs()));
         ghosts = new Ghosts(world, scenario.tuning().collector());
         cluster = new Cluster(world, net, dice.split(), scenario.tuning(), ghosts, scenario.nodes());
         workload = new Workload(world, net, dice.split(), cluster, ghosts, scenario.habits());
@@ -87,6 +88,7 @@ public final class Simulation {
         heal();
         if (scenario.faults().contains(Fault.CLEAN_OUTAGE)) cleanOutage();
         if (scenario.faults().contains(Fault.LOST_MAJORITY)) loseMajority();
+        if (scenario.faults().contains(Fault.PROGRAM_HALF_CUT)) halfCut();
         collectUnderLoad();
         audit();
         if (world.violation() == null) workload.checkHistories();
@@ -142,6 +144,17 @@ public final class Simulation {
                 world.nowNs() < endNs && world.violation() == null && !cluster.isRepaired();
                 world.runFor(SECOND)) fault.forceWhatIsStuck();
         fault.count();
+        heal();
+    }
+
+    /** G10: nobody is absent, so these are full cycles, and the usual bound holds. */
+    private void halfCut() {
+        if (world.violation() != null || workload.programs().isEmpty()) return;
+        HalfCutWatch watch =
+                new HalfCutWatch(world, net, oracle, nemesis.beginHalfCut().host());
+        cluster.onCycle(watch);
+        await("cycles stop for a program that can't reach a shard", () -> evictTheDead() && watch.hasSeenEnough());
+        cluster.onCycle(_ -> {});
         heal();
     }
 

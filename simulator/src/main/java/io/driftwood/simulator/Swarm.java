@@ -37,6 +37,7 @@ public final class Swarm {
             "failed: ChannelFullException",
             "failed: ExpiredException",
             "failed: HeapFullException",
+            "frames: answered by a detour",
             "freed: by a local collection",
             "freed: in a clean outage",
             "members: went on from a checkpoint");

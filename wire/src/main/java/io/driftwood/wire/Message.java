@@ -75,7 +75,14 @@ public enum Message {
     SHARD_MARK_ACK(Sender.NODE),
     /** A step of a migration, from its source (T4). */
     MOVE(Sender.NODE),
-    MOVE_ACK(Sender.NODE);
+    MOVE_ACK(Sender.NODE),
+
+    /** {@code frame}: a whole READ, WRITE or MARK, for the coordinator to pass to a shard that is silent (G10). */
+    DETOUR(Sender.PROGRAM),
+    /** {@code program:i32 frame}: the same, from the coordinator to the shard's leader. */
+    DETOUR_ONWARD(Sender.NODE),
+    /** {@code program:i32 frame}: the answer, to the coordinator and from there to the program. */
+    DETOUR_BACK(Sender.NODE);
 
     /** A program keeps at most this many WRITE frames unanswered at one shard, and as many READ frames. */
     public static final int MAX_WRITES_IN_FLIGHT = 64;

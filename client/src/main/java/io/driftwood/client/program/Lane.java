@@ -28,6 +28,9 @@ final class Lane {
     private static final int MAX_LINK_BYTES = 2 << 20;
     private static final long GIVE_AWAY_NS = 600 * MS;
 
+    /** Longer than a failover takes. */
+    private static final long DETOUR_NS = 500 * MS;
+
     final int shard;
     final Contact contact;
     final Marks marks;
@@ -188,7 +191,10 @@ final class Lane {
     /** Sends again what this leader has not been sent, or has not answered in a long time. */
     private void resend() {
         Link leader = contact.leader();
-        if (leader == null) return;
+        if (leader != null) resend(leader);
+    }
+
+    private void resend(Link leader) {
         boolean gap = false;
         for (Frame frame : frames) {
             if (frame.earlyReply != null) continue;
@@ -262,6 +268,7 @@ final class Lane {
     }
 
     void heard(Link from) {
+        if (from == program.detour) return; // The shard itself is as silent as before.
         boolean wasSilent = contact.isSilent();
         contact.heard(from, !frames.isEmpty() || marks.areInFlight());
         gaveAway = false;
@@ -304,8 +311,16 @@ final class Lane {
             gaveAway = true;
             for (Request request : takeQueued(Request::canGoAnywhere)) program.dispatcher.dispatch(request);
         }
+        if (contact.silentNs() > DETOUR_NS && holdsUpReport() && program.detour.isFree()) {
+            marks.flush(program.detour);
+            resend(program.detour);
+        }
         if (hasRequests() && program.now() - nextDeadlineNs >= 0) enforceDeadlines();
         return hasRequests() || !marks.isEmpty() || contact.needsWatching();
+    }
+
+    private boolean holdsUpReport() {
+        return !marks.isEmpty() || frames.stream().anyMatch(frame -> frame.inReport);
     }
 
     /** R6: reads and unsent writes are refused; sent writes are unknown, and stay. */

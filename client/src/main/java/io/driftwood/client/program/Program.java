@@ -41,6 +41,7 @@ public final class Program implements Actor {
     final Dispatcher dispatcher;
     final Placement placement;
     final Report report;
+    final Detour detour;
     final Notices notices;
     final Channels channels;
     final Atlas atlas;
@@ -64,6 +65,7 @@ public final class Program implements Actor {
         dispatcher = new Dispatcher(this);
         placement = new Placement(this);
         report = new Report(this);
+        detour = new Detour(this);
         notices = new Notices(this);
         channels = new Channels(this);
         atlas = new Atlas(this, network, seeds, onMap);
@@ -196,9 +198,18 @@ public final class Program implements Actor {
             case ROOTS -> {
                 if (id() != 0 && ended == null) report.asked(from, in);
             }
+            case DETOUR_BACK -> {
+                if (in.i32() == id()) byDetour(Message.read(in), lanes.find(in.u16()), in);
+            }
             case ANSWER -> questions.answered(in);
             default -> throw new MalformedException("the directory does not send " + type + " to a program");
         }
+    }
+
+    /** A redirect is left to the coordinator, which finds the leader by itself. */
+    private void byDetour(Message type, @Nullable Lane lane, Reader in) {
+        boolean isAnswer = type == Message.REPLY || type == Message.MARK_ACK;
+        if (isAnswer && lane != null && ended == null) fromShard(type, lane, detour, in);
     }
 
     private void fromShard(Message type, Lane lane, Link from, Reader in) {
@@ -262,7 +273,11 @@ public final class Program implements Actor {
 
     /** Starts a frame in the one buffer, so it must be sent before the next is begun. */
     Writer begin(Message type, int group) {
-        out.begin(type, group);
-        return type.sender() == Message.Sender.PROGRAM ? out.i32(lease.id()).i64(lease.key()) : out;
+        return begin(out, type, group);
+    }
+
+    Writer begin(Writer frame, Message type, int group) {
+        frame.begin(type, group);
+        return type.sender() == Message.Sender.PROGRAM ? frame.i32(lease.id()).i64(lease.key()) : frame;
     }
 }

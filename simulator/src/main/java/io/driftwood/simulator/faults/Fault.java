@@ -47,7 +47,9 @@ public enum Fault {
     /** After the storm: one shard or one program is wholly absent, and new garbage must go on being reclaimed. */
     CLEAN_OUTAGE,
     /** After the storm: a node is gone for good while others restart, and an operator forces its groups on. */
-    LOST_MAJORITY;
+    LOST_MAJORITY,
+    /** A program reaches the directory but not some shards. After the storm, full cycles must go on in spite of it. */
+    PROGRAM_HALF_CUT;
 
     /** As on the command line, such as {@code power-cut}. */
     public String word() {

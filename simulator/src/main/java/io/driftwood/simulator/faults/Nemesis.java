@@ -115,8 +115,9 @@ public final class Nemesis {
     }
 
     private void watch(Frame frame) {
-        if (!raging) return;
         Message type = frame.type();
+        if (type == Message.DETOUR_BACK) world.count("frames: answered by a detour");
+        if (!raging) return;
         boolean isOfCycle = type == Message.CYCLE || type == Message.ROOTS || type == Message.SHARD_MARK;
         if (isOfCycle && wounds.size() < MAX_WOUNDS && dice.chance(stallPercent))
             network.stall(dice.spread(3 * MS, 100 * MS));
@@ -176,7 +177,8 @@ public final class Nemesis {
             case GONE -> machines.destroy(victim);
             case JOIN -> machines.join();
             case DRAIN -> machines.drain(victim, durationNs + SECOND);
-            case PROGRAM_PAUSE, PROGRAM_CUT, PROGRAM_DEATH, PROGRAM_CLOSE, ZOMBIE -> strikeProgram(fault, durationNs);
+            case PROGRAM_PAUSE, PROGRAM_CUT, PROGRAM_DEATH, PROGRAM_CLOSE, ZOMBIE, PROGRAM_HALF_CUT ->
+                strikeProgram(fault, durationNs);
             case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY -> false;
         };
     }
@@ -200,6 +202,7 @@ public final class Nemesis {
         switch (fault) {
             case PROGRAM_PAUSE -> machines.pause(program.toString(), program.process(), durationNs);
             case PROGRAM_CUT -> network.isolate(program, durationNs);
+            case PROGRAM_HALF_CUT -> network.hideFromShards(program, durationNs + SECOND);
             case PROGRAM_DEATH -> program.die(dice.chance(50));
             case PROGRAM_CLOSE -> program.close();
             default -> {
@@ -224,6 +227,13 @@ public final class Nemesis {
 
     public LostMajority lostMajority() {
         return new LostMajority(world, dice, cluster, console);
+    }
+
+    /** Until {@link #heal}. */
+    public Program beginHalfCut() {
+        Program program = dice.pick(workload.programs());
+        network.hideFromShards(program, 3600 * SECOND);
+        return program;
     }
 
     /** Either may be 0. */

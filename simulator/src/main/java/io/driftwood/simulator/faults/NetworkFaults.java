@@ -118,6 +118,19 @@ final class NetworkFaults {
         wounds.add(program + " is cut off from the directory", durationNs, net.drop(frames));
     }
 
+    /** One way or both. Every other party still reaches those shards. */
+    void hideFromShards(Program program, long durationNs) {
+        Host host = program.host();
+        int[] open = cluster.openShards();
+        int only = open.length == 0 || dice.chance(25) ? 0 : dice.oneOf(open);
+        int ways = dice.oneOf(1, 2, 3, 3);
+        Predicate<Frame> frames = frame -> frame.group() != Refs.DIRECTORY
+                && (only == 0 || frame.group() == only)
+                && ((frame.from() == host && ways != 2) || (frame.to() == host && ways != 1));
+        String how = ways == 1 ? " cannot send to " : ways == 2 ? " cannot hear " : " is cut off from ";
+        wounds.add(program + how + (only == 0 ? "any shard" : "shard " + only), durationNs, net.drop(frames));
+    }
+
     void silenceGroup(int group, long durationNs) {
         wounds.add("group " + group + " hears nothing", durationNs, net.drop(frame -> frame.group() == group));
     }
