@@ -242,3 +242,10 @@ which is not made. `OperationsTest` and `PlannerTest` each fail without their ha
 
 It held a cycle in ROOTS for as long as the cut lasted. Found by torture on separate machines. Its report now takes a
 detour through the coordinator (G10, [outages.md](outages.md)).
+
+## After "unknown", typed calls and collections gave the wrong outcome
+
+Found by reading the documents against the code. They let the inner batch's exception through, so `outcome()` was that
+batch's: `put` said that it had replaced nothing, `add` gave no index, and a lost race came as a conflict. Worse, a graph
+was "done" with its links unmade, and `commitAll` and `setAll` with only one batch known. Each now gives its own result or
+a refusal (`LateOutcomesTest`).

@@ -27,7 +27,7 @@ public final class AsyncScope {
     private final Owner owner;
     private final Engine engine;
     private final Program program;
-    private final long timeoutNs;
+    final long timeoutNs;
 
     AsyncScope(Owner owner, long timeoutNs) {
         this.owner = owner;

@@ -1,6 +1,7 @@
 package io.driftwood.client;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * A write was sent and had no answer by its deadline (R6). Do not repeat it: the library goes on resolving it, and it
@@ -24,5 +25,10 @@ public final class OutcomeUnknownException extends DriftwoodException {
     /** The same, with the type of the call's result. */
     public <T> CompletableFuture<T> outcome(Class<T> type) {
         return outcome.thenApply(type::cast);
+    }
+
+    /** For a call that is built on another, and has a result of its own: the same doubt, with the outcome converted. */
+    public OutcomeUnknownException map(Function<Object, ?> convert) {
+        return new OutcomeUnknownException(String.valueOf(getMessage()), outcome.thenApply(convert));
     }
 }

@@ -240,6 +240,11 @@ public final class Scope implements AutoCloseable {
         return engine.await(blocking().redeem(ticket));
     }
 
+    /** How long each of its calls may take. */
+    public Duration deadline() {
+        return Duration.ofNanos(async.timeoutNs);
+    }
+
     public boolean isOpen() {
         return !owner.isClosed();
     }

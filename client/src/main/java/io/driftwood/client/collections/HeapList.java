@@ -5,7 +5,9 @@ import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Fetch;
@@ -80,7 +82,7 @@ public final class HeapList<T> implements AutoCloseable {
             throw new BadArgumentException("a list cannot have " + size + " elements in pages of " + pageSize);
         try (Scope scope = heap.scope()) {
             Draft header = Draft.of(Parts.LIST, FAN_OUT, 0, 0).longs(pageSize, size, size / pageSize);
-            return open(heap, type, scope.allocate(header));
+            return open(heap, type, Parts.make(scope, header));
         }
     }
 
@@ -139,7 +141,7 @@ public final class HeapList<T> implements AutoCloseable {
         }
     }
 
-    /** Sets elements from an index on, in one atomic batch for each page. */
+    /** Sets elements from an index on, in one atomic batch for each page. If it fails, earlier pages may have been set. */
     public void setAll(long from, List<Handle<T>> elements) {
         if (elements.isEmpty()) return;
         checkIndex(from + elements.size() - 1);
@@ -150,14 +152,26 @@ public final class HeapList<T> implements AutoCloseable {
                 for (int at = offset(from + done); at < pageSize && done < elements.size(); at++) {
                     batch.setRef(page, at, elements.get(done++).ref());
                 }
-                batch.commit();
+                commitPage(batch, done == elements.size());
             }
+        }
+    }
+
+    private static void commitPage(Batch batch, boolean last) {
+        try {
+            batch.commit();
+        } catch (OutcomeUnknownException e) {
+            if (last) throw e;
+            throw e.map(done -> {
+                throw new RefusedException("a page was set too late, and those after it were not");
+            });
         }
     }
 
     /** Appends an element and returns its index. Appends contend for the last page: to load a long list, size it first. */
     public long add(Handle<T> element) {
         try (Scope scope = heap.scope()) {
+            long deadlineNs = Parts.deadlineNs(scope);
             int hint = (int) scope.getLong(header, FULL_PAGES);
             for (End end = end(scope, hint); end.page < MAX_PAGES; end = end(scope, end.page)) {
                 // Only a hint, and true whenever it lands, so nobody waits for it.
@@ -165,7 +179,11 @@ public final class HeapList<T> implements AutoCloseable {
                     var unused = scope.async().compareAndSetLong(header, FULL_PAGES, hint, end.page);
                 }
                 hint = end.page;
-                if (append(scope, end, element)) return (long) end.page * pageSize + end.used;
+                try {
+                    return append(scope, end, element);
+                } catch (ConflictException lostTheRace) {
+                    Parts.mayTryAgain(deadlineNs);
+                }
             }
             throw new BadArgumentException("the list is full, at " + (long) MAX_PAGES * pageSize + " elements");
         }
@@ -216,18 +234,13 @@ public final class HeapList<T> implements AutoCloseable {
         kept.close();
     }
 
-    private boolean append(Scope scope, End end, Handle<T> element) {
+    private long append(Scope scope, End end, Handle<T> element) {
         Ref page = makePage(end.page);
-        try {
-            scope.batch()
-                    .expectLong(page, USED, end.used)
-                    .setRef(page, (int) end.used, element.ref())
-                    .setLong(page, USED, end.used + 1)
-                    .commit();
-            return true;
-        } catch (ConflictException lostTheRace) {
-            return false;
-        }
+        Batch write = scope.batch()
+                .expectLong(page, USED, end.used)
+                .setRef(page, (int) end.used, element.ref())
+                .setLong(page, USED, end.used + 1);
+        return Parts.decide(write, (long) end.page * pageSize + end.used);
     }
 
     private End end(Scope scope, int fromPage) {

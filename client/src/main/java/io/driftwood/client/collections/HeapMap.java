@@ -5,6 +5,7 @@ import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Path;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
@@ -87,9 +88,11 @@ public final class HeapMap<T> implements AutoCloseable {
     /** An empty map. Store its {@link #ref} somewhere, or it is garbage once it is closed. */
     public static <T> HeapMap<T> create(Driftwood heap, Class<T> type) {
         try (Scope scope = heap.scope()) {
-            Ref bucket = scope.allocate(Draft.of(Parts.MAP_BUCKET, 1, 1, 0));
+            Ref bucket = Parts.make(scope, Draft.of(Parts.MAP_BUCKET, 1, 1, 0));
             return open(
-                    heap, type, scope.allocate(Draft.of(Parts.MAP).refs(bucket).longs(bucket.id())));
+                    heap,
+                    type,
+                    Parts.make(scope, Draft.of(Parts.MAP).refs(bucket).longs(bucket.id())));
         }
     }
 
@@ -107,7 +110,7 @@ public final class HeapMap<T> implements AutoCloseable {
     public @Nullable Handle<T> get(TypedScope scope, String key) {
         byte[] bytes = bytes(key);
         // A scope of its own, or the caller's would hold on to every value in the bucket.
-        try (Scope own = heap.scope()) {
+        try (Scope own = heap.scope(scope.raw().deadline())) {
             View bucket = leaf(own, hash(bytes)).bucket;
             int place = find(bucket, bytes);
             return place < 0 ? null : keep(scope, value(bucket, place));
@@ -132,8 +135,12 @@ public final class HeapMap<T> implements AutoCloseable {
     public boolean compareAndSet(
             TypedScope scope, String key, @Nullable Handle<T> expected, @Nullable Handle<T> value) {
         Ref wanted = Handle.refOf(expected);
-        Handle<T> found = update(scope, key, old -> Objects.equals(old, wanted) ? Handle.refOf(value) : old);
-        return Objects.equals(found, expected);
+        try {
+            Handle<T> found = update(scope, key, old -> Objects.equals(old, wanted) ? Handle.refOf(value) : old);
+            return Objects.equals(found, expected);
+        } catch (OutcomeUnknownException e) {
+            throw e.map(found -> true); // It writes only if it matched.
+        }
     }
 
     /**
@@ -164,8 +171,8 @@ public final class HeapMap<T> implements AutoCloseable {
     private @Nullable Handle<T> update(TypedScope scope, String key, UnaryOperator<@Nullable Ref> change) {
         byte[] bytes = bytes(key);
         long hash = hash(bytes);
-        while (true) {
-            try (Scope own = heap.scope()) {
+        for (long deadlineNs = Parts.deadlineNs(scope.raw()); ; Parts.mayTryAgain(deadlineNs)) {
+            try (Scope own = heap.scope(scope.raw().deadline())) {
                 Leaf leaf = leaf(own, hash);
                 View bucket = leaf.bucket;
                 int place = find(bucket, bytes);
@@ -179,14 +186,13 @@ public final class HeapMap<T> implements AutoCloseable {
                     continue;
                 }
                 Ref ref = bucket.ref();
-                own.batch()
+                Batch write = own.batch()
                         .expectLong(ref, VERSION, version)
                         .setLong(ref, VERSION, version + 1)
                         .grow(ref, place + 2, 1, place + 1)
                         .setRef(ref, place + 1, next)
-                        .setBytes(ref, place, next == null ? new byte[0] : bytes)
-                        .commit();
-                return keep(scope, old);
+                        .setBytes(ref, place, next == null ? new byte[0] : bytes);
+                return Parts.decide(write, keep(scope, old));
             } catch (ConflictException lostTheRace) {
                 // Someone else has made progress. Look again.
             }

@@ -1,14 +1,21 @@
 package io.driftwood.client.collections;
 
+import io.driftwood.client.Batch;
+import io.driftwood.client.ConflictException;
+import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Node;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
+import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.WrongTypeException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The types of the objects that collections are made of, and where those go. */
 final class Parts {
@@ -36,6 +43,42 @@ final class Parts {
         } catch (OutcomeUnknownException e) {
             throw new RefusedException("the collection could not make room: " + e.getMessage());
         }
+    }
+
+    /** Makes a part of a new collection. If that is not answered, nobody will ever know of it. */
+    static Ref make(Scope scope, Draft part) {
+        try {
+            return scope.allocate(part);
+        } catch (OutcomeUnknownException e) {
+            throw new RefusedException("the collection could not be made: " + e.getMessage());
+        }
+    }
+
+    /** Commits the batch that decides a call. Should it lose its race after the caller has been told "unknown", the call is refused. */
+    static <R extends @Nullable Object> R decide(Batch batch, R result) {
+        try {
+            batch.commit();
+            return result;
+        } catch (OutcomeUnknownException e) {
+            CompletableFuture<R> outcome = e.outcome()
+                    .thenApply(done -> result)
+                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                            failure.getCause() instanceof ConflictException ? lostRace() : failure));
+            throw new OutcomeUnknownException(String.valueOf(e.getMessage()), outcome);
+        }
+    }
+
+    /** When a call that begins now must stop trying again. */
+    static long deadlineNs(Scope scope) {
+        return System.nanoTime() + scope.deadline().toNanos();
+    }
+
+    static void mayTryAgain(long deadlineNs) {
+        if (System.nanoTime() - deadlineNs >= 0) throw lostRace();
+    }
+
+    private static RefusedException lostRace() {
+        return new RefusedException("other writers to this part of the collection came first until the deadline");
     }
 
     /** Successive turns go round the nodes, and round the shards of each. */

@@ -1,8 +1,10 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -15,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>It takes two rounds, of one batch for each shard: the first allocates, and the second fills in the links between
  * shards. That is not atomic, and need not be, since nobody else can reach the objects until you publish one. If it
- * fails, whatever was made is garbage.
+ * fails, whatever was made is garbage, so it is refused rather than left unknown.
  */
 public final class Graph {
     private final Schema schema;
@@ -63,7 +65,19 @@ public final class Graph {
 
     public CompletableFuture<Void> commitAsync() {
         if (undefined > 0) throw new BadArgumentException(undefined + " objects were declared and never defined");
-        return TypedBatch.commitAll(List.copyOf(allocations.values())).thenCompose(allocated -> link());
+        return TypedBatch.commitAll(List.copyOf(allocations.values()))
+                .thenCompose(allocated -> link())
+                .exceptionallyCompose(Graph::giveUp);
+    }
+
+    /** The outcome of one round is not the graph's: its links might never be made. */
+    private static CompletableFuture<Void> giveUp(Throwable failure) {
+        boolean unknown = failure.getCause() instanceof OutcomeUnknownException;
+        return CompletableFuture.failedFuture(
+                unknown
+                        ? new RefusedException("the graph was not finished: "
+                                + failure.getCause().getMessage())
+                        : failure);
     }
 
     private CompletableFuture<Void> link() {

@@ -2,6 +2,8 @@ package io.driftwood.client.typed;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import java.util.LinkedHashSet;
@@ -62,6 +64,9 @@ public final class Schema {
         }
         try (Scope scope = heap.scope()) {
             return new Schema(heap, declared, Registry.declare(scope, declared));
+        } catch (OutcomeUnknownException e) {
+            // Declaring twice does no harm, and that write's outcome is no schema.
+            throw new RefusedException("the types could not be declared: " + e.getMessage());
         }
     }
 

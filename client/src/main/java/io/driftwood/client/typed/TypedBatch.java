@@ -1,6 +1,7 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.Batch;
+import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Result;
 import io.driftwood.client.typed.Kind.Row;
@@ -97,11 +98,25 @@ public final class TypedBatch {
         return batch.commitAsync();
     }
 
-    /** Sends some batches at once. Each is atomic by itself: if one fails, others may be done. */
+    /** Sends some batches at once. Each is atomic by itself: if one fails, others may be done. An unknown outcome is that of them all. */
     public static CompletableFuture<Void> commitAll(List<TypedBatch> batches) {
         if (batches.size() == 1) return batches.get(0).commitAsync();
         CompletableFuture<?>[] commits = new CompletableFuture<?>[batches.size()];
         for (int i = 0; i < commits.length; i++) commits[i] = batches.get(i).commitAsync();
-        return CompletableFuture.allOf(commits);
+        return CompletableFuture.allOf(commits).exceptionallyCompose(failure -> failed(commits, failure));
+    }
+
+    /** Every commit has ended. While any is in doubt, so is the whole. */
+    private static CompletableFuture<Void> failed(CompletableFuture<?>[] commits, Throwable failure) {
+        CompletableFuture<?>[] outcomes = commits.clone();
+        String doubt = null;
+        for (int i = 0; i < commits.length; i++) {
+            if (commits[i].handle((value, thrown) -> thrown).join() instanceof OutcomeUnknownException unknown) {
+                outcomes[i] = unknown.outcome();
+                doubt = unknown.getMessage();
+            }
+        }
+        return CompletableFuture.failedFuture(
+                doubt == null ? failure : new OutcomeUnknownException(doubt, CompletableFuture.allOf(outcomes)));
     }
 }

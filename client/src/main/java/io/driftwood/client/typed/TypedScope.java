@@ -1,5 +1,7 @@
 package io.driftwood.client.typed;
 
+import io.driftwood.client.Message;
+import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Result;
@@ -34,7 +36,11 @@ public final class TypedScope implements AutoCloseable {
     }
 
     public <T extends Record> Handle<T> allocate(Place place, Class<T> type, T value) {
-        return Handle.of(type, scope.allocate(place, schema.encode(value)));
+        try {
+            return Handle.of(type, scope.allocate(place, schema.encode(value)));
+        } catch (OutcomeUnknownException e) {
+            throw e.map(made -> Handle.of(type, (Ref) made));
+        }
     }
 
     /** The object as it is now. */
@@ -60,22 +66,24 @@ public final class TypedScope implements AutoCloseable {
         batch().set(object, field, value).commit();
     }
 
-    /**
-     * Sets a field if it holds what is expected, and says whether it did. To learn that after an unknown outcome, use a
-     * {@link #batch}, whose result has its value once the outcome is known.
-     */
+    /** Sets a field if it holds what is expected, and says whether it did. */
     public <T, V> boolean compareAndSet(Handle<T> object, Field<T, V> field, @Nullable V expected, @Nullable V value) {
         TypedBatch batch = batch();
-        Result<Boolean> matched = batch.compareAndSet(object, field, expected, value);
-        batch.commit();
-        return matched.get();
+        return commit(batch, batch.compareAndSet(object, field, expected, value));
     }
 
     public <T> long getAndAdd(Handle<T> object, Field<T, Long> field, long delta) {
         TypedBatch batch = batch();
-        Result<Long> old = batch.getAndAdd(object, field, delta);
-        batch.commit();
-        return old.get();
+        return commit(batch, batch.getAndAdd(object, field, delta));
+    }
+
+    private static <R> R commit(TypedBatch batch, Result<R> result) {
+        try {
+            batch.commit();
+            return result.get();
+        } catch (OutcomeUnknownException e) {
+            throw e.map(done -> result.get());
+        }
     }
 
     public TypedBatch batch() {
@@ -115,7 +123,15 @@ public final class TypedScope implements AutoCloseable {
 
     /** Takes the next message, or gives nothing if none comes in time. A sealed interface makes a good type. */
     public <T> Optional<T> receive(Ref channel, Class<T> type, Duration timeout) throws InterruptedException {
-        return scope.receive(channel, timeout).map(message -> schema.decode(message.view(), type));
+        try {
+            return decode(scope.receive(channel, timeout), type);
+        } catch (OutcomeUnknownException e) {
+            throw e.map(taken -> decode((Optional<?>) taken, type));
+        }
+    }
+
+    private <T> Optional<T> decode(Optional<?> taken, Class<T> type) {
+        return taken.map(message -> schema.decode(((Message) message).view(), type));
     }
 
     @Override

@@ -96,7 +96,7 @@ public final class Desk {
     }
 
     private Memo.@Nullable Command next() throws InterruptedException {
-        return Post.receive(schema, scope, commands, Memo.Command.class, POLL);
+        return Post.receive(scope, commands, Memo.Command.class, POLL);
     }
 
     private byte[] obey(Memo.Command command) throws InterruptedException {

@@ -215,7 +215,7 @@ public final class Fleet implements AutoCloseable {
 
     private Memo.Report next(Duration patience) throws InterruptedException {
         for (long beganNs = System.nanoTime(); !isPast(beganNs, patience); ) {
-            switch (Post.receive(schema, scope, reports, Memo.Report.class, POLL)) {
+            switch (Post.receive(scope, reports, Memo.Report.class, POLL)) {
                 case null -> observer.waiting();
                 case Memo.Trouble(String what, boolean fatal)
                 when fatal -> throw new DriftwoodException("a planner has given up: " + what);

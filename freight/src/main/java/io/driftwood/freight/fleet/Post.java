@@ -1,6 +1,5 @@
 package io.driftwood.freight.fleet;
 
-import io.driftwood.client.Message;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
@@ -22,16 +21,15 @@ final class Post {
     }
 
     /** Null if nothing came in time, or the channel is out of reach. */
-    static <T extends Memo> @Nullable T receive(
-            Schema schema, TypedScope scope, Ref channel, Class<T> type, Duration timeout) throws InterruptedException {
+    static <T extends Memo> @Nullable T receive(TypedScope scope, Ref channel, Class<T> type, Duration timeout)
+            throws InterruptedException {
         try {
             return scope.receive(channel, type, timeout).orElse(null);
         } catch (RefusedException e) {
             return null;
         } catch (OutcomeUnknownException e) {
             Optional<?> late = Patience.outcome(e).flatMap(outcome -> (Optional<?>) outcome);
-            return late.map(message -> schema.decode(((Message) message).view(), type))
-                    .orElse(null);
+            return late.map(type::cast).orElse(null);
         }
     }
 }
