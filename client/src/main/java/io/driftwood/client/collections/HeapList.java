@@ -240,7 +240,9 @@ public final class HeapList<T> implements AutoCloseable {
                 .expectLong(page, USED, end.used)
                 .setRef(page, (int) end.used, element.ref())
                 .setLong(page, USED, end.used + 1);
-        return Parts.decide(write, (long) end.page * pageSize + end.used);
+        long index = (long) end.page * pageSize + end.used;
+        Parts.decide(write, index);
+        return index;
     }
 
     private End end(Scope scope, int fromPage) {

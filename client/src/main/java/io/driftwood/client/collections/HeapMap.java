@@ -192,7 +192,9 @@ public final class HeapMap<T> implements AutoCloseable {
                         .grow(ref, place + 2, 1, place + 1)
                         .setRef(ref, place + 1, next)
                         .setBytes(ref, place, next == null ? new byte[0] : bytes);
-                return Parts.decide(write, keep(scope, old));
+                Handle<T> replaced = keep(scope, old);
+                Parts.decide(write, replaced);
+                return replaced;
             } catch (ConflictException lostTheRace) {
                 // Someone else has made progress. Look again.
             }

@@ -55,12 +55,11 @@ final class Parts {
     }
 
     /** Commits the batch that decides a call. Should it lose its race after the caller has been told "unknown", the call is refused. */
-    static <R extends @Nullable Object> R decide(Batch batch, R result) {
+    static void decide(Batch batch, @Nullable Object result) {
         try {
             batch.commit();
-            return result;
         } catch (OutcomeUnknownException e) {
-            CompletableFuture<R> outcome = e.outcome()
+            CompletableFuture<?> outcome = e.outcome()
                     .thenApply(done -> result)
                     .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                             failure.getCause() instanceof ConflictException ? lostRace() : failure));

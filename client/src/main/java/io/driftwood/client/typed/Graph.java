@@ -72,12 +72,10 @@ public final class Graph {
 
     /** The outcome of one round is not the graph's: its links might never be made. */
     private static CompletableFuture<Void> giveUp(Throwable failure) {
-        boolean unknown = failure.getCause() instanceof OutcomeUnknownException;
+        if (!(failure.getCause() instanceof OutcomeUnknownException unknown))
+            return CompletableFuture.failedFuture(failure);
         return CompletableFuture.failedFuture(
-                unknown
-                        ? new RefusedException("the graph was not finished: "
-                                + failure.getCause().getMessage())
-                        : failure);
+                new RefusedException("the graph was not finished: " + unknown.getMessage()));
     }
 
     private CompletableFuture<Void> link() {
