@@ -21,6 +21,7 @@ import picocli.CommandLine.Option;
         description = "A replicated object heap that spans machines and collects its own garbage.",
         synopsisSubcommandLabel = "COMMAND",
         footer = {
+            "  run       Runs a program from its source: run FILE.java [ARGUMENT...]",
             "In a checkout, also:",
             "  test      Runs every check and test. Options go to Maven.",
             "  release   Makes the release archive and the client's jars, in dist/."
@@ -34,7 +35,6 @@ import picocli.CommandLine.Option;
             StatusCommand.class,
             GetCommand.class,
             WhyCommand.class,
-            SimulateCommand.class,
             OperatorCommands.Programs.class,
             OperatorCommands.Collect.class,
             OperatorCommands.Drain.class,
@@ -42,6 +42,7 @@ import picocli.CommandLine.Option;
             OperatorCommands.Forget.class,
             OperatorCommands.Evict.class,
             OperatorCommands.Recover.class,
+            SimulateCommand.class,
             TortureCommand.class,
         })
 public final class Main {
