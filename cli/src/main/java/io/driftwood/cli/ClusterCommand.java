@@ -29,7 +29,10 @@ final class ClusterCommand {
         @Option(names = "--nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
         private int nodes = 3;
 
-        @Option(names = "--port", description = "The first port. Each node takes two. Default: ${DEFAULT-VALUE}.")
+        @Option(
+                names = "--port",
+                paramLabel = "PORT",
+                description = "The first port. Each node takes two. Default: ${DEFAULT-VALUE}.")
         private int port = ClusterPlan.DEFAULT_PORT;
 
         @Option(

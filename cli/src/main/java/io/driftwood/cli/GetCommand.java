@@ -4,12 +4,12 @@ import io.driftwood.cli.admin.ClusterOptions;
 import io.driftwood.cli.admin.CommandException;
 import io.driftwood.cli.admin.ObjectText;
 import io.driftwood.cli.admin.Table;
+import io.driftwood.cli.admin.Types;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.wire.Refs;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +36,7 @@ final class GetCommand implements Runnable {
     }
 
     private void asProgram(Consumer<Scope> work) {
-        Duration brief = Duration.ofSeconds(10);
-        try (Driftwood heap = Driftwood.connect(
-                        cluster.options().name("driftwood get").lease(brief).connectTimeout(brief));
+        try (Driftwood heap = cluster.visit();
                 Scope scope = heap.scope()) {
             work.accept(scope);
         }
@@ -65,7 +63,7 @@ final class GetCommand implements Runnable {
 
     private void show(long ref) {
         try (Operator operator = Operator.connect(cluster.options())) {
-            System.out.print(ObjectText.of(operator, ref));
+            System.out.print(ObjectText.of(operator, new Types(cluster), ref));
         }
     }
 }

@@ -7,6 +7,7 @@ import io.driftwood.cli.admin.Units;
 import io.driftwood.client.Operator;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Verb;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -175,6 +176,9 @@ final class OperatorCommands {
 
         @Override
         void ask(Operator operator) {
+            if (shard != Refs.DIRECTORY && operator.status().coordinator() == 0)
+                throw new CommandException(
+                        "the directory has no leader. Bring it back first, or see `driftwood recover 0`");
             print(operator, shard + (force ? " force" : ""));
         }
     }

@@ -1,6 +1,7 @@
 package io.driftwood.cli;
 
 import io.driftwood.cli.admin.ClusterOptions;
+import io.driftwood.cli.admin.Types;
 import io.driftwood.cli.admin.Why;
 import io.driftwood.client.Operator;
 import io.driftwood.wire.ClusterStatus;
@@ -25,25 +26,23 @@ final class WhyCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         long ref = Refs.parse(text);
         try (Operator operator = Operator.connect(cluster.options().deadline(PATIENCE))) {
-            System.out.println(new Why(operator, afterFreshReports(operator)).explain(ref));
+            System.out.println(new Why(operator, afterFreshReports(operator), new Types(cluster)).explain(ref));
             return 0;
         }
     }
 
     /** Shards learn what programs hold only from their reports, so a cycle is run first. */
     private static ClusterStatus afterFreshReports(Operator operator) throws InterruptedException {
-        long before = operator.status().cycle().cycle();
-        operator.collect();
+        ClusterStatus status = operator.status();
+        long before = status.cycle().cycle();
+        if (status.coordinator() != 0) operator.collect();
         long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
-        while (true) {
-            ClusterStatus status = operator.status();
-            if (status.lastFullCycle() > before) return status;
-            if (System.nanoTime() - deadlineNs > 0) {
-                System.out.println(
-                        "No cycle is completing, so what programs hold may be missed. See `driftwood status`.");
-                return status;
-            }
+        while (status.coordinator() != 0 && System.nanoTime() - deadlineNs < 0) {
             Thread.sleep(100);
+            status = operator.status();
+            if (status.lastFullCycle() > before) return status;
         }
+        System.out.println("No cycle is completing, so what programs hold may be missed. See `driftwood status`.");
+        return status;
     }
 }

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Runs {@code driftwood} as a user would: in a process of its own, with arguments that are split at spaces. */
 record Commands(Path workingDirectory) {
@@ -21,6 +22,15 @@ record Commands(Path workingDirectory) {
         Ended ended = run(line, pieces);
         assertEquals(0, ended.code(), ended.output());
         return ended.output();
+    }
+
+    /** For a command that is turned down until the cluster is ready for it. */
+    void eventuallySucceeds(String line, String... pieces) {
+        long deadlineNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
+        Ended ended = run(line);
+        while (ended.code() != 0 && System.nanoTime() - deadlineNs < 0) ended = run(line);
+        assertEquals(0, ended.code(), ended.output());
+        for (String piece : pieces) assertTrue(ended.output().contains(piece), ended.output());
     }
 
     /** Expects a failure that is explained without a stack trace. */

@@ -16,6 +16,9 @@ import io.driftwood.client.Options;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.TypedScope;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.Credentials;
@@ -32,6 +35,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -107,6 +111,36 @@ class CommandsTest {
         driftwood.succeeds("why " + leaf, "the named root \"orders\"", middle);
     }
 
+    record Berth(
+            String name,
+            double depth,
+            boolean tidal,
+            long cranes,
+            @Nullable Ref other,
+            @Nullable Handle<Berth> next) {}
+
+    @Test
+    void getAndWhyUseTheNamesThatAProgramDeclared() {
+        String last;
+        try (Driftwood heap = Driftwood.connect(cluster.options());
+                TypedScope scope = Schema.declare(heap, Berth.class).scope()) {
+            Handle<Berth> far = scope.allocate(Place.onNode(2), Berth.class, new Berth("far", 0, false, 0, null, null));
+            scope.setRoot(
+                    "berth", scope.allocate(Place.onNode(1), Berth.class, new Berth("near", 14.5, true, 7, null, far)));
+            last = text(far.ref());
+        }
+        driftwood.succeeds(
+                "get berth",
+                "CommandsTest$Berth",
+                "name    \"near\"",
+                "depth   14.5",
+                "tidal   true",
+                "cranes  7",
+                "other   null",
+                "next    " + last);
+        driftwood.succeeds("why " + last, "CommandsTest$Berth, whose field next is");
+    }
+
     @Test
     void whyNamesTicketsChannelsAndGarbage() {
         String ticketed;
@@ -127,6 +161,8 @@ class CommandsTest {
         driftwood.succeeds("why " + ticketed, "a ticket");
         driftwood.succeeds("why " + sent, "\"inbox\"", "a channel");
         driftwood.succeeds("why " + dropped, "garbage");
+        driftwood.succeeds("why 1:99999:1", "is not in the heap");
+        driftwood.fails("why 99:1:1", "there is no shard 99");
     }
 
     @Test

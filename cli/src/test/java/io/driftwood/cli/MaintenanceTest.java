@@ -31,8 +31,11 @@ class MaintenanceTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private static LocalCluster start(Path directory, int nodes) {
-        return LocalCluster.start(
-                new ClusterPlan(directory.resolve(".driftwood/cluster"), nodes).freePorts(15_100, 15_999));
+        return LocalCluster.start(plan(directory, nodes));
+    }
+
+    private static ClusterPlan plan(Path directory, int nodes) {
+        return new ClusterPlan(directory.resolve(".driftwood/cluster"), nodes).freePorts(15_100, 15_999);
     }
 
     @Test
@@ -77,6 +80,32 @@ class MaintenanceTest {
             for (var shard : status.shards())
                 assertTrue(shard.members().stream().noneMatch(member -> member.node() == 1));
             load.check();
+        }
+    }
+
+    @Test
+    void anOperatorRecoversFromALostMajorityAndForgetsTheDead(@TempDir Path directory) {
+        var driftwood = new Commands(directory);
+        try (LocalCluster cluster = LocalCluster.start(plan(directory, 3).nodeOptions("--grace=5s"))) {
+            try (Driftwood heap = Driftwood.connect(cluster.options());
+                    Scope scope = heap.scope()) {
+                scope.setRoot("kept", scope.allocate(Place.onNode(1), Draft.of().longs(271_828)));
+            }
+            cluster.awaitSettled(PATIENCE);
+            cluster.kill(2);
+            cluster.kill(3);
+            cluster.await("miss its coordinator", PATIENCE, status -> status.coordinator() == 0);
+            driftwood.succeeds("status", "The directory has no leader", "driftwood recover 0");
+            driftwood.fails("recover 1", "driftwood recover 0");
+            driftwood.fails("recover 0 --force", "at least two nodes");
+            cluster.addNode();
+            cluster.addNode();
+            driftwood.eventuallySucceeds("recover 0", "Nothing has been done yet");
+            for (int group = 0; group <= 3; group++) driftwood.eventuallySucceeds("recover " + group + " --force");
+            driftwood.eventuallySucceeds("forget 2");
+            driftwood.eventuallySucceeds("forget 3");
+            driftwood.eventuallySucceeds("status --check", "3 of 3 nodes up");
+            driftwood.succeeds("get kept", "271828");
         }
     }
 

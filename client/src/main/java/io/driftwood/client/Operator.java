@@ -86,6 +86,11 @@ public final class Operator implements AutoCloseable {
     }
 
     /** A verb that is for one node rather than for the coordinator. */
+    public byte[] askNode(String address, Verb verb, String... arguments) {
+        engine.checkMayBlock();
+        return engine.await(askNodeAsync(address, verb, arguments));
+    }
+
     public CompletableFuture<byte[]> askNodeAsync(String address, Verb verb, String... arguments) {
         return ask(Options.checkAddress(address), verb, String.join(" ", arguments), answer -> answer);
     }

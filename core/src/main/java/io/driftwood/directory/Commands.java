@@ -52,7 +52,7 @@ final class Commands {
             return;
         }
         String answer = draining
-                ? "Node " + node.id() + " is draining. It can be stopped once status shows it DRAINED."
+                ? "Node " + node.id() + " is draining. It can be stopped once status shows it as drained."
                 : "Node " + node.id() + " will take its share of shards again.";
         edit(ask, map -> withDraining(map, node.id(), draining), () -> ask.say(answer));
     }

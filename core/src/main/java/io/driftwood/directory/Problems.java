@@ -136,7 +136,9 @@ final class Problems {
         }
         for (Member member : census.members(group.id())) {
             NodeReport report = census.report(member.node());
-            boolean told = report == null || !report.diskProblem().isEmpty();
+            boolean told = report == null
+                    || !report.diskProblem().isEmpty()
+                    || group.leader() == 0 && !member.status().waitingFor().isEmpty();
             if (!told
                     && census.isHeard(member.node())
                     && !member.status().problem().isEmpty())

@@ -47,7 +47,7 @@ public final class Recovery {
         ShardEntry next = new ShardEntry(group.id(), nodes, true, group.limitBytes(), group.epoch() + 1, founders);
         String account = account(next, survivors, census);
         if (ask.isForced()) return new Plan(next, account);
-        ask.say(account + " Nothing has been done yet. If the missing nodes can't be brought back, force it.");
+        ask.say("Nothing has been done yet. If the missing nodes can't be brought back, --force does this: " + account);
         return null;
     }
 

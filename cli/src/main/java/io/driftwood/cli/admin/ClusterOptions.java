@@ -1,5 +1,6 @@
 package io.driftwood.cli.admin;
 
+import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
 import io.driftwood.server.Certificates;
 import java.io.IOException;
@@ -19,6 +20,8 @@ public final class ClusterOptions {
 
     public static final String CREDENTIALS_DIRECTORY = "credentials";
 
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
     @Option(
             names = "--seeds",
             paramLabel = "HOST:PORT",
@@ -34,10 +37,7 @@ public final class ClusterOptions {
             description = "The operator directory from `certs`. Default: DRIFTWOOD_CREDENTIALS.")
     private @Nullable Path credentials;
 
-    @Option(
-            names = "--dir",
-            paramLabel = "DIR",
-            description = "A local cluster's directory. Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--dir", paramLabel = "DIR", description = "Of a local cluster. Default: ${DEFAULT-VALUE}.")
     private Path directory = Path.of(DEFAULT_DIRECTORY);
 
     public List<String> seeds() {
@@ -64,8 +64,14 @@ public final class ClusterOptions {
         return options(seeds(), credentials());
     }
 
+    /** Joins as a program, with a lease so short that a command which is killed holds nothing up for long. */
+    public Driftwood visit() {
+        return Driftwood.connect(
+                options().name("driftwood command").lease(PATIENCE).connectTimeout(PATIENCE));
+    }
+
     public static Options options(List<String> seeds, @Nullable Path credentials) {
-        Options options = Options.seeds(seeds).deadline(Duration.ofSeconds(10));
+        Options options = Options.seeds(seeds).deadline(PATIENCE);
         return credentials == null ? options : options.credentials(credentials);
     }
 }

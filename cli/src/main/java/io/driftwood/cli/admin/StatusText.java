@@ -19,21 +19,19 @@ public final class StatusText {
     }
 
     public static String summary(ClusterStatus status) {
-        long up = status.nodes().stream()
-                .filter(node -> node.state() == NodeState.UP)
-                .count();
+        long up = status.nodes().stream().filter(node -> !isSilent(node)).count();
         var text = new StringBuilder();
         if (status.coordinator() == 0) {
             text.append("No coordinator was found, so this is only what one node knows.\n");
         } else {
-            text.append("%d of %d nodes up, %d shards, %s objects (%s), %d programs.\n"
+            text.append("%d of %d nodes up, %s, %s (%s), %s.\n"
                     .formatted(
                             up,
                             status.nodes().size(),
-                            status.shards().size(),
-                            Units.count(status.objects()),
+                            Units.count(status.shards().size(), "shard"),
+                            Units.count(status.objects(), "object"),
                             Units.bytes(status.bytes()),
-                            status.programs().size()));
+                            Units.count(status.programs().size(), "program")));
             text.append(cycle(status));
         }
         for (String problem : status.problems())
@@ -64,22 +62,28 @@ public final class StatusText {
             for (var member : shard.members()) members.merge(member.node(), 1, Integer::sum);
         }
         var table = new Table(
-                "NODE", "ADDRESS", "HOST", "STATE", "LEADS", "SHARDS", "RESIDENT", "LIMIT", "UP", "JVM PAUSE");
+                "NODE", "ADDRESS", "HOST", "STATE", "LEADS", "SHARDS", "HEAP LIMIT", "RESIDENT", "UP", "JVM PAUSE");
         for (var node : status.nodes()) {
-            boolean silent = node.state() == NodeState.SILENT || node.state() == NodeState.DEAD;
+            boolean silent = isSilent(node);
+            // Only a coordinator has been listening all along.
+            boolean timed = silent && status.coordinator() != 0;
             table.row(
                     node.id(),
                     node.address(),
                     node.host(),
-                    word(node.state()) + (silent ? " for " + Units.time(node.silentMs()) : ""),
+                    word(node.state()) + (timed ? " for " + Units.time(node.silentMs()) : ""),
                     leads.getOrDefault(node.id(), 0),
                     members.getOrDefault(node.id(), 0),
-                    Units.bytes(node.process().residentBytes()),
                     Units.bytes(node.memoryLimitBytes()),
+                    silent ? "-" : Units.bytes(node.process().residentBytes()),
                     silent ? "-" : Units.time(node.uptimeMs()),
-                    Units.time(node.process().longestJvmPauseNs() / 1_000_000));
+                    silent ? "-" : Units.time(node.process().longestJvmPauseNs() / 1_000_000));
         }
         return table;
+    }
+
+    private static boolean isSilent(ClusterStatus.Node node) {
+        return node.state() == NodeState.SILENT || node.state() == NodeState.DEAD;
     }
 
     private static Table groups(ClusterStatus status) {

@@ -15,12 +15,15 @@ public final class Table {
     }
 
     public void row(Object... cells) {
-        // Programs choose their own names, which must not be able to drive an operator's terminal.
-        String[] row = Arrays.stream(cells)
-                .map(cell -> cell.toString().replaceAll("\\p{Cc}", "?"))
-                .toArray(String[]::new);
+        String[] row =
+                Arrays.stream(cells).map(cell -> printable(cell.toString())).toArray(String[]::new);
         for (int i = 0; i < row.length; i++) widths[i] = Math.max(widths[i], row[i].length());
         rows.add(row);
+    }
+
+    /** Programs choose their own names, which must not be able to drive an operator's terminal. */
+    static String printable(String text) {
+        return text.replaceAll("\\p{Cc}", "?");
     }
 
     @Override

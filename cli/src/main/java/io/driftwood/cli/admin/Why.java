@@ -1,5 +1,6 @@
 package io.driftwood.cli.admin;
 
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Operator;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Image;
@@ -25,16 +26,20 @@ public final class Why {
 
     private final Operator operator;
     private final ClusterStatus status;
+    private final Types types;
 
     /** For each object found, the edge by which it leads towards the one asked about. */
     private final Map<Long, Referrer> onward = new HashMap<>();
 
-    public Why(Operator operator, ClusterStatus status) {
+    public Why(Operator operator, ClusterStatus status, Types types) {
+        this.types = types;
         this.operator = operator;
         this.status = status;
     }
 
     public String explain(long ref) {
+        if (!exists(ref))
+            return Refs.format(ref) + " is not in the heap. If it ever was, it has been freed as garbage.";
         ArrayDeque<Long> frontier = new ArrayDeque<>(List.of(ref));
         boolean sawAll = true;
         for (int step = 0; step < MAX_STEPS && !frontier.isEmpty(); step++) {
@@ -54,11 +59,22 @@ public final class Why {
                 }
             }
         }
-        String found = Units.count(onward.size()) + " other objects lead to it";
+        String others = Units.count(onward.size(), "other object");
         if (sawAll && frontier.isEmpty())
-            return Refs.format(ref) + " is garbage awaiting collection, or has been freed: no root leads to it. "
-                    + found + ".";
-        return "The search gave up before it found a root for " + Refs.format(ref) + ". At least " + found + ".";
+            return Refs.format(ref) + " is garbage awaiting collection: no root leads to it"
+                    + (onward.isEmpty() ? "." : ", nor to the " + others + " from which it can be reached.");
+        return "The search gave up before it found a root for " + Refs.format(ref) + ", after " + others + ".";
+    }
+
+    private boolean exists(long ref) {
+        try {
+            ObjectText.image(operator, status, ref);
+            return true;
+        } catch (BadArgumentException refusal) {
+            // A node that has just stopped leading refuses too, and that says nothing of the object.
+            if (String.valueOf(refusal.getMessage()).contains("no such object")) return false;
+            throw refusal;
+        }
     }
 
     private CompletableFuture<byte[]> ask(ClusterStatus.Group shard, List<String> targets) {
@@ -82,20 +98,25 @@ public final class Why {
     }
 
     private String describe(Referrer referrer) {
-        return switch (referrer.kind()) {
-            case ROOT -> "the named root \"" + referrer.name() + "\"";
-            case TICKET -> "a ticket that has not been redeemed";
-            case MIGRATION -> "a migration that is under way";
-            case PROGRAM -> "program " + referrer.holder() + programName(referrer.holder()) + ", at its latest report";
-            case OBJECT ->
-                switch (referrer.type()) {
-                    case Image.FORWARDER -> "which has migrated to";
-                    case Image.CHANNEL -> "a channel, whose queue has";
-                    case Image.CELL ->
-                        "a place in a channel's queue, " + (referrer.field() == 0 ? "followed by" : "with the message");
-                    default -> "of type " + referrer.type() + ", whose reference " + referrer.field() + " is";
-                };
-        };
+        return Table.printable(
+                switch (referrer.kind()) {
+                    case ROOT -> "the named root \"" + referrer.name() + "\"";
+                    case TICKET -> "a ticket that has not been redeemed";
+                    case MIGRATION -> "a migration that is under way";
+                    case PROGRAM ->
+                        "program " + referrer.holder() + programName(referrer.holder()) + ", at its latest report";
+                    case OBJECT ->
+                        switch (referrer.type()) {
+                            case Image.FORWARDER -> "which has migrated to";
+                            case Image.CHANNEL -> "a channel, whose queue has";
+                            case Image.CELL ->
+                                "a place in a channel's queue, "
+                                        + (referrer.field() == 0 ? "followed by" : "with the message");
+                            default ->
+                                "of type " + types.name(referrer.type()) + ", whose "
+                                        + types.referenceName(referrer.type(), referrer.field()) + " is";
+                        };
+                });
     }
 
     private String programName(long id) {

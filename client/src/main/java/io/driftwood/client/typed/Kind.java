@@ -52,6 +52,15 @@ enum Kind {
         return null;
     }
 
+    /** @param declaration such as {@code long berths} or {@code Handle<Port> home} */
+    static Kind declaredBy(String declaration) {
+        String typeName = declaration.split("[< ]", 2)[0];
+        for (Kind kind : values()) {
+            if (kind.javaType.getSimpleName().equals(typeName)) return kind;
+        }
+        throw new DeclarationException("this client does not know the type of '" + declaration + "'");
+    }
+
     /** {@code (View) -> javaType} */
     MethodHandle reader(int slot, Class<?> target) throws ReflectiveOperationException {
         MethodType type = MethodType.methodType(javaType, View.class, int.class);

@@ -75,6 +75,11 @@ final class Registry {
         }
     }
 
+    static List<Entry> read(Scope scope) {
+        Ref current = scope.getRoot(ROOT);
+        return current == null ? List.of() : parse(scope.read(current));
+    }
+
     static int indexOf(List<Entry> entries, Layout layout) {
         return entries.stream().map(Entry::name).toList().indexOf(Layout.nameOf(layout.type));
     }
