@@ -30,7 +30,9 @@ class BenchTest extends SmallCluster {
         String common = "bench --planners 1 --seeds " + cluster.address(1);
         var joined = CompletableFuture.supplyAsync(() -> run(common + " --join"), Thread::startVirtualThread);
         String measure = " --remote-planners 1 --orders-per-node 1000 --chain 500 --rate 200 --warm-up 2 --seconds 3";
-        assertEquals(0, run(common + measure + " --seed 1 --dir " + directory));
+        String steps =
+                " --step rate=200,warm-up=0,seconds=1,scatter --step rate=1000,cycles=2,seconds=60,shell-game,hurry";
+        assertEquals(0, run(common + measure + steps + " --seed 1 --dir " + directory));
         assertEquals(0, joined.get());
 
         JsonNode json =
@@ -41,6 +43,16 @@ class BenchTest extends SmallCluster {
         assertEquals(0.3, json.get("remote_share").asDouble(), 0.06);
         assertFalse(json.get("qualifies").asBoolean() && json.get("cycles").asLong() < 10);
         assertEquals(5, json.get("timeline").size());
+        assertEquals(
+                0.13,
+                json.get("hub_referrers").asDouble()
+                        / 3
+                        / json.at("/workload/orders").asLong(),
+                0.03);
+        JsonNode game = new ObjectMapper()
+                .readTree(directory.resolve("bench-step-2.json").toFile());
+        assertTrue(game.get("acknowledged").asLong() > 0
+                && game.get("marks_received_by_hub_shard").asLong() > 0);
         DocumentBuilderFactory.newInstance()
                 .newDocumentBuilder()
                 .parse(directory.resolve("bench.svg").toFile());

@@ -56,6 +56,9 @@ public final class Audit {
                 + link(plan.shipment(), plan.route(), node, findings)
                 + link(plan.shipment(), plan.hold(), node, findings);
         for (Snapshot<Leg> leg : plan.legs()) remote += link(plan.route(), leg, node, findings);
+        for (Snapshot<Leg> leg : plan.legs()) {
+            if (leg.value().terminalNumber() == OrderBook.HUB) findings.add(Count.HUB_REFERRERS, 1);
+        }
         findings.add(Count.PLANS, 1);
         findings.add(Count.REMOTE_LINKS, remote);
         findings.add(Count.SPANNING_PLANS, Math.min(1, remote));

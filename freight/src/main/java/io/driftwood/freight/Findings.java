@@ -19,6 +19,7 @@ public final class Findings {
         NEW_REMOTE_LINKS,
         NEW_SPANNING_PLANS,
         FORWARDERS,
+        HUB_REFERRERS,
         WRONG
     }
 
@@ -66,6 +67,11 @@ public final class Findings {
     /** Orders whose plans were whole. */
     public long plans() {
         return get(Count.PLANS);
+    }
+
+    /** Legs that point to {@link OrderBook#hubShard the busiest terminal}. */
+    public long hubReferrers() {
+        return get(Count.HUB_REFERRERS);
     }
 
     /** Orders, plans, and the forwarders that migrated objects have left. */

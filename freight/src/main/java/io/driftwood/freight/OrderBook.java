@@ -21,6 +21,9 @@ import java.util.random.RandomGenerator;
  * terminals, which never change. It keeps no order and no plan.
  */
 public final class OrderBook implements AutoCloseable {
+    /** The terminal that most legs point to: about one in eight. */
+    static final int HUB = 0;
+
     /** Enough that pages of unequal popularity even out over the shards. */
     private static final int PAGES_PER_SHARD = 32;
 
@@ -145,6 +148,11 @@ public final class OrderBook implements AutoCloseable {
     /** Learns of the index's pages that others have made since it was opened. Otherwise each costs a request when met. */
     public void findPages() {
         orders.findPages();
+    }
+
+    /** Where the busiest terminal is. */
+    public int hubShard() {
+        return terminal(HUB).ref().homeShard();
     }
 
     HeapList<Order> orders() {

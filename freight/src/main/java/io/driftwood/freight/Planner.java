@@ -29,6 +29,7 @@ public final class Planner {
     private final AtomicLong plansMade = new AtomicLong();
     private final long startNs = System.nanoTime();
     private volatile Rotation rotation;
+    private volatile boolean scatters;
 
     /** For recent orders, {@code order << 32 | version}: a version that is known to have been published. */
     private final AtomicLongArray versionsSeen = new AtomicLongArray(REMEMBERED_ORDERS);
@@ -58,6 +59,12 @@ public final class Planner {
         this.book = book;
         this.seat = seat;
         rotation = rotate(0);
+    }
+
+    /** Whether to scatter from now on even if the workload does not. No replan may be running. */
+    public void scatter(boolean anyway) {
+        scatters = anyway;
+        rotation = rotate(rotation.turn);
     }
 
     /** Every race that it has been told it won. */
@@ -177,6 +184,7 @@ public final class Planner {
     private Rotation rotate(long turn) {
         var nodes = book.heap().nodes();
         long place = (long) seat.index() * Math.max(nodes.size(), seat.of()) / seat.of() + turn;
-        return new Rotation(turn, new Sites(nodes, place, book.workload().scatter()));
+        return new Rotation(
+                turn, new Sites(nodes, place, scatters || book.workload().scatter()));
     }
 }

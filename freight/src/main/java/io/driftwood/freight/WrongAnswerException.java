@@ -9,4 +9,8 @@ public final class WrongAnswerException extends DriftwoodException {
     WrongAnswerException(long order, String what) {
         super("order " + order + ": " + what);
     }
+
+    WrongAnswerException(String what) {
+        super(what);
+    }
 }

@@ -4,6 +4,7 @@ import io.driftwood.cli.admin.CommandException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalDouble;
@@ -53,6 +54,12 @@ public final class BenchCommand implements Callable<Integer> {
     private List<Double> ramp = new ArrayList<>();
 
     @Option(
+            names = "--step",
+            paramLabel = "WORDS",
+            description = "A trial before the main run, such as rate=50000,seconds=60,scatter. May be repeated.")
+    private List<String> stepTexts = new ArrayList<>();
+
+    @Option(
             names = "--p99-limit",
             paramLabel = "MS",
             description = "What a probe must meet, on a network too slow for the 10 ms that qualifies.")
@@ -91,15 +98,24 @@ public final class BenchCommand implements Callable<Integer> {
             }
         }
         Report report = Job.run(options, out, this::measure);
-        Path jsonFile = json != null ? json : options.directory.resolve("bench.json");
-        Path chartFile = chart != null ? chart : Path.of(jsonFile.toString().replaceFirst("(\\.json)?$", ".svg"));
+        Path jsonFile = jsonFile();
+        Path chartFile = chart != null ? chart : besideJson(".svg");
         report.write(jsonFile, chartFile);
         out.printf("Wrote %s and %s.%n%n", jsonFile, chartFile);
         report.summarize(out);
         return report.verdict().wrong() == 0 ? 0 : 1;
     }
 
+    private Path jsonFile() {
+        return json != null ? json : options.directory.resolve("bench.json");
+    }
+
+    private Path besideJson(String ending) {
+        return Path.of(jsonFile().toString().replaceFirst("(\\.json)?$", ending));
+    }
+
     private void check() {
+        stepTexts.forEach(Step::parse);
         require(
                 rate >= 0 && seconds >= 0 && warmUpS >= 0 && probeS > 0 && searchFrom >= 0,
                 "rates and times can't be negative");
@@ -119,6 +135,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     private Report measure(Job job, Outages outages) throws InterruptedException {
         int nodes = job.nodes();
+        for (int i = 0; i < stepTexts.size(); i++) take(job, i + 1, Step.parse(stepTexts.get(i)));
         if (!ramp.isEmpty()) {
             double passed = climb(job);
             fullRun(job, outages, rate > 0 ? rate : passed, false);
@@ -131,6 +148,24 @@ public final class BenchCommand implements Callable<Integer> {
         }
         Trial last = trials.removeLast();
         return new Report(job.workload(), nodes, options, limitMs, trials, last, job.finish());
+    }
+
+    /** Its figures are written at once, so that a later failure does not lose them. */
+    private void take(Job job, int number, Step step) throws InterruptedException {
+        job.recover();
+        out.printf("Step %d, at %s: %s.%n%s%n", number, Instant.now(), step.text(), Moment.heading());
+        Trial trial = job.trial(step, moment -> {
+            out.println(moment.line());
+            return step.goesOnAfter(moment);
+        });
+        out.printf("Step %d: %s%n", number, trial.line());
+        Figures figures = new Figures(trial, job.nodes());
+        String name = "-step-" + number;
+        figures.write(
+                figures.json().put("step", step.text()),
+                besideJson(name + ".json"),
+                besideJson(name + ".svg"),
+                limitMs);
     }
 
     /** Returns the last rate of the ramp that passed, or else its first. */

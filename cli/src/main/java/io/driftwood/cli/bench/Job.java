@@ -10,8 +10,11 @@ import io.driftwood.freight.Chain;
 import io.driftwood.freight.Findings;
 import io.driftwood.freight.OrderBook;
 import io.driftwood.freight.Patience;
+import io.driftwood.freight.ShellGame;
+import io.driftwood.freight.ShellGame.Census;
 import io.driftwood.freight.Workload;
 import io.driftwood.freight.fleet.Fleet;
+import io.driftwood.freight.fleet.Task;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;
 import java.io.PrintWriter;
@@ -143,10 +146,38 @@ final class Job implements Fleet.Observer {
 
     /** @param goOn is shown each second as it ends, and says whether the trial goes on */
     Trial trial(double rate, int warmUpS, Predicate<Moment> goOn) throws InterruptedException {
+        return trial(Task.replans(rate, warmUpS), live, goOn);
+    }
+
+    Trial trial(Step step, Predicate<Moment> goOn) throws InterruptedException {
+        monitor.hurry(step.hurry());
+        Trial trial =
+                step.task().kind() == Task.Kind.SHELL_GAME ? play(step.task(), goOn) : trial(step.task(), live, goOn);
+        monitor.hurry(false);
+        return trial;
+    }
+
+    private Trial play(Task task, Predicate<Moment> goOn) throws InterruptedException {
+        String root = options.name + "/shell-game";
+        try {
+            Census laid = ShellGame.lay(heap, root);
+            fleet.joinGame(root);
+            Trial trial = trial(task, live + laid.objects(), goOn);
+            Census found = fleet.leaveGame(laid);
+            if (found.equals(laid)) out.printf("All %,d peas are there, once each, and whole.%n", laid.peas());
+            else trouble("the peas that were found are not those that were laid: " + found + " against " + laid);
+            return trial;
+        } finally {
+            removeRoot(root);
+        }
+    }
+
+    private Trial trial(Task task, long live, Predicate<Moment> goOn) throws InterruptedException {
+        int warmUpS = task.warmUpS();
         List<Moment> timeline = new ArrayList<>();
         List<Usage> ended = new ArrayList<>();
         if (warmUpS == 0) monitor.begin();
-        Fleet.Totals totals = fleet.work(rate, warmUpS, (second, tally) -> {
+        Fleet.Totals totals = fleet.work(task, (second, tally) -> {
             if (second == warmUpS) monitor.begin();
             timeline.add(Moment.of(second, second <= warmUpS, tally, live, monitor.cycles(), monitor.latest()));
             waiting();
@@ -154,7 +185,7 @@ final class Job implements Fleet.Observer {
             ended.add(monitor.end());
             return false;
         });
-        return new Trial(rate, warmUpS, totals, ended.getFirst(), live, timeline);
+        return new Trial(task.ratePerS(), warmUpS, totals, ended.getFirst(), live, book.hubShard(), timeline);
     }
 
     /** Lets the collector catch up after an overload, so that one trial is not blamed for another's garbage. */

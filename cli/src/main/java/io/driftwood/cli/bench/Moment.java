@@ -22,6 +22,7 @@ record Moment(
         long live,
         long stored,
         long cycles,
+        String phase,
         long nodesUp,
         long nodeResidentMbMax) {
 
@@ -38,6 +39,7 @@ record Moment(
                 live,
                 status.objects(),
                 cycles,
+                status.cycle().phase(),
                 status.nodes().stream()
                         .filter(node -> node.state() == ClusterStatus.NodeState.UP)
                         .count(),
@@ -45,11 +47,21 @@ record Moment(
     }
 
     static String heading() {
-        return "  second   replans    p50 ms    p99 ms  missed         live       stored  cycles  nodes up";
+        return "  second   replans    p50 ms    p99 ms  missed           live         stored  cycles  nodes up  phase";
     }
 
     String line() {
-        return "%8d %,9d %9.1f %9.1f %7d %,12d %,12d %7s %9d"
-                .formatted(second, replans, p50Ms, p99Ms, missed, live, stored, warmUp ? "warm-up" : cycles, nodesUp);
+        return "%8d %,9d %9.1f %9.1f %7d %,14d %,14d %7s %9d  %s"
+                .formatted(
+                        second,
+                        replans,
+                        p50Ms,
+                        p99Ms,
+                        missed,
+                        live,
+                        stored,
+                        warmUp ? "warm-up" : cycles,
+                        nodesUp,
+                        phase);
     }
 }

@@ -12,6 +12,7 @@ final class Monitor implements AutoCloseable {
     private final Thread thread;
     private ClusterStatus latest;
     private @Nullable Usage usage;
+    private volatile boolean hurries;
 
     Monitor(Operator operator) {
         this.operator = operator;
@@ -24,6 +25,11 @@ final class Monitor implements AutoCloseable {
 
     synchronized ClusterStatus latest() {
         return latest;
+    }
+
+    /** Whether to keep asking for cycles, so that each follows the last at once. */
+    void hurry(boolean always) {
+        hurries = always;
     }
 
     synchronized void begin() {
@@ -45,6 +51,7 @@ final class Monitor implements AutoCloseable {
         while (true) {
             try {
                 Thread.sleep(interval);
+                if (hurries) operator.collect();
                 note(operator.status());
             } catch (DriftwoodException e) {
                 // The coordinator is changing. There will be another sample.

@@ -9,8 +9,16 @@ import java.util.List;
  * One spell of the workload at one rate. Only the timeline includes the warm-up.
  *
  * @param live how many objects were reachable, counted before it began
+ * @param hubShard where the object with the most referrers is
  */
-record Trial(double rate, int warmUpS, Fleet.Totals planners, Usage cluster, long live, List<Moment> timeline) {
+record Trial(
+        double rate,
+        int warmUpS,
+        Fleet.Totals planners,
+        Usage cluster,
+        long live,
+        int hubShard,
+        List<Moment> timeline) {
     static final double P99_LIMIT_MS = 10;
     static final double MAX_STORED_OVER_LIVE = 1.5;
     static final int MIN_CYCLES = 10;

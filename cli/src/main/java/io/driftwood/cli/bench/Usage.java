@@ -5,6 +5,7 @@ import io.driftwood.wire.ClusterStatus.Member;
 import io.driftwood.wire.ClusterStatus.Node;
 import io.driftwood.wire.ShardStats;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -13,6 +14,11 @@ import java.util.stream.Stream;
 final class Usage {
     private final ClusterStatus first;
     private final Map<Integer, NodeUsage> nodes = new HashMap<>();
+
+    /** By shard and node, the member's count when last seen; and by shard, how much its members' counts have grown. */
+    private final Map<List<Integer>, Long> marksSeen = new HashMap<>();
+
+    private final Map<Integer, Long> marksReceived = new HashMap<>();
     private ClusterStatus last;
     private ClusterStatus fullest;
     private long longestCycleMs;
@@ -67,7 +73,27 @@ final class Usage {
         members(status).forEach(member -> longestSliceNs = Math.max(longestSliceNs, member.recentSliceNs()));
         residentBytesMax = Math.max(residentBytesMax, largestResidentBytes(status));
         if (status.objects() > fullest.objects()) fullest = status;
+        status.shards().forEach(this::countMarks);
         last = status;
+    }
+
+    private void countMarks(ClusterStatus.Group shard) {
+        for (Member member : shard.members()) {
+            if (member.stats().equals(Member.NO_STATS)) continue;
+            long now = member.stats().marksReceived();
+            Long before = marksSeen.put(List.of(shard.id(), member.node()), now);
+            marksReceived.merge(shard.id(), before == null ? 0 : Math.max(0, now - before), Long::sum);
+        }
+    }
+
+    long marksReceived(int shard) {
+        return marksReceived.getOrDefault(shard, 0L);
+    }
+
+    /** By the shard at this place in the order, from 0 for the one that received the fewest to 1 for the most. */
+    long marksReceivedAt(double quantile) {
+        List<Long> sorted = marksReceived.values().stream().sorted().toList();
+        return sorted.isEmpty() ? 0 : sorted.get((int) (quantile * (sorted.size() - 1)));
     }
 
     /** Full cycles that both began and ended in this time. */

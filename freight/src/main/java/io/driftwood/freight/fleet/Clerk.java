@@ -78,6 +78,10 @@ final class Clerk {
         return planner.ledger();
     }
 
+    void scatter(boolean anyway) {
+        planner.scatter(anyway);
+    }
+
     Driftwood heap() {
         return book.heap();
     }
@@ -112,6 +116,11 @@ final class Clerk {
             if (variant == Variant.MIGRATE) sheet.meter.count(Count.MIGRATED);
         };
         finish(planner.replanAsync(scope, order, plan, variant == Variant.MIGRATE), scope, sheet, note, then);
+    }
+
+    /** Notes how a move of the shell game ends. */
+    void move(CompletableFuture<Void> move, Sheet sheet, long dueNs, Runnable then) {
+        finish(move, schema.scope(), sheet, _ -> sheet.meter.acknowledged(true, dueNs), then);
     }
 
     private <T> void finish(CompletableFuture<T> work, TypedScope scope, Sheet sheet, Consumer<T> note, Runnable then) {

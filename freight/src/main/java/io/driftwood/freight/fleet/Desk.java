@@ -13,6 +13,7 @@ import io.driftwood.freight.OrderBook;
 import io.driftwood.freight.Patience;
 import io.driftwood.freight.Proposal;
 import io.driftwood.freight.Share;
+import io.driftwood.freight.ShellGame;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.time.Duration;
@@ -38,6 +39,7 @@ public final class Desk {
     private Share share = Share.ALL;
     private @Nullable Clerk clerk;
     private @Nullable Shift shift;
+    private @Nullable ShellGame game;
     private int shiftNumber;
 
     private Desk(Options options, Schema schema, TypedScope scope, Memo.Office office) {
@@ -111,7 +113,16 @@ public final class Desk {
             case Memo.Work work -> {
                 shiftNumber = work.shift();
                 clerk().forgetBefore(shiftNumber);
-                shift = new Shift(clerk(), work);
+                clerk().scatter(Task.Kind.valueOf(work.kind()) == Task.Kind.SCATTERED_REPLANS);
+                shift = new Shift(clerk(), work, game);
+            }
+            case Memo.JoinGame(String root) -> game = new ShellGame(schema.heap(), root);
+            case Memo.CountPeas _ -> {
+                return Objects.requireNonNull(game).census(share).toBytes();
+            }
+            case Memo.LeaveGame _ -> {
+                Objects.requireNonNull(game).close();
+                game = null;
             }
             case Memo.Stop _ -> {
                 return Objects.requireNonNull(shift).stop().toBytes();

@@ -10,6 +10,7 @@ import io.driftwood.freight.Findings;
 import io.driftwood.freight.Ledger;
 import io.driftwood.freight.Parallel;
 import io.driftwood.freight.Patience;
+import io.driftwood.freight.ShellGame.Census;
 import io.driftwood.freight.fleet.Tally.Count;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -111,8 +112,8 @@ public final class Fleet implements AutoCloseable {
      *
      * @param goOn is given each second's number, from 1, and the replans that ended in it, and says whether to go on
      */
-    public Totals work(double ratePerS, int warmUpS, BiPredicate<Integer, Tally> goOn) throws InterruptedException {
-        tell(new Memo.Work(++shifts, ratePerS / desks.size(), warmUpS));
+    public Totals work(Task task, BiPredicate<Integer, Tally> goOn) throws InterruptedException {
+        tell(new Memo.Work(++shifts, task.kind().name(), task.ratePerS() / desks.size(), task.warmUpS()));
         Tally total = new Tally();
         Map<Integer, Second> seconds = new HashMap<>();
         Consumer<Memo.Report> note = report -> {
@@ -154,6 +155,21 @@ public final class Fleet implements AutoCloseable {
                 seconds,
                 cpuS / seconds,
                 efforts.stream().mapToLong(Shift.Effort::packets).sum() / seconds);
+    }
+
+    /** Until {@link #leaveGame}, shifts play the shell game that has been laid under this root. */
+    public void joinGame(String root) throws InterruptedException {
+        ask(new Memo.JoinGame(root), _ -> {});
+    }
+
+    /** Returns the peas that were found. Anything but those that were laid counts as a wrong answer. */
+    public Census leaveGame(Census laid) throws InterruptedException {
+        Census found = ask(new Memo.CountPeas(), _ -> {}).stream()
+                .map(Census::fromBytes)
+                .reduce(Census.NONE, Census::plus);
+        if (!found.equals(laid)) wrong++;
+        ask(new Memo.LeaveGame(), _ -> {});
+        return found;
     }
 
     /** The wrong answers in all shifts so far, their warm-ups included. */

@@ -21,7 +21,15 @@ sealed interface Memo {
 
     record FindPages() implements Command {}
 
-    record Work(int shift, double ratePerS, int warmUpS) implements Command {}
+    /** @param kind the name of a {@link Task.Kind} */
+    record Work(int shift, String kind, double ratePerS, int warmUpS) implements Command {}
+
+    record JoinGame(String root) implements Command {}
+
+    /** Its answer is a census of the desk's share of the shell game. The desk keeps its peas until it is told to leave it. */
+    record CountPeas() implements Command {}
+
+    record LeaveGame() implements Command {}
 
     /** Its answer is a {@link Shift.Effort}. */
     record Stop() implements Command {}

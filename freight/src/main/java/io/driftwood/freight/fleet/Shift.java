@@ -1,6 +1,7 @@
 package io.driftwood.freight.fleet;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.driftwood.freight.ShellGame;
 import io.driftwood.freight.Workload;
 import io.driftwood.freight.Zipf;
 import io.driftwood.freight.fleet.Tally.Count;
@@ -12,6 +13,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One desk's open-loop load at one rate. Replans arrive as a Poisson process, whatever has become of the earlier ones,
@@ -43,6 +45,7 @@ final class Shift {
 
     private final Clerk clerk;
     private final Memo.Work work;
+    private final @Nullable ShellGame game;
     private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
     private final Runnable giveBackRoom = room::release;
     private final CountDownLatch stopping = new CountDownLatch(1);
@@ -80,7 +83,9 @@ final class Shift {
         }
     }
 
-    Shift(Clerk clerk, Memo.Work work) {
+    /** @param game played in place of replans, if there is one */
+    Shift(Clerk clerk, Memo.Work work, @Nullable ShellGame game) {
+        this.game = game;
         this.clerk = clerk;
         this.work = work;
         atWarmUpEnd = effort(startNs);
@@ -128,7 +133,8 @@ final class Shift {
                 sheet.meter().count(Count.MISSED);
                 continue;
             }
-            clerk.begin(orders.next(random), pickVariant(), sheet, dueNs, giveBackRoom);
+            if (game != null) clerk.move(game.move(random), sheet, dueNs, giveBackRoom);
+            else clerk.begin(orders.next(random), pickVariant(), sheet, dueNs, giveBackRoom);
             begun++;
         }
         paceAfter(0);
