@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** One planner process of a {@link Fleet}. It does as it is told, until it is told to leave. */
 public final class Desk {
     private static final int TRAY_CAPACITY = 1 << 16;
+    private static final int REPORTS_CAPACITY = 256;
     private static final int ORDERS_PER_PROGRESS = 20_000;
     private static final Duration POLL = Duration.ofMillis(200);
     private static final byte[] NOTHING = {};
@@ -34,6 +35,7 @@ public final class Desk {
     private final TypedScope scope;
     private final Memo.Office office;
     private final Ref commands;
+    private final Ref reports;
     private final Ref tray;
     private final OrderBook book;
     private Share share = Share.ALL;
@@ -49,6 +51,8 @@ public final class Desk {
         this.office = office;
         book = OrderBook.open(schema.heap(), office.book());
         commands = Patience.get(() -> scope.raw().openChannel(Place.anywhere(), 16));
+        // Beside the office, so that an outage elsewhere holds up no report.
+        reports = Patience.get(() -> scope.raw().openChannel(Place.near(office.hellos()), REPORTS_CAPACITY));
         tray = Patience.get(() -> scope.raw().openChannel(Place.anywhere(), TRAY_CAPACITY));
     }
 
@@ -77,7 +81,7 @@ public final class Desk {
     /** False if the fleet filled its seats without this desk, or was left over from an earlier run and is now replaced. */
     private boolean apply(String fleet, Handle<Memo.Office> found, String clock) throws InterruptedException {
         try (book) {
-            report(new Memo.Hello(commands, tray, clock));
+            Post.send(schema, office.hellos(), new Memo.Hello(commands, reports, tray, clock));
             Memo.Command command = next();
             for (; command == null; command = next()) {
                 // A fleet seats its desks before it takes its root down.
@@ -92,7 +96,7 @@ public final class Desk {
             }
             return true;
         } catch (RuntimeException e) {
-            scope.send(office.reports(), new Memo.Trouble(e.toString(), true));
+            scope.send(office.hellos(), new Memo.Trouble(e.toString(), true));
             throw e;
         }
     }
@@ -162,6 +166,6 @@ public final class Desk {
     }
 
     private void report(Memo.Report report) {
-        Post.send(schema, office.reports(), report);
+        Post.send(schema, reports, report);
     }
 }

@@ -25,7 +25,8 @@ import java.util.function.LongConsumer;
 
 /** Gives orders to some {@link Desk}s, and adds up what they report. One thread uses it. */
 public final class Fleet implements AutoCloseable {
-    private static final int REPORTS_CAPACITY = 4096;
+    private static final int HELLOS_CAPACITY = 4096;
+    private static final int TROUBLES_PER_SHIFT = 5;
     private static final Duration POLL = Duration.ofMillis(500);
     private static final Duration MUSTER_PATIENCE = Duration.ofMinutes(10);
 
@@ -34,10 +35,12 @@ public final class Fleet implements AutoCloseable {
 
     private final Schema schema;
     private final TypedScope scope;
-    private final Ref reports;
+    private final Ref hellos;
+    private final Inbox inbox;
     private final Observer observer;
     private final List<Memo.Hello> desks = new ArrayList<>();
     private int shifts;
+    private int troubles;
     private long wrong;
 
     public interface Observer {
@@ -65,7 +68,9 @@ public final class Fleet implements AutoCloseable {
         this.observer = observer;
         schema = Patience.get(() -> Schema.declare(heap, Memo.class));
         scope = schema.scope();
-        reports = Patience.get(() -> scope.raw().openChannel(Place.anywhere(), REPORTS_CAPACITY));
+        hellos = Patience.get(() -> scope.raw().openChannel(Place.anywhere(), HELLOS_CAPACITY));
+        inbox = new Inbox(scope);
+        inbox.listenTo(hellos);
     }
 
     static String root(String fleet) {
@@ -74,8 +79,7 @@ public final class Fleet implements AutoCloseable {
 
     /** Waits for so many desks to join the fleet that is named after this order book, and seats them. */
     public void muster(String book, int count) throws InterruptedException {
-        Patience.run(
-                () -> scope.setRoot(root(book), scope.allocate(Memo.Office.class, new Memo.Office(reports, book))));
+        Patience.run(() -> scope.setRoot(root(book), scope.allocate(Memo.Office.class, new Memo.Office(hellos, book))));
         try {
             while (desks.size() < count) {
                 if (next(MUSTER_PATIENCE) instanceof Memo.Hello hello) desks.add(hello);
@@ -93,6 +97,7 @@ public final class Fleet implements AutoCloseable {
                         next.clock().equals(desk.clock()),
                         previous.tray(),
                         previous.clock().equals(desk.clock()));
+                inbox.listenTo(desk.reports());
                 Post.send(schema, desk.commands(), sit);
             }
             answers(_ -> {});
@@ -113,6 +118,7 @@ public final class Fleet implements AutoCloseable {
      * @param goOn is given each second's number, from 1, and the replans that ended in it, and says whether to go on
      */
     public Totals work(Task task, BiPredicate<Integer, Tally> goOn) throws InterruptedException {
+        troubles = 0;
         tell(new Memo.Work(++shifts, task.kind().name(), task.ratePerS() / desks.size(), task.warmUpS()));
         Tally total = new Tally();
         Map<Integer, Second> seconds = new HashMap<>();
@@ -196,7 +202,8 @@ public final class Fleet implements AutoCloseable {
     /** Sends the desks away, as far as they can be reached. */
     @Override
     public void close() {
-        try (scope) {
+        try (scope;
+                inbox) {
             for (Memo.Hello desk : desks) scope.send(desk.commands(), new Memo.Leave());
         } catch (DriftwoodException e) {
             observer.trouble("some planners could not be told to leave: " + e.getMessage());
@@ -231,11 +238,13 @@ public final class Fleet implements AutoCloseable {
 
     private Memo.Report next(Duration patience) throws InterruptedException {
         for (long beganNs = System.nanoTime(); !isPast(beganNs, patience); ) {
-            switch (Post.receive(scope, reports, Memo.Report.class, POLL)) {
+            switch (inbox.next(POLL)) {
                 case null -> observer.waiting();
                 case Memo.Trouble(String what, boolean fatal)
                 when fatal -> throw new DriftwoodException("a planner has given up: " + what);
-                case Memo.Trouble trouble -> observer.trouble(trouble.what());
+                case Memo.Trouble trouble -> {
+                    if (troubles++ < TROUBLES_PER_SHIFT) observer.trouble(trouble.what());
+                }
                 case Memo.Report report -> {
                     return report;
                 }

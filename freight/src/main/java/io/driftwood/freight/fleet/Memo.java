@@ -5,7 +5,7 @@ import io.driftwood.client.Ref;
 /** What a fleet and its desks send each other. */
 sealed interface Memo {
     /** What the fleet's named root points to. */
-    record Office(Ref reports, String book) implements Memo {}
+    record Office(Ref hellos, String book) implements Memo {}
 
     /** A reading of a desk's clock, for the desk that hands replans to it: see {@link PartnerClock}. */
     record Tick(long clockNs) implements Memo {}
@@ -49,7 +49,7 @@ sealed interface Memo {
     sealed interface Report extends Memo {}
 
     /** @param clock the same for desks that read the same monotonic clock */
-    record Hello(Ref commands, Ref tray, String clock) implements Report {}
+    record Hello(Ref commands, Ref reports, Ref tray, String clock) implements Report {}
 
     record Done(byte[] answer) implements Report {}
 
