@@ -105,6 +105,12 @@ final class NodeCommand implements Runnable {
             description = "How long a program is silent before it expires, or `never`. Default: 10m.")
     private String lease = DirectorySettings.DEFAULT.leaseMs() + "ms";
 
+    @Option(
+            names = "--programs-per-token",
+            paramLabel = "N",
+            description = "How many programs may be connected with one token. Default: ${DEFAULT-VALUE}.")
+    private int programsPerToken = DirectorySettings.DEFAULT.programsPerToken();
+
     @Override
     public void run() {
         Server server = Server.start(withConfig().settings());
@@ -166,6 +172,7 @@ final class NodeCommand implements Runnable {
                         memory == null ? ClusterPlan.machineBytes() * 3 / 4 : Units.parseBytes(memory))
                 .with(DirectorySettings.DEFAULT
                         .withShardsPerNode(shardsPerNode)
+                        .withProgramsPerToken(programsPerToken)
                         .withGraceNs(grace.toNanos())
                         .withLeaseMs(
                                 lease.equals("never")

@@ -15,6 +15,7 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
@@ -239,6 +240,25 @@ class CommandsTest {
             loop.execute(() -> loop.link(cluster.address(1))
                     .send(new Writer().begin(Message.GET_MAP, 0).i64(0).i64(0)));
             assertTrue(hungUp.orTimeout(30, TimeUnit.SECONDS).join());
+        }
+    }
+
+    @Test
+    void oneTokensProgramsCannotKeepOutAnothers(@TempDir Path other) {
+        var there = new Commands(other);
+        try (LocalCluster small = LocalCluster.start(new ClusterPlan(other.resolve(".driftwood/cluster"), 3)
+                        .freePorts(15_100, 15_999)
+                        .tls(true)
+                        .nodeOptions("--programs-per-token=2"));
+                Driftwood first = Driftwood.connect(small.options());
+                Driftwood _ = Driftwood.connect(small.options())) {
+            Options hasty = small.options().connectTimeout(Duration.ofSeconds(5));
+            var thrown = assertThrows(RefusedException.class, () -> Driftwood.connect(hasty));
+            assertEquals("this token has as many programs as it may: 2", thrown.getMessage());
+            there.succeeds("status", "A token has as many programs");
+            there.succeeds("get", "ROOT");
+            there.succeeds("evict " + first.programId());
+            Driftwood.connect(small.options()).close();
         }
     }
 

@@ -8,12 +8,14 @@ package io.driftwood.directory;
  * @param heartbeatNs how often a node reports to the coordinator. A large cluster slows this by itself
  * @param graceNs how long a node is silent before its members are replaced (R3)
  * @param leaseMs the lease of a program that asks for none in particular, or {@link #NEVER} (T3)
+ * @param programsPerToken so that the users of one token, such as a program that crashes in a loop, can't keep out the rest
  */
-public record DirectorySettings(int shardsPerNode, long shardCapBytes, long heartbeatNs, long graceNs, long leaseMs) {
+public record DirectorySettings(
+        int shardsPerNode, long shardCapBytes, long heartbeatNs, long graceNs, long leaseMs, int programsPerToken) {
     public static final long NEVER = -1;
 
     public static final DirectorySettings DEFAULT =
-            new DirectorySettings(1, 3L << 30, 250_000_000, 30_000_000_000L, 600_000);
+            new DirectorySettings(1, 3L << 30, 250_000_000, 30_000_000_000L, 600_000, 5000);
 
     public DirectorySettings {
         require(shardsPerNode >= 1 && shardsPerNode <= 16, "shards per node must be from 1 to 16");
@@ -21,6 +23,7 @@ public record DirectorySettings(int shardsPerNode, long shardCapBytes, long hear
         require(heartbeatNs > 0, "the heartbeat interval must be positive");
         require(graceNs >= 4 * heartbeatNs, "the grace period must be at least four heartbeats");
         require(leaseMs > 0 || leaseMs == NEVER, "a lease must be positive, or never");
+        require(programsPerToken >= 1, "a token must be allowed a program");
     }
 
     private static void require(boolean holds, String message) {
@@ -43,14 +46,18 @@ public record DirectorySettings(int shardsPerNode, long shardCapBytes, long hear
     }
 
     public DirectorySettings withShardsPerNode(int count) {
-        return new DirectorySettings(count, shardCapBytes, heartbeatNs, graceNs, leaseMs);
+        return new DirectorySettings(count, shardCapBytes, heartbeatNs, graceNs, leaseMs, programsPerToken);
     }
 
     public DirectorySettings withGraceNs(long ns) {
-        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, ns, leaseMs);
+        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, ns, leaseMs, programsPerToken);
     }
 
     public DirectorySettings withLeaseMs(long ms) {
-        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, graceNs, ms);
+        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, graceNs, ms, programsPerToken);
+    }
+
+    public DirectorySettings withProgramsPerToken(int count) {
+        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, graceNs, leaseMs, count);
     }
 }

@@ -160,7 +160,7 @@ public final class Leadership {
 
     public ClusterStatus status() {
         return new StatusWriter(ledger.map(), census)
-                .byCoordinator(seat.node(), ledger.cycles(), cycle(), leases.list(), editor::isDone);
+                .byCoordinator(seat.node(), ledger.cycles(), cycle(), leases, editor::isDone);
     }
 
     /** Any program may ask, and a large cluster's status takes milliseconds of a loop that also serves shards. */

@@ -31,6 +31,10 @@ final class Leases {
     private final LongSupplier clockNs;
     private final Map<Integer, Lease> leases = new HashMap<>();
     private final Set<Long> joining = new HashSet<>();
+
+    /** How many programs have joined or are joining with each token, of those that this term has heard from. */
+    private final Map<String, Integer> usersOfToken = new HashMap<>();
+
     private final Writer out = new Writer();
 
     private static final class Lease {
@@ -41,6 +45,9 @@ final class Leases {
 
         @Nullable
         Link link;
+
+        @Nullable
+        String token;
     }
 
     /** @param clockNs 0 when the term began */
@@ -58,12 +65,23 @@ final class Leases {
         if (leaseMs < DirectorySettings.NEVER) throw new MalformedException("a lease can't be negative");
         if (ledger.programs.joinedWith(nonce) != null) {
             welcome(from, nonce);
-        } else if (joining.size() < MAX_JOINING && joining.add(nonce)) {
+        } else if (joining.contains(nonce) || joining.size() >= MAX_JOINING) {
+            return; // It asks again.
+        } else if (usersOfToken.getOrDefault(from.token(), 0) >= seat.settings().programsPerToken()) {
+            refuse(
+                    from,
+                    nonce,
+                    "this token has as many programs as it may: "
+                            + seat.settings().programsPerToken());
+        } else {
+            joining.add(nonce);
+            usersOfToken.merge(from.token(), 1, Integer::sum);
             name = name.substring(0, Math.min(name.length(), Programs.MAX_NAME_CHARS));
             name = name.replaceAll("\\p{Cc}", "?"); // It ends up in logs and on operators' terminals.
             proposals.commit(
                     new Change.Join(nonce, name, leaseMs == 0 ? seat.settings().leaseMs() : leaseMs), () -> {
                         joining.remove(nonce);
+                        usersOfToken.merge(from.token(), -1, Integer::sum);
                         welcome(from, nonce);
                     });
         }
@@ -71,16 +89,36 @@ final class Leases {
 
     private void welcome(Link to, long nonce) {
         Programs.Entry program = ledger.programs.joinedWith(nonce);
-        if (program == null) return; // The list is full. It asks again, and status says why.
+        if (program == null) {
+            refuse(to, nonce, "the cluster has as many programs as it can: " + Programs.MAX_LIVE);
+            return;
+        }
         if (ledger.programs.live(program.id()) != null) {
             Lease lease = lease(program.id());
             lease.heardAtNs = clockNs.getAsLong();
             if (lease.link == null) lease.link = to;
+            count(lease, to);
         }
         out.begin(Message.JOINED, Refs.DIRECTORY).i64(nonce).i32(program.id());
         out.i64(seat.keyOf(program.id())).i64(program.leaseMs());
         ledger.horizon().write(out);
         to.send(out);
+    }
+
+    private void refuse(Link to, long nonce, String reason) {
+        to.send(out.begin(Message.JOIN_REFUSED, Refs.DIRECTORY).i64(nonce).string(reason));
+    }
+
+    private void count(Lease lease, Link link) {
+        if (lease.token != null) return;
+        lease.token = link.token();
+        usersOfToken.merge(lease.token, 1, Integer::sum);
+    }
+
+    /** Whether some token can bring no more programs. */
+    boolean hasFullToken() {
+        return usersOfToken.values().stream()
+                .anyMatch(users -> users >= seat.settings().programsPerToken());
     }
 
     private Lease lease(int program) {
@@ -102,6 +140,7 @@ final class Leases {
         Lease lease = lease(program);
         lease.link = from;
         lease.handles = handles;
+        count(lease, from);
         from.send(out.begin(Message.RENEWED, Refs.DIRECTORY).i64(ledger.map().version()));
     }
 
@@ -121,6 +160,7 @@ final class Leases {
         lease.ending = true;
         proposals.commit(new Change.Expire(program, horizon), () -> {
             leases.remove(program);
+            if (lease.token != null) usersOfToken.merge(lease.token, -1, Integer::sum);
             if (lease.link != null) sendExpired(program, lease.link);
             lease.evicted.run();
         });

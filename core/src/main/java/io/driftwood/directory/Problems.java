@@ -46,7 +46,7 @@ final class Problems {
         return member.state() == MemberState.LEADER || member.state() == MemberState.FOLLOWER;
     }
 
-    void ofCycle(CycleStatus cycle, List<ClusterStatus.Program> programs) {
+    void ofCycle(CycleStatus cycle) {
         String waiting = parties(cycle.waitingForShards(), cycle.waitingForPrograms());
         // Marking a large heap takes a while with nothing wrong.
         if (cycle.phaseMs() >= SLOW_PHASE_MS
@@ -61,7 +61,11 @@ final class Problems {
                     + ". Garbage from before cycle " + horizon.id() + " stays until they return"
                     + (horizon.absentPrograms().length > 0 ? ", expire or are evicted." : "."));
         }
-        if (programs.size() >= Programs.MAX_LIVE) add("No program can join: " + programs.size() + " is the limit.");
+    }
+
+    void ofPrograms(int live, boolean aTokenIsFull) {
+        if (live >= Programs.MAX_LIVE) add("No program can join: " + live + " is the limit.");
+        else if (aTokenIsFull) add("A token has as many programs as it may, so no more can join with it.");
     }
 
     private static String parties(int[] shards, int[] programs) {

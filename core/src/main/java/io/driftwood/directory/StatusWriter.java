@@ -32,11 +32,8 @@ public final class StatusWriter {
     }
 
     ClusterStatus byCoordinator(
-            int coordinator,
-            CycleCounts counts,
-            CycleStatus cycle,
-            List<ClusterStatus.Program> programs,
-            BooleanSupplier plannerIsDone) {
+            int coordinator, CycleCounts counts, CycleStatus cycle, Leases leases, BooleanSupplier plannerIsDone) {
+        List<ClusterStatus.Program> programs = leases.list();
         List<ClusterStatus.Node> nodes = map.nodes().stream().map(this::node).toList();
         List<ClusterStatus.Group> shards =
                 map.shards().stream().map(this::group).toList();
@@ -47,7 +44,8 @@ public final class StatusWriter {
                 && isEveryShardAtRest(shards)
                 && plannerIsDone.getAsBoolean();
         Problems problems = new Problems(map, census);
-        problems.ofCycle(cycle, programs);
+        problems.ofCycle(cycle);
+        problems.ofPrograms(programs.size(), leases.hasFullToken());
         problems.ofPlacement(nodes, directory, shards);
         return new ClusterStatus(
                 map.cluster(),

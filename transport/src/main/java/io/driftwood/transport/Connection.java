@@ -126,7 +126,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
         }
         greet(Hello.answer(""));
         Object where = hello.advertised().isEmpty() ? channel.remoteAddress() : hello.advertised();
-        open(new AcceptedLink(sockets, hello.role(), hello.role().name().toLowerCase(Locale.ROOT) + " " + where));
+        String token = tls == null ? "" : Credentials.digest(hello.token());
+        open(new AcceptedLink(
+                sockets, hello.role(), token, hello.role().name().toLowerCase(Locale.ROOT) + " " + where));
     }
 
     private static boolean isCertified(SslHandler tls) {

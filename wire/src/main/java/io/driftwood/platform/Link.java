@@ -18,6 +18,11 @@ public interface Link {
 
     Role role();
 
+    /** The digest of the token that a program or an operator showed. Empty if it showed none. */
+    default String token() {
+        return "";
+    }
+
     /** Copies the frame into this link's bounded queue. False means that it was dropped. It never blocks. */
     boolean send(byte[] frame, int offset, int length);
 

@@ -82,7 +82,10 @@ public enum Message {
     /** {@code program:i32 frame}: the same, from the coordinator to the shard's leader. */
     DETOUR_ONWARD(Sender.NODE),
     /** {@code program:i32 frame}: the answer, to the coordinator and from there to the program. */
-    DETOUR_BACK(Sender.NODE);
+    DETOUR_BACK(Sender.NODE),
+
+    /** {@code nonce:i64 reason:string}: there is no room for another program. It may ask again. */
+    JOIN_REFUSED(Sender.NODE);
 
     /** A program keeps at most this many WRITE frames unanswered at one shard, and as many READ frames. */
     public static final int MAX_WRITES_IN_FLIGHT = 64;

@@ -19,6 +19,7 @@ final class Lease {
     private final Program program;
     private State state = State.OUTSIDE;
     private String name = "";
+    private String obstacle = "the cluster's directory is out of reach";
     private long leaseMs;
     private long nonce;
     private int id;
@@ -82,7 +83,7 @@ final class Lease {
     private String whyNotJoined() {
         if (program.routes.map().nodes().isEmpty())
             return "no cluster answered at " + program.atlas + "; is it running, and has it formed?";
-        return state == State.JOINING ? "the cluster's directory is out of reach" : "the cluster has no open shard yet";
+        return state == State.JOINING ? obstacle : "the cluster has no open shard yet";
     }
 
     /** Says what the state calls for: to the coordinator, or to every member if that was not answered last time. */
@@ -141,6 +142,11 @@ final class Lease {
         heard(from);
         speak();
         mapChanged();
+    }
+
+    /** It goes on asking until its deadline: room may be made, and another copy of its JOIN may be let in. */
+    void refused(Reader in) {
+        if (in.i64() == nonce) obstacle = in.string();
     }
 
     /** Only the coordinator answers. */

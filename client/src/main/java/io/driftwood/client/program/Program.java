@@ -191,6 +191,7 @@ public final class Program implements Actor {
                 questions.redirected();
             }
             case JOINED -> lease.joined(from, in);
+            case JOIN_REFUSED -> lease.refused(in);
             case RENEWED -> {
                 lease.heard(from);
                 atlas.heardOf(from, in.i64());

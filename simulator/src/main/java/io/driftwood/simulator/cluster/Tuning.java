@@ -35,7 +35,12 @@ public record Tuning(
     /** Sizes so tiny that a few hundred requests meet every bound, slice, checkpoint and copy. */
     public static Tuning draw(Dice dice) {
         var directory = new DirectorySettings(
-                dice.oneOf(1, 1, 1, 1, 1, 2), 1L << 30, 250 * MS, dice.oneOf(1000, 1500, 3000, 30_000) * MS, 600_000);
+                dice.oneOf(1, 1, 1, 1, 1, 2),
+                1L << 30,
+                250 * MS,
+                dice.oneOf(1000, 1500, 3000, 30_000) * MS,
+                600_000,
+                DirectorySettings.DEFAULT.programsPerToken());
         var collector = new CollectorSettings(
                 dice.oneOf(1, 1, 2, 8, 8192),
                 dice.oneOf(60, 100, 200) * MS,
