@@ -34,11 +34,22 @@ a loop device, and a power cut is `EXT4_IOC_SHUTDOWN`.
 
 ## Time, on a machine that is not ours alone
 
-A bare limit of 5 ms fails on any busy machine, and a limit widened until it passes says nothing. So there are three
-verdicts, and a control decides between "broken" and "inconclusive". **Every calm spell so far has been inconclusive**:
-the control itself was woken 7 to 32 ms late, and the slowest probe of a run took 14 to 359 ms. Promise 5 is neither shown
-nor refuted until torture has run on an idle machine, and the rule that would call it broken has met only hand-made
-records. The longest wait with one node paused was 390 to 520 ms in those early runs; see also [the results](#results-4-january-2027).
+A bare limit of 5 ms fails on any busy machine, and a limit widened until it passes says nothing. Three rules were tried.
+
+1. **A spell is inconclusive if the control was ever 1 ms late in it.** All 46 spells were, so the rule could hide anything.
+2. **Take from each probe the stalls that were seen during its own wait,** by a sentry tied to each core. That convicted all
+   7 spells of six nodes on 8 cores, by 7 to 28 ms. But the kernel's counts, taken in three of them, showed the cores 82 to 100% busy, and
+   the nodes' loops waiting for a core 1.3 to 3 times as long as they ran. A sentry sees little of that: it does no work, so the scheduler
+   lets it in first. The promise is not made for such a machine.
+3. **The same, and ask the kernel each tenth of a second** whether the cores were over half busy or the JVMs compiling. Only then is a wait
+   inconclusive, and only up to a bound. This is the rule. It is also applied in full to any spell that the first rule would have judged.
+
+With `--nodes 3 --programs 1 --intensity 0.4 --only one-node-paused` on 8 cores, 32,073 of 49,857 probes were uncrowded, and the longest
+unexplained wait among them was 3.7 ms. Among all it was 8.1 ms, and the raw maximum 18.3 ms, beside a control of 10.0.
+
+What can still hide: a stall of any core excuses every probe at that instant, whether or not it needed that core.
+`control_stalled_percent` says how much of the time that was: 8% in that run. And a wait that is convicted may be the JVM's
+or a checkpoint's, and not collection's; from outside they look alike.
 
 ## What it found
 
@@ -48,6 +59,8 @@ records. The longest wait with one node paused was 390 to 520 ms in those early 
   forced recoveries, one of them of the directory.
 - **A receive could wait almost two deadlines** at an unreachable shard: 3.8 s against 2 s, once in 305,000 calls, in a
   shard outage.
+- **A map's or list's write that went unknown gave a wrong result** once it was resolved: `put` said that it had replaced nothing. It was seen
+  in the source while a load for the collections was being written, and that load then showed it in three rounds of three.
 
 Four planted bugs, with `tools/plant-bugs --torture`:
 
@@ -110,6 +123,6 @@ Six nodes on one 32-core virtual machine, with each node's file system in memory
 
 ## Not covered
 
-A full heap, damaged files, two lost disks of one shard, and the atomicity of batches are left to other tests. A replan
+A full heap, damaged files, two lost disks of one shard, eviction, and TLS and tokens are left to other tests. A replan
 that loses its race is not checked to have deserved it. An object that migrates back to its birthplace can't be counted
 from outside, so the audit first moves it away again.

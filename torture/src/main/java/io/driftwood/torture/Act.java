@@ -10,6 +10,8 @@ enum Act {
     OVERLAPPING,
     SHARD_OUTAGE,
     PROGRAM_OUTAGE,
+    /** A rolling restart and a drain. */
+    MAINTENANCE,
     /** Somebody else is breaking the cluster, at times that we don't know. */
     OUTSIDE_FAULTS;
 
@@ -18,7 +20,7 @@ enum Act {
         return switch (this) {
             case ONE_NODE_PAUSED, ALONE -> 1;
             case OVERLAPPING -> 3;
-            case SHARD_OUTAGE, PROGRAM_OUTAGE, OUTSIDE_FAULTS -> 0;
+            case SHARD_OUTAGE, PROGRAM_OUTAGE, MAINTENANCE, OUTSIDE_FAULTS -> 0;
         };
     }
 

@@ -48,7 +48,7 @@ public record Plan(
     private static List<String> words() {
         return Stream.concat(
                         Stream.of(Fault.values()).map(Fault::word),
-                        Stream.of(Act.ONE_NODE_PAUSED, Act.SHARD_OUTAGE, Act.PROGRAM_OUTAGE)
+                        Stream.of(Act.ONE_NODE_PAUSED, Act.SHARD_OUTAGE, Act.PROGRAM_OUTAGE, Act.MAINTENANCE)
                                 .map(Act::word))
                 .toList();
     }
@@ -74,7 +74,8 @@ public record Plan(
                 Act.ALONE,
                 Act.OVERLAPPING,
                 Act.ONE_NODE_PAUSED,
-                Act.OVERLAPPING));
+                Act.OVERLAPPING,
+                Act.MAINTENANCE));
         acts.removeIf(act -> act.lanes() > 0 && act != Act.ONE_NODE_PAUSED ? faults().isEmpty() : !wants(act.word()));
         if (!only.isEmpty()) acts.sort(null);
         return only.isEmpty() ? acts : acts.stream().distinct().toList();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.driftwood.torture.check.LeaseCheck;
 import io.driftwood.torture.check.Promise;
+import io.driftwood.torture.fault.Maintenance;
 import io.driftwood.torture.fault.Recovery;
 import io.driftwood.torture.fault.Scenes;
 import io.driftwood.torture.load.Assignment;
@@ -117,6 +118,7 @@ final class Round {
         Clock.sleepMs(number == 1 ? FIRST_WARM_UP_MS : WARM_UP_MS);
         scenes.calm();
         if (act == Act.ONE_NODE_PAUSED) scenes.oneNodePaused();
+        if (act == Act.MAINTENANCE) new Maintenance(rig.lab(), watcher, recorder).perform();
         if (act == Act.PROGRAM_OUTAGE) scenes.programOutage(rig.workers().getFirst(), live);
         if (act == Act.SHARD_OUTAGE && !scenes.shardOutage(live))
             skipped(act.word(), "every shard would take the directory's majority with it; use more nodes");

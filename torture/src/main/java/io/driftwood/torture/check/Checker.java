@@ -18,12 +18,16 @@ public final class Checker {
 
     public List<Violation> check(History history) {
         List<Violation> violations = new ArrayList<>();
-        for (String load : List.of(Loads.REGISTER, Loads.REPLAN)) {
+        for (String load : List.of(Loads.REGISTER, Loads.REPLAN, Loads.BATCH, Loads.MAP)) {
             for (List<Call> calls : history.byKey(load))
                 RegisterCheck.check(calls, clockErrorUs).ifPresent(violations::add);
         }
         for (List<Call> calls : history.byKey(Loads.COUNTER))
             CounterCheck.check(calls).ifPresent(violations::add);
+        CounterCheck.check(history.of(Loads.LIST).stream()
+                        .filter(call -> !call.op().equals("get"))
+                        .toList())
+                .ifPresent(violations::add);
         for (List<Call> calls : history.byKey(Loads.MAIL))
             ChannelCheck.check(calls).ifPresent(violations::add);
         violations.addAll(ShellCheck.check(history));

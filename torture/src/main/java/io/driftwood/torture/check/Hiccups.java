@@ -9,10 +9,31 @@ import java.util.List;
 final class Hiccups {
     private final List<Call> sleeps;
     private final List<Call> syncs;
+    private final List<Call> stalls;
+    private final List<Call> crowds;
 
     Hiccups(History history) {
         sleeps = history.of(Loads.CONTROL, "sleep");
         syncs = history.of(Loads.CONTROL, "sync");
+        stalls = history.of(Loads.CONTROL, "late");
+        crowds = history.of(Loads.CONTROL, "crowded");
+    }
+
+    /** Whether cores were short, or JVMs compiling, at some time in the interval. */
+    boolean wasCrowded(long from, long to) {
+        return crowds.stream().anyMatch(slot -> slot.waitedDuring(from, to));
+    }
+
+    /** For how much of the interval some core was keeping its sentry waiting. Stalls that overlap count once. */
+    long stalledUs(long from, long to) {
+        long covered = from;
+        long total = 0;
+        for (Call stall : stalls) {
+            long end = Math.min(stall.end(), to);
+            total += Math.max(0, end - Math.max(covered, stall.start()));
+            if (stall.start() < to) covered = Math.max(covered, end);
+        }
+        return total;
     }
 
     /** The longest that a sleeping thread was woken late in the interval. */

@@ -27,11 +27,13 @@ public final class OutcomeCheck {
     public static List<Violation> check(History history) {
         OutcomeCheck check = new OutcomeCheck(history);
         List<Call> blackouts = history.of(Loads.WATCH, "unreachable");
+        List<Call> maintenances = history.of(Loads.WATCH, "maintenance");
         for (Call call : history.calls()) {
             if (!Loads.callsCluster(call.load())) continue;
             check.outcome(call);
             check.deadline(call);
             for (Call blackout : blackouts) check.unreachable(call, blackout);
+            for (Call maintenance : maintenances) check.undisturbed(call, maintenance);
         }
         return check.violations;
     }
@@ -39,7 +41,10 @@ public final class OutcomeCheck {
     private void outcome(Call call) {
         switch (call.outcome()) {
             case FREED -> add(Promise.NEVER_FREED, "a held reference was reported freed", call);
-            case WRONG -> add(Promise.NEVER_FREED, "an object did not hold what was put in it", call);
+            case WRONG -> {
+                if (call.load().equals(Loads.BATCH)) add(Promise.LINEARIZABLE, "a batch was seen in part", call);
+                else add(Promise.NEVER_FREED, "an object did not hold what was put in it", call);
+            }
             case ERROR -> add(Promise.OUTCOMES, "a call ended in an error that no promise allows", call);
             case UNKNOWN -> {
                 if (call.op().equals("read")) add(Promise.REFUSAL, "a read ended in \"unknown\"", call);
@@ -50,8 +55,7 @@ public final class OutcomeCheck {
 
     private void deadline(Call call) {
         long overUs = call.waited() - DEADLINE_MS * 1000 - SLACK_US;
-        // A replan is several calls, each with its own deadline.
-        if (overUs <= 0 || call.load().equals(Loads.REPLAN)) return;
+        if (overUs <= 0 || !Loads.isOneRequest(call.load())) return;
         for (Call fault : faults) {
             boolean stopped = fault.op().contains("pause") && fault.key().equals(call.who());
             if (stopped && call.waitedDuring(fault.start(), fault.latest())) return;
@@ -64,6 +68,14 @@ public final class OutcomeCheck {
         boolean inside = call.start() > blackout.start() && call.end() < blackout.end();
         if (inside && call.shard() == blackout.shard() && call.outcome() == Outcome.DONE)
             add(Promise.REFUSAL, "a shard with no majority running answered", blackout, call);
+    }
+
+    /** A lost race and a spent ticket are refusals that need no fault. */
+    private void undisturbed(Call call, Call maintenance) {
+        if (!call.waitedDuring(maintenance.start(), maintenance.end())) return;
+        boolean refused = call.outcome() == Outcome.REFUSED && call.note().startsWith("RefusedException");
+        if (refused || call.outcome() == Outcome.UNKNOWN || call.waited() < call.end() - call.start())
+            add(Promise.MAINTENANCE, "a call failed while nodes were being restarted in turn, or drained", call);
     }
 
     private void add(Promise promise, String what, Call... witnesses) {

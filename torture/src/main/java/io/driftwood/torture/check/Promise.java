@@ -13,7 +13,8 @@ public enum Promise {
     OUTCOMES("a refused call never happens, and no call happens twice"),
     CHANNELS("messages arrive once and in order"),
     OUTAGE("collection goes on through an outage"),
-    LEASES("only a silent program expires");
+    LEASES("only a silent program expires"),
+    MAINTENANCE("planned work fails no call");
 
     private final String words;
 

@@ -12,24 +12,16 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Measures the two promises about time, and adds up the figures over a run. A wait over a limit is a violation unless
- * the control shows that the machine itself was too unsteady to tell; then it is counted as inconclusive, never as kept.
+ * the control shows that the machine itself was to blame; then it is counted apart, and never as kept.
  */
 public final class Timing {
-    private static final long PAUSE_LIMIT_US = 5_000;
     private static final long FREEZE_LIMIT_US = 1_000_000;
     private static final double BYSTANDER_LIMIT = 2;
 
-    /** A machine that never woke the control later than this can be trusted to time 5 ms. */
-    private static final long STEADY_US = 1_000;
-
-    private final Histogram probes = new Histogram(3);
+    private final PauseCheck probes = new PauseCheck();
     private final Histogram usual = new Histogram(3);
     private final Histogram bystanders = new Histogram(3);
-    private long controlMaxUs;
-    private long diskMaxUs;
     private long longestWaitUs;
-    private int calmsKept;
-    private int calmsInconclusive;
     private int pauses;
     private int pausesInconclusive;
 
@@ -37,7 +29,7 @@ public final class Timing {
         List<Violation> violations = new ArrayList<>();
         Hiccups hiccups = new Hiccups(history);
         for (Call calm : history.of(Loads.WATCH, "calm")) {
-            checkProbes(history, calm, hiccups, violations);
+            probes.check(history, calm, hiccups).ifPresent(violations::add);
             for (Call pause : history.of(Loads.WATCH, "one-node-paused")) {
                 checkFreeze(history, pause, hiccups, violations);
                 checkBystanders(history, calm, pause, hiccups, violations);
@@ -46,38 +38,11 @@ public final class Timing {
         return violations;
     }
 
-    private void checkProbes(History history, Call calm, Hiccups hiccups, List<Violation> violations) {
-        Histogram waits = new Histogram(3);
-        Call worst = null;
-        for (Call probe : history.of(Loads.PROBE)) {
-            if (probe.start() < calm.start() || probe.end() > calm.end()) continue;
-            waits.recordValue(probe.waited());
-            if (worst == null || probe.waited() > worst.waited()) worst = probe;
-        }
-        if (worst == null) return;
-        probes.add(waits);
-        long controlUs = hiccups.cpuUs(calm.start(), calm.end());
-        controlMaxUs = Math.max(controlMaxUs, controlUs);
-        diskMaxUs = Math.max(diskMaxUs, hiccups.diskUs(calm.start(), calm.end()));
-        long pauseUs = worst.waited() - waits.getValueAtPercentile(50);
-        if (pauseUs <= PAUSE_LIMIT_US) {
-            calmsKept++;
-        } else if (controlUs > STEADY_US || pauseUs <= PAUSE_LIMIT_US + hiccups.eitherUs(worst.start(), worst.end())) {
-            calmsInconclusive++;
-        } else {
-            String what = "with no fault, a probe waited %.1f ms more than usual; the control's worst was %.1f ms"
-                    .formatted(ms(pauseUs), ms(controlUs));
-            violations.add(new Violation(Promise.PAUSELESS, what, worst));
-        }
-    }
-
     /** Every single request counts here, to whichever shard, and a refusal or an "unknown" is a wait too. */
     private void checkFreeze(History history, Call pause, Hiccups hiccups, List<Violation> violations) {
         Call worst = null;
         for (Call call : history.calls()) {
-            boolean single = Loads.callsCluster(call.load())
-                    && !call.load().equals(Loads.REPLAN)
-                    && call.outcome() != Outcome.PENDING;
+            boolean single = Loads.isOneRequest(call.load()) && call.outcome() != Outcome.PENDING;
             if (single && call.waitedDuring(pause.start(), pause.end())) {
                 if (worst == null || call.waited() > worst.waited()) worst = call;
             }
@@ -132,20 +97,11 @@ public final class Timing {
             summary.put("pauses_measured", pauses);
             summary.put("pauses_inconclusive", pausesInconclusive);
         }
-        if (probes.getTotalCount() > 0) {
-            summary.put("probes", probes.getTotalCount());
-            summary.put("probe_p50_ms", ms(probes.getValueAtPercentile(50)));
-            summary.put("probe_p999_ms", ms(probes.getValueAtPercentile(99.9)));
-            summary.put("probe_max_ms", ms(probes.getMaxValue()));
-            summary.put("control_max_ms", ms(controlMaxUs));
-            summary.put("control_sync_max_ms", ms(diskMaxUs));
-            summary.put("calms_within_5_ms", calmsKept);
-            summary.put("calms_inconclusive", calmsInconclusive);
-        }
+        summary.putAll(probes.report());
         return summary;
     }
 
-    private static double ms(long us) {
+    static double ms(long us) {
         return us / 1000.0;
     }
 }

@@ -5,6 +5,7 @@ import io.driftwood.torture.load.Watcher;
 import io.driftwood.torture.machine.Lab;
 import io.driftwood.torture.machine.NodeProcess;
 import io.driftwood.torture.machine.ProgramProcess;
+import io.driftwood.torture.machine.Sentries;
 import io.driftwood.torture.machine.Switchboard.Rule;
 import io.driftwood.torture.machine.Switchboard.Trouble;
 import io.driftwood.torture.record.Clock;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 /** Faults that are staged one at a time on a whole cluster, because something is measured while they last. */
 public record Scenes(Lab lab, Watcher watcher, Recorder recorder, SplittableRandom random) {
     private static final int CALM_MS = 5_000;
+    private static final int SETTLE_MS = 100;
     private static final int OUTAGE_CYCLES = 20;
 
     private static final int LEAST_OUTAGE_MS = 30_000;
@@ -30,10 +32,13 @@ public record Scenes(Lab lab, Watcher watcher, Recorder recorder, SplittableRand
 
     /** No fault at all: the time in which the probe counts, and the usual waits are measured. */
     public void calm() {
-        Recorder.Entry entry = recorder.begin(Loads.WATCH, "calm", "");
-        long before = watcher.last().fullCycles();
-        Clock.sleepMs(CALM_MS);
-        entry.done(watcher.last().fullCycles() - before);
+        try (Sentries _ = new Sentries(recorder)) {
+            Clock.sleepMs(SETTLE_MS);
+            Recorder.Entry entry = recorder.begin(Loads.WATCH, "calm", "");
+            long before = watcher.last().fullCycles();
+            Clock.sleepMs(CALM_MS);
+            entry.done(watcher.last().fullCycles() - before);
+        }
     }
 
     public void oneNodePaused() {

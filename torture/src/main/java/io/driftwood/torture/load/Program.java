@@ -84,6 +84,8 @@ public final class Program {
             new Mail(session, props).start(intensity);
             new ShellGame(session, props).start(intensity);
             new Litter(session, watcher).start(intensity);
+            new Twins(session, held, root).start(intensity);
+            new Catalogue(session, held, root).start(intensity);
         }
         System.out.println(ProgramProcess.STARTED);
     }

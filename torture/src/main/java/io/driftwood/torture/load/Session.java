@@ -1,6 +1,8 @@
 package io.driftwood.torture.load;
 
+import io.driftwood.client.Batch;
 import io.driftwood.client.ClosedException;
+import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.DriftwoodException;
@@ -133,14 +135,29 @@ final class Session implements AutoCloseable {
 
     void run(Entry entry, Runnable call) {
         try {
-            try {
-                call.run();
-            } catch (RuntimeException e) {
-                await(entry, e);
-            }
+            complete(entry, call);
             entry.done(0);
         } catch (RuntimeException e) {
             throw failed(entry, e);
+        }
+    }
+
+    /** A batch whose expectation fails is written down as refused, since it must have no effect. */
+    void commit(Entry entry, Batch batch, LongSupplier result) {
+        try {
+            complete(entry, batch::commit);
+            entry.done(result.getAsLong());
+        } catch (RuntimeException e) {
+            if (!(unwrap(e) instanceof ConflictException)) throw failed(entry, e);
+            entry.note("lost the race").end(Outcome.REFUSED, 0);
+        }
+    }
+
+    private static void complete(Entry entry, Runnable call) {
+        try {
+            call.run();
+        } catch (RuntimeException e) {
+            await(entry, e);
         }
     }
 

@@ -46,6 +46,8 @@ public record Stagehand(Access access, Recorder recorder) {
     public void setUp(String root, int orders) {
         perform((session, scope) -> {
             Replans.create(session, root, orders);
+            setRoot(session, scope, Twins.name(root), Twins.create(session, scope));
+            setRoot(session, scope, Catalogue.name(root), Catalogue.create(session, scope));
             return setRoot(session, scope, root, Props.create(session, scope).bundle(session, scope));
         });
     }
@@ -67,6 +69,8 @@ public record Stagehand(Access access, Recorder recorder) {
             List<Runnable> parts = new ArrayList<>();
             parts.add(() -> new Registers(session, recorder, props, root).audit(scope));
             parts.add(() -> new ShellGame(session, props).audit(scope));
+            parts.add(() -> new Twins(session, scope, root).audit(scope));
+            parts.add(() -> new Catalogue(session, scope, root).audit(scope));
             parts.add(() -> Replans.open(session, root).audit());
             Stream.concat(props.mailboxes().stream(), props.vaults().stream())
                     .forEach(channel -> parts.add(() -> mail.drain(channel)));

@@ -9,12 +9,14 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -33,7 +35,30 @@ public final class Os {
     private static final MethodHandle IOCTL = function(
             "ioctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS), Linker.Option.firstVariadicArg(2));
 
+    private static final FunctionDescriptor AFFINITY = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+    private static final MethodHandle GET_AFFINITY = function("sched_getaffinity", AFFINITY);
+    private static final MethodHandle SET_AFFINITY = function("sched_setaffinity", AFFINITY);
+    private static final long CORE_SET_BYTES = 1024;
+
     private Os() {}
+
+    /** The cores that this thread may run on. */
+    static BitSet cores() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment set = arena.allocate(CORE_SET_BYTES, Long.BYTES);
+            if (call(GET_AFFINITY, 0, CORE_SET_BYTES, set) != 0) throw new IllegalStateException("no list of cores");
+            return BitSet.valueOf(set.toArray(JAVA_LONG));
+        }
+    }
+
+    static void tieThreadTo(int core) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment set = arena.allocate(CORE_SET_BYTES, Long.BYTES);
+            set.setAtIndex(JAVA_LONG, core / Long.SIZE, 1L << core);
+            if (call(SET_AFFINITY, 0, CORE_SET_BYTES, set) != 0)
+                throw new IllegalStateException("could not tie a thread to core " + core);
+        }
+    }
 
     static void pause(Process process) {
         if (process.isAlive()) call(KILL, (int) process.pid(), SIGSTOP);

@@ -13,6 +13,15 @@ public final class Loads {
     /** A register for each order, whose value is its plan: {@code read} and {@code cas}. */
     public static final String REPLAN = "replan";
 
+    /** A register that is three objects, which batches write together: {@code read}, {@code swap} and {@code cas}. */
+    public static final String BATCH = "batch";
+
+    /** A register for each key of a {@code HeapMap}: {@code read} and {@code swap}. */
+    public static final String MAP = "map";
+
+    /** A {@code HeapList}, as a counter: {@code add} and {@code read}. A {@code get} checks what was just added. */
+    public static final String LIST = "list";
+
     /** {@code send} and {@code take} on channels. */
     public static final String MAIL = "mail";
 
@@ -41,8 +50,14 @@ public final class Loads {
     public static final String WATCH = "watch";
 
     private static final Set<String> NOT_CALLS = Set.of(LEASE, CONTROL, FAULT, WATCH);
+    private static final Set<String> SEVERAL_REQUESTS = Set.of(REPLAN, MAP, LIST);
 
     private Loads() {}
+
+    /** Whether a line of this load is one request. The others are several, each with its own deadline. */
+    public static boolean isOneRequest(String load) {
+        return callsCluster(load) && !SEVERAL_REQUESTS.contains(load);
+    }
 
     /** Whether lines of this load are calls to the cluster. */
     public static boolean callsCluster(String load) {

@@ -4,6 +4,7 @@ import static io.driftwood.torture.check.Promise.CHANNELS;
 import static io.driftwood.torture.check.Promise.DURABLE;
 import static io.driftwood.torture.check.Promise.LEASES;
 import static io.driftwood.torture.check.Promise.LINEARIZABLE;
+import static io.driftwood.torture.check.Promise.MAINTENANCE;
 import static io.driftwood.torture.check.Promise.NEVER_FREED;
 import static io.driftwood.torture.check.Promise.NO_FREEZE;
 import static io.driftwood.torture.check.Promise.OUTAGE;
@@ -176,10 +177,52 @@ class CheckerTest {
     }
 
     @Test
-    void aPauseCountsOnlyOnASteadyMachine() {
-        String calm = "0-100 watch calm done\n1-2 probe read done\n2-3 probe read done\n10-20 probe read done";
-        breaks(PAUSELESS, calm, "0-100 control sleep done result=200");
-        passes(calm, "0-100 control sleep done result=8000");
+    void aPauseIsExcusedOnlyByAStallAtTheSameInstant() {
+        String calm = "0-100 watch calm done\n1-2 probe read done\n2-3 probe read done\n3-4 probe read done";
+        String slow = "10-20 probe read done";
+        breaks(PAUSELESS, calm, slow);
+        passes(calm, "10-16 probe read done");
+        passes(calm, slow, "11-15 control late done");
+        passes(calm, slow, "11-13 control late done", "16-18 control late done");
+        passes(calm, slow, "0-100 control sync done result=4000");
+        breaks(PAUSELESS, calm, slow, "40-60 control late done", "0-100 control sleep done result=20000");
+        breaks(PAUSELESS, calm, slow, "0-12 control late done");
+        breaks(PAUSELESS, calm, slow, "11-14 control late done key=a", "11-14 control late done key=b");
+        // The slowest probe must not hide another, nor the end of the spell one that it cut short.
+        breaks(PAUSELESS, calm, slow, "40-70 probe read done", "40-70 control late done");
+        breaks(PAUSELESS, calm, "80-120 probe read done");
+        passes(calm, "98-120 probe read done");
+    }
+
+    @Test
+    void crowdingExcusesOnlyItsOwnMomentAndOnlySoMuch() {
+        String calm = "0-900 watch calm done\n1-2 probe read done\n2-3 probe read done\n3-4 probe read done";
+        String unsteady = "0-900 control sleep done result=2000";
+        String crowded = "0-100 control crowded done";
+        passes(calm, unsteady, crowded, "10-20 probe read done");
+        breaks(PAUSELESS, calm, unsteady, crowded, "110-120 probe read done");
+        breaks(PAUSELESS, calm, unsteady, crowded, "10-120 probe read done");
+        breaks(PAUSELESS, calm, "0-900 control sleep done result=200", crowded, "10-20 probe read done");
+    }
+
+    @Test
+    void batchesMapsAndLists() {
+        breaks(LINEARIZABLE, "0-1 batch read wrong");
+        breaks(OUTCOMES, "0-1 batch cas refused value=1", "2-3 batch read done result=1");
+        breaks(LINEARIZABLE, "0-1 map swap done value=1", "2-3 map read done");
+        breaks(DURABLE, "0-1 list add done", "2-3 list add done");
+        passes("0-1 list add done", "2-3 list get done result=77", "4-5 list read done result=1");
+    }
+
+    @Test
+    void aCallThatFailsDuringPlannedWork() {
+        String work = "0-9000 watch maintenance done";
+        breaks(MAINTENANCE, work, "5-2005 register read refused note=RefusedException");
+        breaks(MAINTENANCE, work, "5-2005 counter add unknown");
+        passes(
+                work,
+                "5-6 batch cas refused value=1 note=lost",
+                "9500-9600 register read refused note=RefusedException");
     }
 
     @Test

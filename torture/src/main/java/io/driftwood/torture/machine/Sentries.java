@@ -1,0 +1,65 @@
+package io.driftwood.torture.machine;
+
+import io.driftwood.torture.record.Clock;
+import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.Recorder;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The control for promise 5: a thread tied to each core, which writes down just when it was kept waiting. A thread that
+ * is free to move would miss the stall of one core. One more writes down when the machine was crowded.
+ */
+public final class Sentries implements AutoCloseable {
+    private static final long TICK_US = 500;
+
+    /** Less than this is the ordinary cost of waking a thread, and excuses nothing. */
+    private static final long LATE_US = 1_000;
+
+    private static final long SLOT_MS = 100;
+
+    private final Recorder recorder;
+    private final List<CompletableFuture<Void>> threads = new ArrayList<>();
+    private volatile boolean running = true;
+
+    public Sentries(Recorder recorder) {
+        this.recorder = recorder;
+        BitSet cores = Os.cores();
+        Crowding crowding = new Crowding(cores);
+        cores.stream().forEach(core -> start(() -> watch(core)));
+        start(() -> watch(crowding));
+    }
+
+    private void start(Runnable work) {
+        threads.add(CompletableFuture.runAsync(
+                work, task -> Thread.ofPlatform().daemon().start(task)));
+    }
+
+    private void watch(Crowding crowding) {
+        while (running) {
+            Recorder.Entry slot = recorder.begin(Loads.CONTROL, "crowded", "");
+            Clock.sleepMs(SLOT_MS);
+            crowding.sinceLast().ifPresent(why -> slot.note(why).done(0));
+        }
+    }
+
+    private void watch(int core) {
+        Os.tieThreadTo(core);
+        String key = "core " + core;
+        while (running) {
+            long dueUs = recorder.clock().nowUs() + TICK_US;
+            LockSupport.parkNanos(TICK_US * 1000);
+            if (recorder.clock().nowUs() - dueUs > LATE_US)
+                recorder.begin(Loads.CONTROL, "late", key).since(dueUs).done(0);
+        }
+    }
+
+    @Override
+    public void close() {
+        running = false;
+        threads.forEach(CompletableFuture::join);
+    }
+}
