@@ -249,3 +249,8 @@ Found by reading the documents against the code. They let the inner batch's exce
 batch's: `put` said that it had replaced nothing, `add` gave no index, and a lost race came as a conflict. Worse, a graph
 was "done" with its links unmade, and `commitAll` and `setAll` with only one batch known. Each now gives its own result or
 a refusal (`LateOutcomesTest`).
+
+## A paused node held up a migration for 1.7 s
+
+Found by torture on overloaded cores. Moves were repeated on a slow timer, callers backed off for 64 ms from a frozen
+object, and an election took two terms. See [failover.md](failover.md).

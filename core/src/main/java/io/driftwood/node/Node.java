@@ -27,6 +27,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Verb;
+import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -169,6 +170,14 @@ public final class Node implements Actor {
             }
             case CYCLE -> {
                 if (members != null) members.relay.receive(from, body);
+            }
+            case WHO_LEADS -> {
+                Group member = group(group);
+                if (member != null && member.leaderNode() != 0)
+                    from.send(new Writer()
+                            .begin(Message.REDIRECT, group)
+                            .i64(member.term())
+                            .i32(member.leaderNode()));
             }
             case DETOUR_ONWARD -> detours.deliver(body.i32(), from, body);
             case DETOUR_BACK -> detours.answer(body.i32(), body);

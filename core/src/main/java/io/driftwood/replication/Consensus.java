@@ -175,6 +175,11 @@ final class Consensus {
         harness.outwaitLeader();
     }
 
+    /** Whether it has asked for pre-votes, and is not yet a candidate. */
+    boolean isCampaigning() {
+        return state.preCandidateState() != null;
+    }
+
     void campaign() {
         follow(0);
         raft.preCandidate();

@@ -32,6 +32,8 @@ final class Follower {
     private Consensus consensus;
     private @Nullable CopyReceiver copy;
 
+    private boolean grantedPreVote;
+
     // Of the latest append.
     private long attempt;
     private boolean answer;
@@ -131,6 +133,14 @@ final class Follower {
         // MicroRaft ignores the term of a refused pre-vote, and two survivors could then refuse each other for ever.
         if (header.signal() == Signal.PRE_VOTED && header.term() > log.term() + 1) consensus.follow(header.count());
         else consensus.handle(message);
+        if (header.signal() == Signal.PRE_VOTE && grantedPreVote) giveWayTo(header.from());
+        grantedPreVote = false;
+    }
+
+    /** Two pre-votes that cross would both be granted, and the vote then split. So the later voter withdraws. */
+    private void giveWayTo(Identity rival) {
+        List<Identity> voters = log.roster().voters();
+        if (consensus.isCampaigning() && voters.indexOf(rival) < voters.indexOf(member.identity())) consensus.follow(0);
     }
 
     private void chunk(Header header, Reader in) {
@@ -177,6 +187,7 @@ final class Follower {
             }
             case PreVoteResponse vote -> {
                 member.frame(Signal.PRE_VOTED, to, term).bool(vote.isGranted());
+                grantedPreVote = vote.isGranted();
                 context.post().send();
             }
             case PreVoteRequest _ -> {

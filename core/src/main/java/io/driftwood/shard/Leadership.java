@@ -10,6 +10,7 @@ import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import org.agrona.collections.IntHashSet;
 
 /** What a member does only while it leads. A new term starts with a new one, so nothing stale can linger. */
 final class Leadership {
@@ -26,6 +27,7 @@ final class Leadership {
     private final Reader peek = new Reader();
     private final Writer out = new Writer();
     private long nextMoveCheckNs;
+    private long nextSearchNs;
 
     final Batch log;
     final Leader collector;
@@ -40,6 +42,7 @@ final class Leadership {
         this.startNs = loop.nanoTime();
         this.startClockMs = state.clockMs;
         this.nextMoveCheckNs = startNs;
+        this.nextSearchNs = startNs;
         this.log = new Batch(group, routes, this::clockMs);
         this.collector = state.collector.startLeading(log);
         this.service = new Service(state, interpreter, log, collector, routes);
@@ -98,20 +101,46 @@ final class Leadership {
         return service.referrers.slice() || worked;
     }
 
+    /**
+     * Calls on the object wait for its move. A question may be large and goes into the peer's log, so it is seldom
+     * repeated. Instead the peer's members are asked who leads, and the question follows a new leader at once.
+     */
     private void driveMoves(long nowNs) {
-        if (!state.departures.hasNews && nowNs - nextMoveCheckNs < 0) return;
-        state.departures.hasNews = false;
-        nextMoveCheckNs = nowNs + resendNs / 2;
-        alarm.ringWithin(resendNs / 2, nowNs);
-        for (Move move : state.departures.all()) {
-            if (move.asked && nowNs - move.askedAtNs < resendNs) continue;
-            state.departures.writeQuestion(move, out);
-            Link link = routes.toLeader(move.peer());
-            if (link != null) link.send(out);
-            if (move.asked) routes.toOthers(move.peer(), other -> other.send(out));
-            move.asked = true;
-            move.askedAtNs = nowNs;
+        long checkNs = resendNs / 16;
+        if (state.departures.hasNews || nowNs - nextMoveCheckNs >= 0) {
+            state.departures.hasNews = false;
+            nextMoveCheckNs = nowNs + checkNs;
+            for (Move move : state.departures.all()) {
+                boolean isStale = nowNs - move.askedAtNs >= resendNs || move.askedNode != routes.leader(move.peer());
+                if (!move.asked || isStale) ask(move, nowNs);
+            }
+            if (nowNs - nextSearchNs >= 0) searchForLeaders(nowNs, checkNs);
         }
+        alarm.ringWithin(nextMoveCheckNs - nowNs, nowNs);
+    }
+
+    private void ask(Move move, long nowNs) {
+        state.departures.writeQuestion(move, out);
+        Link link = routes.toLeader(move.peer());
+        if (link != null) link.send(out);
+        if (!move.asked) move.firstAskedAtNs = nowNs;
+        move.asked = true;
+        move.askedAtNs = nowNs;
+        move.askedNode = routes.leader(move.peer());
+    }
+
+    /** For the peers that are late; and less often once they have been late for longer than a failover takes. */
+    private void searchForLeaders(long nowNs, long checkNs) {
+        IntHashSet searched = new IntHashSet();
+        long gapNs = resendNs;
+        for (Move move : state.departures.all()) {
+            long lateNs = nowNs - move.firstAskedAtNs;
+            gapNs = Math.min(gapNs, lateNs / 32);
+            if (lateNs < 2 * checkNs || !searched.add(move.peer())) continue;
+            out.begin(Message.WHO_LEADS, move.peer());
+            routes.toOthers(move.peer(), other -> other.send(out));
+        }
+        nextSearchNs = nowNs + Math.max(checkNs, gapNs);
     }
 
     private void keepTime() {

@@ -29,10 +29,12 @@ final class Move {
     Stage stage = Stage.SAVE;
     long copy;
 
-    /** Not replicated: whether and when this leader last asked. */
+    /** Not replicated: whether this leader has asked, when first, and when and whom last. */
     boolean asked;
 
+    long firstAskedAtNs;
     long askedAtNs;
+    int askedNode;
 
     Move(long id, long object, long home, int destination) {
         this.id = id;

@@ -85,7 +85,9 @@ public enum Message {
     DETOUR_BACK(Sender.NODE),
 
     /** {@code nonce:i64 reason:string}: there is no room for another program. It may ask again. */
-    JOIN_REFUSED(Sender.NODE);
+    JOIN_REFUSED(Sender.NODE),
+    /** No body. A member that knows answers with a REDIRECT, even to itself. */
+    WHO_LEADS(Sender.NODE);
 
     /** A program keeps at most this many WRITE frames unanswered at one shard, and as many READ frames. */
     public static final int MAX_WRITES_IN_FLIGHT = 64;

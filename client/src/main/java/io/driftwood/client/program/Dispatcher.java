@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dispatcher {
     private static final long MOST_BACKOFF_NS = 64 * MS;
+    private static final long BRISK_BACKOFF_NS = 12 * MS;
     private static final long MAP_WAIT_NS = 1000 * MS;
     private static final int APART = -1;
 
@@ -180,6 +181,8 @@ final class Dispatcher {
 
     private void retry(Request request, @Nullable Lane lane, Failure ifTooLate) {
         long backoffNs = Math.min(MOST_BACKOFF_NS, MS / 2 << Math.min(request.retries++, 16));
+        // What has waited only for a failover should not wait much longer than that.
+        backoffNs = Math.min(backoffNs, Math.max(BRISK_BACKOFF_NS, (program.now() - request.startNs) / 32));
         // A try that begins at the last moment would turn a plain refusal into an unknown outcome.
         long marginNs = Math.min(200 * MS, (request.deadlineNs - request.startNs) / 4);
         if (program.now() + backoffNs + marginNs - request.deadlineNs >= 0) {

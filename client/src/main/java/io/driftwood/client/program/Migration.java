@@ -10,6 +10,7 @@ import io.driftwood.wire.Refs;
 /** Starts a move, which its source then drives by itself (T4), and watches the source until it is over. */
 final class Migration extends Request {
     private static final long MOST_POLL_NS = 50 * MS;
+    private static final long BRISK_POLL_NS = 12 * MS;
     private static final long FOR_EVER_NS = Long.MAX_VALUE / 4;
 
     private final Program program;
@@ -52,12 +53,16 @@ final class Migration extends Request {
         watch(source, MS);
     }
 
+    private long longestPollNs() {
+        return Math.max(BRISK_POLL_NS, Math.min(MOST_POLL_NS, (program.now() - startNs) / 32));
+    }
+
     private void watch(long source, long delayNs) {
         Probe probe = new Probe(home, source) {
             @Override
             void found(Presence presence, long next) {
                 switch (presence) {
-                    case MOVING -> watch(source, Math.min(MOST_POLL_NS, 2 * delayNs));
+                    case MOVING -> watch(source, Math.min(2 * delayNs, longestPollNs()));
                     case HERE ->
                         caller.failed(new Failure(Failure.Kind.HEAP_FULL, "shard " + destination + " had no room"));
                     case FORWARDED, GONE -> {

@@ -19,6 +19,7 @@ final class Call<T extends @Nullable Object> {
     final Function<Scope, CompletableFuture<T>> start;
     Consumer<T> done = _ -> {};
     Consumer<DriftwoodException> refused = _ -> {};
+    long startNs;
     boolean overdue;
 
     /** @param arguments the handles that it names, which are held until it is resolved (T1) */

@@ -93,6 +93,7 @@ public final class Program {
         if (ended) return;
         if (world.logging()) world.log(this + " calls " + call);
         Scope scope = heap().scope();
+        call.startNs = world.nowNs();
         calls.add(call);
         await(call, scope, call.start.apply(scope));
     }
@@ -140,6 +141,7 @@ public final class Program {
     }
 
     private void finish(Call<?> call, Scope scope) {
+        workload.callTook(world.nowNs() - call.startNs);
         calls.remove(call);
         scope.close();
         onOutcome.run();

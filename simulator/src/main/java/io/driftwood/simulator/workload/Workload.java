@@ -39,6 +39,7 @@ public final class Workload implements Holders {
     private final ShellGame shellGame;
     private final List<Program> programs = new ArrayList<>();
     private final Map<Host, Pace> paces = new LinkedHashMap<>();
+    private long longestCallNs;
     private boolean stopped;
     private boolean audited;
 
@@ -99,6 +100,17 @@ public final class Workload implements Holders {
     public void forEachHeld(ObjLongConsumer<Object> holder) {
         for (Program program : programs) program.forEachHeld(holder);
         tickets.forEachHeld(holder);
+    }
+
+    void callTook(long ns) {
+        longestCallNs = Math.max(longestCallNs, ns);
+    }
+
+    /** Of the calls that have ended since this was last asked. */
+    public long takeLongestCallNs() {
+        long longestNs = longestCallNs;
+        longestCallNs = 0;
+        return longestNs;
     }
 
     /** No more calls are begun, and no more programs. */

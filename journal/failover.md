@@ -1,0 +1,28 @@
+# What a call waits for when a node is paused
+
+**The problem.** With one node paused, torture's longest wait was 480 to 580 ms, and once 908. The election's timeout is
+300 ms, and the aim was 400. One run on overloaded cores waited 1,667 ms, which broke promise 7: its election took two
+terms and 700 ms, and its slowest calls were migrations and calls on an object that was being moved.
+
+`PauseTest` reproduces this in virtual time: five nodes with production's timers, and registers that are fought over.
+The figures are each run's longest call, over 200 runs. Some pauses hit a node that leads no register.
+
+| a delay of up to 0.4 ms, and one call in ten migrates | median | p90 | most |
+|---|---|---|---|
+| before | 539 | 874 | 1,205 |
+| a late move asks who leads, and follows a new leader at once | 401 | 633 | 1,184 |
+| and a call on a frozen object looks again within 12 ms, not 64 | 323 | 410 | 482 |
+| the same, with one call in fifty migrating | 267 | 323 | 401 |
+| the same, with no migration | 3 | 321 | 323 |
+
+A move was repeated only every 200 to 300 ms, to a leader that each source had to find out about for itself. Repeating it
+more often was rejected: it carries the object, and each copy goes into the destination's log. The long back-off also let
+one move after another keep a caller out.
+
+| a delay of up to 20 ms, as on an overloaded machine; no migration | p90 | p98 | most |
+|---|---|---|---|
+| before | 503 | 670 | 999 |
+| when two pre-votes cross, the later voter withdraws | 491 | 511 | 646 |
+
+The timeout stays at 300 ms, under four heartbeats. Nothing here makes an election begin sooner, so none can be false that
+was not before. An object that is moved without a break can still keep a caller waiting: there is no queue for it.
