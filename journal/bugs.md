@@ -254,3 +254,9 @@ a refusal (`LateOutcomesTest`).
 
 Found by torture on overloaded cores. Moves were repeated on a slow timer, callers backed off for 64 ms from a frozen
 object, and an election took two terms. See [failover.md](failover.md).
+
+## A slow report put the next cycle off for a minute
+
+Found by the simulator's `program-half-cut` (seed 23303 at 93baec8). The coordinator sent detours to a former leader until
+its next poll, so one cycle took 2.8 s; and the rest after a cycle was five to twenty times its length, waiting included.
+The coordinator now learns from redirects, and a wait for reports earns little rest (`PacerTest`).

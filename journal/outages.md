@@ -36,4 +36,5 @@ there, could not get through, and it was not silent.
 A program uses the detour for one shard at a time, at most every 5 ms, so a slow network can't bring everything to the
 coordinator. The simulator's `program-half-cut` demands four full cycles under such a cut. Its first version failed seed 104
 with "garbage outlived three cycles", wrongly: a read of a path was stuck halfway, and held the object that it had come to,
-which the workload's books don't show. In that phase, what that one program reports now counts as live.
+which the workload's books don't show. The next version took that program's marks at their word, and a review
+showed that this let a planted leak through (`leak-while-detouring`). Now only what an open read can have reached is exempt.

@@ -160,8 +160,8 @@ public final class Coordinator {
             }
 
             @Override
-            public void completed(Collection<Answer> answers) {
-                Coordinator.this.completed(answers);
+            public void completed(Collection<Answer> answers, long rootsNs) {
+                Coordinator.this.completed(answers, rootsNs);
             }
 
             @Override
@@ -172,10 +172,10 @@ public final class Coordinator {
         cycle.start();
     }
 
-    private void completed(Collection<Answer> answers) {
+    private void completed(Collection<Answer> answers, long rootsNs) {
         cycle = null;
         idleSinceNs = loop.nanoTime();
-        pacer.ended(answers, idleSinceNs);
+        pacer.ended(answers, rootsNs, idleSinceNs);
         if (horizon.id() != latestCycle)
             registry.completeCycle(latestCycle, horizon.isNone(), pacer.lastCycleNs() / 1_000_000);
         rest();

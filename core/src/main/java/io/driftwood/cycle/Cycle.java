@@ -35,7 +35,7 @@ final class Cycle {
     interface Owner {
         void armed(Map<Integer, Answer> answers);
 
-        void completed(Collection<Answer> answers);
+        void completed(Collection<Answer> answers, long rootsNs);
 
         void failed(String why);
     }
@@ -52,6 +52,7 @@ final class Cycle {
 
     Stage stage = Stage.ARM;
     long stageSinceNs;
+    private long rootsNs;
     private boolean isOver;
     private @Nullable Round round;
 
@@ -132,6 +133,7 @@ final class Cycle {
             fail("a program has gone that may have had contact with an absent party");
             return;
         }
+        rootsNs = loop.nanoTime() - stageSinceNs;
         enter(Stage.TRACE);
         ask(new Command.Trace(number, fence), shards, _ -> traced());
     }
@@ -191,7 +193,7 @@ final class Cycle {
                 fail("a shard changed its leader before it had swept");
             } else {
                 abandon();
-                owner.completed(swept.values());
+                owner.completed(swept.values(), rootsNs);
             }
         });
     }

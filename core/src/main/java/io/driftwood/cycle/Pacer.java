@@ -28,6 +28,10 @@ final class Pacer {
     private long armedAtNs;
     private long endedAtNs;
     private long cycleNs;
+
+    /** About how much of that was work. Waiting for a program that is slow to report costs nothing, and earns no rest. */
+    private long workNs;
+
     private int idleBackoff = 1;
     private boolean hurried = true;
     private boolean lastCycleWasBusy;
@@ -51,9 +55,10 @@ final class Pacer {
         armedAtNs = begunAtNs;
     }
 
-    void ended(Collection<Answer> shards, long nowNs) {
+    void ended(Collection<Answer> shards, long rootsNs, long nowNs) {
         endedAtNs = nowNs;
         cycleNs = nowNs - armedAtNs;
+        workNs = Math.min(cycleNs, 2 * (cycleNs - rootsNs));
         liveObjects = objects(shards) - allocatedSinceArm(shards);
         lastCycleWasBusy |= liveObjects != objects(atArm.values());
         idleBackoff = lastCycleWasBusy ? 1 : Math.min(2 * idleBackoff, MOST_IDLE_BACKOFF);
@@ -72,8 +77,7 @@ final class Pacer {
     boolean isDue(Collection<Answer> shards, long nowNs) {
         if (hurried) return true;
         long allocated = allocatedSinceArm(shards);
-        long restNs =
-                Math.clamp(5 * cycleNs, settings.idleCycleNs(), Math.max(settings.idleCycleNs(), LONGEST_REST_NS));
+        long restNs = Math.clamp(5 * workNs, settings.idleCycleNs(), Math.max(settings.idleCycleNs(), LONGEST_REST_NS));
         if (nowNs - endedAtNs >= restNs * (allocated > 0 ? 1 : idleBackoff)) return true;
         // Allocation goes on until the next sweep is over, at about the rate seen since the last ARM.
         double growth = 1 + (1.25 * cycleNs + censusPeriodNs(shards)) / Math.max(1, nowNs - armedAtNs);

@@ -36,7 +36,7 @@ final class Detours {
         this.door = door;
     }
 
-    /** At the coordinator, whose polls tell it who leads each shard. */
+    /** At the coordinator, whose polls and redirects tell it who leads each shard. */
     void forward(int program, Reader frame) {
         if (frame.remaining() > Message.MAX_REQUEST_BYTES) throw new MalformedException("a detour is too long");
         Reader head = new Reader().wrap(frame.array(), frame.position(), frame.remaining());
@@ -63,7 +63,9 @@ final class Detours {
     /** At the coordinator again. */
     void answer(int program, Reader frame) {
         Leadership leadership = membership.leadership();
-        if (leadership != null) leadership.sendToProgram(program, wrap(Message.DETOUR_BACK, program, frame));
+        Reader head = new Reader().wrap(frame.array(), frame.position(), frame.remaining());
+        if (Message.read(head) == Message.REDIRECT) self.routes.redirect(head.u16(), head.i64(), head.i32());
+        else if (leadership != null) leadership.sendToProgram(program, wrap(Message.DETOUR_BACK, program, frame));
     }
 
     private static Writer wrap(Message type, int program, Reader frame) {

@@ -150,8 +150,10 @@ public final class Simulation {
     /** G10: nobody is absent, so these are full cycles, and the usual bound holds. */
     private void halfCut() {
         if (world.violation() != null || workload.programs().isEmpty()) return;
-        HalfCutWatch watch =
-                new HalfCutWatch(world, net, oracle, nemesis.beginHalfCut().host());
+        Program program = nemesis.anyProgram();
+        HalfCutWatch watch = new HalfCutWatch(world, net, ghosts, oracle, program);
+        await("a call never ends", watch::isReady);
+        nemesis.beginHalfCut(program);
         cluster.onCycle(watch);
         await("cycles stop for a program that can't reach a shard", () -> evictTheDead() && watch.hasSeenEnough());
         cluster.onCycle(_ -> {});

@@ -116,7 +116,7 @@ public final class Ghosts implements AutoCloseable {
         return shard != null && shard.contains(ref);
     }
 
-    long[] edges(long ref) {
+    public long[] edges(long ref) {
         Shard shard = shard(Refs.shard(ref));
         return shard == null ? new long[0] : shard.edges(ref);
     }

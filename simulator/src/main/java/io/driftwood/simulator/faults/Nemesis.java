@@ -229,11 +229,13 @@ public final class Nemesis {
         return new LostMajority(world, dice, cluster, console);
     }
 
+    public Program anyProgram() {
+        return dice.pick(workload.programs());
+    }
+
     /** Until {@link #heal}. */
-    public Program beginHalfCut() {
-        Program program = dice.pick(workload.programs());
+    public void beginHalfCut(Program program) {
         network.hideFromShards(program, 3600 * SECOND);
-        return program;
     }
 
     /** Either may be 0. */

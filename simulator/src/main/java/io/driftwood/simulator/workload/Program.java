@@ -21,6 +21,7 @@ import io.driftwood.simulator.world.Host;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -149,6 +150,15 @@ public final class Program {
 
     void onOutcome(Runnable task) {
         onOutcome = task;
+    }
+
+    /** The reads of paths that have no outcome yet, each with its first object. */
+    public Map<Object, Long> pathReads() {
+        Map<Object, Long> reads = new LinkedHashMap<>();
+        for (Call<?> call : calls)
+            if (call.what.equals(ShellGame.PATH_READ) && !ended)
+                reads.put(call, call.arguments.getFirst().id());
+        return reads;
     }
 
     /** How many calls have no outcome yet. */

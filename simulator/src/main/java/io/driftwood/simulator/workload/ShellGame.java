@@ -27,6 +27,7 @@ final class ShellGame {
     private static final Move[] MOVES = Move.values();
     private static final Path AHEAD = Path.along(0, 0).and(1);
     private static final List<String> CUPS = List.of("cup 1", "cup 2", "cup 3");
+    static final String PATH_READ = "read";
     private static final String SPINE = "spine";
 
     private final Workload workload;
@@ -107,7 +108,7 @@ final class ShellGame {
                         new Call<@Nullable Ref>("get", scope -> scope.async().getRef(target, field), target)
                                 .whenDone(program::keep));
             case READ ->
-                program.start(new Call<>("read", scope -> scope.async().read(target, AHEAD), target)
+                program.start(new Call<>(PATH_READ, scope -> scope.async().read(target, AHEAD), target)
                         .whenDone(view -> inspect(program, view)));
             case SET -> {
                 program.start(new Call<>("set", scope -> scope.async().setRef(target, field, value), target, value));

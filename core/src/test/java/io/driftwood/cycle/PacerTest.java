@@ -1,0 +1,30 @@
+package io.driftwood.cycle;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.collector.CollectorSettings;
+import io.driftwood.wire.Routes;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PacerTest {
+    private static final long MS = 1_000_000;
+
+    private static boolean isDueAfter(long cycleMs, long rootsMs, long restMs) {
+        Pacer pacer = new Pacer(CollectorSettings.DEFAULT, new Routes(address -> {
+            throw new AssertionError(address);
+        }));
+        pacer.begun();
+        pacer.armed(Map.of(), 0);
+        pacer.ended(List.of(), rootsMs * MS, cycleMs * MS);
+        return pacer.isDue(List.of(), (cycleMs + restMs) * MS);
+    }
+
+    @Test
+    void markingEarnsARestAndWaitingForAProgramDoesNot() {
+        assertFalse(isDueAfter(10_000, 50, 40_000));
+        assertTrue(isDueAfter(10_000, 9_950, 2_000));
+    }
+}
