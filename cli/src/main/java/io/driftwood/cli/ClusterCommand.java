@@ -26,14 +26,14 @@ final class ClusterCommand {
 
     @Command(name = "up", description = "Starts the nodes, on any data that they left, and waits until they serve.")
     static final class Up extends InDirectory {
-        @Option(names = "--nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-        private int nodes = 3;
+        @Option(names = "--nodes", paramLabel = "N", description = "Default: as before, or 3.")
+        private @Nullable Integer nodes;
 
         @Option(
                 names = "--port",
                 paramLabel = "PORT",
-                description = "The first port. Each node takes two. Default: ${DEFAULT-VALUE}.")
-        private int port = ClusterPlan.DEFAULT_PORT;
+                description = "The first port. Each node takes two. Default: as before, or 7400.")
+        private @Nullable Integer port;
 
         @Option(
                 names = "--memory",
@@ -50,7 +50,10 @@ final class ClusterCommand {
         @Override
         public void run() {
             long beganNs = System.nanoTime();
-            var plan = new ClusterPlan(directory, nodes).basePort(port).tls(tls).detached();
+            var plan = new ClusterPlan(directory, nodes == null ? LocalCluster.earlierSize(directory) : nodes)
+                    .basePort(port == null ? LocalCluster.earlierPort(directory) : port)
+                    .tls(tls)
+                    .detached();
             if (memory != null) plan.memory(Units.parseBytes(memory));
             LocalCluster cluster = LocalCluster.start(plan.nodeOptions(nodeOptions.toArray(String[]::new)));
             System.out.print(StatusText.summary(cluster.status()));

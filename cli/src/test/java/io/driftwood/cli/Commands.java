@@ -40,9 +40,20 @@ record Commands(Path workingDirectory) {
         assertTrue(!ended.output().contains("\tat "), ended.output());
     }
 
+    /** As {@code driftwood run} does. */
+    void runs(Path source, String arguments, String... pieces) {
+        Ended ended = start(source.toString(), arguments, pieces);
+        assertEquals(0, ended.code(), ended.output());
+    }
+
     private Ended run(String line, String... pieces) {
+        return start(Main.class.getName(), line, pieces);
+    }
+
+    private Ended start(String main, String line, String... pieces) {
         List<String> command = new ArrayList<>(NodeProcess.command("-XX:TieredStopAtLevel=1"));
         command.removeLast();
+        command.set(command.size() - 1, main);
         command.addAll(List.of(line.split(" ", -1)));
         try {
             var builder = new ProcessBuilder(command)

@@ -263,22 +263,30 @@ class CommandsTest {
     }
 
     @Test
-    void aLocalClusterKeepsItsDataFromDownToUp(@TempDir Path other) {
+    void aLocalClusterKeepsItsDataFromDownToUpAndRunsTheReadmesProgram(@TempDir Path other) throws IOException {
         var there = new Commands(other);
-        int port = new ClusterPlan(other, 3).freePorts(15_100, 15_999).basePort();
+        int port = new ClusterPlan(other, 4).freePorts(15_100, 15_999).basePort();
         try {
-            there.succeeds("cluster up --port " + port, "3 of 3 nodes up");
+            there.succeeds("cluster up --nodes 4 --port " + port, "4 of 4 nodes up");
             there.fails("cluster up --port " + port, "already running");
             try (Driftwood heap = Driftwood.connect("127.0.0.1:" + port);
                     Scope scope = heap.scope()) {
                 scope.setRoot("kept", scope.allocate(Draft.of().longs(271_828)));
             }
-            there.succeeds("cluster down", "Stopped 3 nodes");
-            there.succeeds("cluster up --port " + port);
+            there.succeeds("cluster down", "Stopped 4 nodes");
+            there.succeeds("cluster up", "4 of 4 nodes up");
             there.succeeds("get kept", "271828");
+            there.runs(readmesProgram(other), "127.0.0.1:" + port, "Larch is bound for Rotterdam");
         } finally {
             there.succeeds("cluster down --wipe");
         }
         assertFalse(Files.exists(other.resolve(".driftwood/cluster")));
+    }
+
+    private static Path readmesProgram(Path directory) throws IOException {
+        String source = Files.readString(Path.of("../README.md"))
+                .split("```java\n", -1)[1]
+                .split("```", -1)[0];
+        return Files.writeString(directory.resolve("Voyage.java"), source);
     }
 }

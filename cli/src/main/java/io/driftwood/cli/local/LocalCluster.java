@@ -7,6 +7,7 @@ import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
 import io.driftwood.client.RefusedException;
 import io.driftwood.server.Certificates;
+import io.driftwood.transport.Address;
 import io.driftwood.wire.ClusterStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -73,6 +74,22 @@ public final class LocalCluster implements AutoCloseable {
             throw e;
         }
         return cluster;
+    }
+
+    /** How many nodes have left their data in a directory, or else the fewest that make a cluster. */
+    public static int earlierSize(Path directory) {
+        return Math.max(SEEDS, nodesIn(directory).size());
+    }
+
+    /** The first port of the cluster that ran in a directory, or else the default. */
+    public static int earlierPort(Path directory) {
+        try {
+            return Address.parse(Files.readAllLines(directory.resolve(ClusterOptions.SEEDS_FILE))
+                            .getFirst())
+                    .port();
+        } catch (IOException neverRan) {
+            return ClusterPlan.DEFAULT_PORT;
+        }
     }
 
     /** Gracefully stops whatever runs in a cluster's directory, whoever started it. Returns how many nodes that was. */
