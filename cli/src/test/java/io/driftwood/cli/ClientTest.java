@@ -8,8 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.cli.local.ClusterPlan;
-import io.driftwood.cli.local.LocalCluster;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Batch;
 import io.driftwood.client.ChannelFullException;
@@ -38,43 +36,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The whole public API, against three real nodes. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-@Timeout(180)
-class ClientTest {
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
-
-    private LocalCluster cluster;
-    private Options options;
-    private Driftwood heap;
-
-    @BeforeAll
-    void start(@TempDir java.nio.file.Path directory) {
-        cluster = LocalCluster.start(
-                new ClusterPlan(directory, 3).freePorts(14000, 14499).memory(512 << 20));
-        options = Options.seeds(cluster.seeds()).deadline(PATIENCE);
-        heap = Driftwood.connect(options);
-    }
-
-    @AfterEach
-    void noNodeHasDied() {
-        cluster.checkAlive();
-    }
-
-    @AfterAll
-    void stop() {
-        heap.close();
-        cluster.close();
-    }
-
+class ClientTest extends SmallCluster {
     @Test
     void fieldsAndRoots() {
         try (Scope scope = heap.scope()) {
@@ -189,8 +154,7 @@ class ClientTest {
 
     @Test
     void pipelinedMessagesArriveOnceAndInOrder() throws InterruptedException {
-        try (Driftwood other = Driftwood.connect(options);
-                Scope here = heap.scope();
+        try (Scope here = heap.scope();
                 Scope there = other.scope()) {
             Ref channel = here.openChannel(node(2), 10_000);
             byte[] ticket = here.issueTicket(channel, PATIENCE);
@@ -253,10 +217,10 @@ class ClientTest {
 
     @Test
     void anEvictedProgramIsToldSoAndAClosedOneIsClosed() throws InterruptedException {
-        Driftwood doomed = Driftwood.connect(options.neverExpire());
+        Driftwood doomed = Driftwood.connect(options().neverExpire());
         Scope scope = doomed.scope();
         Ref object = scope.allocate(Draft.of());
-        try (Operator operator = Operator.connect(options)) {
+        try (Operator operator = Operator.connect(options())) {
             operator.ask(Verb.EVICT, String.valueOf(doomed.programId()));
         }
         cycles(3);

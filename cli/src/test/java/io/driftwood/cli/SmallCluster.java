@@ -35,7 +35,11 @@ abstract class SmallCluster {
     }
 
     Driftwood connect() {
-        return Driftwood.connect(Options.seeds(cluster.seeds()).deadline(PATIENCE));
+        return Driftwood.connect(options());
+    }
+
+    Options options() {
+        return Options.seeds(cluster.seeds()).deadline(PATIENCE);
     }
 
     static void inParallel(int threads, IntConsumer work) throws Exception {

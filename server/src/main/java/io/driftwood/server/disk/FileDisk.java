@@ -117,11 +117,6 @@ public final class FileDisk implements Disk, AutoCloseable {
         return buffer.slice(0, bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    /** Whether the page cache is bypassed. */
-    public boolean isDirect() {
-        return direct;
-    }
-
     @Override
     public int blockBytes() {
         return BLOCK_BYTES;
