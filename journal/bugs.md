@@ -260,3 +260,15 @@ object, and an election took two terms. See [failover.md](failover.md).
 Found by the simulator's `program-half-cut` (seed 23303 at 93baec8). The coordinator sent detours to a former leader until
 its next poll, so one cycle took 2.8 s; and the rest after a cycle was five to twenty times its length, waiting included.
 The coordinator now learns from redirects, and a wait for reports earns little rest (`PacerTest`).
+
+## Old garbage kept new garbage for the whole of an outage
+
+Found by the simulator (seed 39722 at 93baec8). The marker follows local edges by slot, to save a cache miss, since only
+garbage has stale ones. But a partial cycle scans all old objects, garbage included, so whatever was born in such a slot
+stayed, with all that it led to. Partial cycles now check the generation (`RacesTest`).
+
+## The simulator took an object in a reply for garbage
+
+Seed 44633 at 93baec8 said that garbage had outlived three cycles. The object was in a program's hand between them: at the
+end of the first two it happened to be in a reply on its way, which the oracle can't see. The count for an object now
+starts again when a live program receives a reference that leads to it. That can't happen to real garbage.

@@ -54,6 +54,7 @@ final class Marker {
         outbox = new Outbox(
                 heap.shard(), state.cycle, around, counters, around.loop().nanoTime());
         filter.clear();
+        tracer.scansGarbage = !state.kept.isNone();
         // Q1: a cycle that opens a horizon frees nothing, so it has nothing to trace.
         tracer.begin(word -> state.opening ? 0 : state.seeds.word(word), state.bornSinceTrace::word);
         owedQueued = state.owed.paid();

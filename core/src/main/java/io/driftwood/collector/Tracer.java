@@ -32,6 +32,9 @@ final class Tracer {
     private final int[] batch = new int[BATCH];
     private final long[] addresses = new long[BATCH];
 
+    /** Q2: old garbage is a seed of every partial cycle, and its stale edges must not keep the slots' new objects. */
+    boolean scansGarbage;
+
     private int wideSlot = -1;
     private int wideField;
 
@@ -139,8 +142,8 @@ final class Tracer {
             if (!heap.isLocal(ref)) {
                 if (ref != Refs.NULL) remote.accept(ref);
             } else if (Refs.slot(ref) < heap.slotCount()) {
-                // Its generation would cost a cache miss. Only garbage has stale local edges, and keeping is safe.
-                shade(Refs.slot(ref));
+                // Its generation costs a cache miss. Only garbage has stale local edges, and keeping is safe.
+                if (!scansGarbage || !marked.get(Refs.slot(ref)) && heap.contains(ref)) shade(Refs.slot(ref));
             }
         }
     }

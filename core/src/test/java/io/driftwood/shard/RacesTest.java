@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.collector.Command;
 import io.driftwood.collector.Phase;
+import io.driftwood.wire.Horizon;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Op;
@@ -103,6 +104,27 @@ class RacesTest {
         rig.settle();
         sweep(1);
         assertTrue(rig.leader.contains(object));
+    }
+
+    @Test
+    void q2AStaleEdgeInOldGarbageKeepsNoNewObject() {
+        Horizon horizon = new Horizon(1, new int[0], new int[] {9});
+        int[] shards = {Rig.SHARD, Rig.OTHER_SHARD};
+        long nextSlot = rig.allocate() + (2L << Refs.GENERATION_BITS);
+        Writer save =
+                new Writer().u16(Rig.OTHER_SHARD).i64(1).code(Move.Stage.SAVE).i64(0);
+        save.i64(Image.header(0, 1, 0, 0)).i64(nextSlot + 1);
+        rig.leader.fromNode(Message.MOVE, rig.otherShard, Reader.of(save.toArray()));
+        rig.command(new Command.Arm(1, horizon, shards), 0);
+        rig.otherShard.frames.clear();
+        rig.trace(1);
+        rig.command(new Command.Sweep(1), 0);
+        long fresh = rig.allocate();
+        assertEquals(nextSlot, fresh);
+        rig.command(new Command.Arm(2, horizon, shards), 0);
+        rig.trace(2);
+        sweep(2);
+        assertFalse(rig.leader.contains(fresh));
     }
 
     @Test

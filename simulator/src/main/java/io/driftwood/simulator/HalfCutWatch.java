@@ -31,7 +31,7 @@ final class HalfCutWatch implements Cluster.CycleListener {
         this.ghosts = ghosts;
         this.oracle = oracle;
         this.program = program;
-        promptness = new Promptness(world, "complete");
+        promptness = new Promptness(world, oracle, "complete");
         earlierReads = program.pathReads().keySet();
         net.tapSends(_ -> {
             if (!hasSeenEnough()) followReads();

@@ -33,7 +33,7 @@ final class OutageWatch implements Cluster.CycleListener {
         this.ghosts = ghosts;
         this.oracle = oracle;
         this.absent = absent;
-        this.promptness = new Promptness(world, "partial");
+        this.promptness = new Promptness(world, oracle, "partial");
     }
 
     @Override
@@ -45,7 +45,7 @@ final class OutageWatch implements Cluster.CycleListener {
         if (cycle.horizon().id() != horizon) {
             horizon = cycle.horizon().id();
             if (++horizons > MAX_HORIZONS) world.fail("horizons keep breaking in a clean outage", cluster.describe());
-            promptness = new Promptness(world, "partial");
+            promptness = new Promptness(world, oracle, "partial");
             old = ghosts.objects();
             sweptBefore = oracle.swept();
             return;

@@ -161,7 +161,7 @@ public final class Simulation {
     }
 
     private void collectUnderLoad() {
-        Promptness promptness = new Promptness(world, "complete");
+        Promptness promptness = new Promptness(world, oracle, "complete");
         cluster.onCycle(full -> {
             if (full) promptness.cycleCompleted(oracle.garbageButBlanks(new LongArrayList()));
         });
@@ -185,7 +185,7 @@ public final class Simulation {
             for (Program program : workload.programs()) if (program.id() == 0) program.die(false);
             return evictTheDead() && cluster.livePrograms().length == 0;
         });
-        Promptness promptness = new Promptness(world, "complete");
+        Promptness promptness = new Promptness(world, oracle, "complete");
         cluster.onCycle(full -> {
             if (full) promptness.cycleCompleted(oracle.garbage(new LongArrayList()));
         });

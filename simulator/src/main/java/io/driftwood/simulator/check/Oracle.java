@@ -5,7 +5,9 @@ import io.driftwood.simulator.world.World;
 import io.driftwood.wire.Refs;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -48,6 +50,19 @@ public final class Oracle implements Witness {
         if (world.logging()) world.log(collection + " frees " + Refs.format(ref));
         world.count(locally ? "freed: by a local collection" : "freed: by a sweep");
         if (reached.containsKey(ref)) world.fail(collection + " freed a live object", path(reached, ref));
+    }
+
+    /** The listener, in place of any before, is given each reference that a reply brings to a live program. */
+    void tapArrivals(LongConsumer listener) {
+        holders.onReceived(listener);
+    }
+
+    Set<Long> reachedFrom(long ref) {
+        Map<Long, Object> from = new HashMap<>();
+        LongArrayList found = new LongArrayList();
+        visit(ref, "a reply", from, found);
+        follow(from, found);
+        return from.keySet();
     }
 
     /** How many objects sweeps have freed. */

@@ -12,12 +12,16 @@ public final class Promptness {
 
     private final World world;
     private final String kind;
-    private Map<Long, Integer> survived = Map.of();
+    private Map<Long, Integer> survived = new HashMap<>();
     private int cycles;
 
-    public Promptness(World world, String kind) {
+    public Promptness(World world, Oracle oracle, String kind) {
         this.world = world;
         this.kind = kind;
+        // An object that only a reply on its way leads to looks like garbage. Its arrival proves that it was not.
+        oracle.tapArrivals(ref -> {
+            if (!survived.isEmpty()) survived.keySet().removeAll(oracle.reachedFrom(ref));
+        });
     }
 
     /** @param garbage what is left of it, now that a cycle is complete */

@@ -168,8 +168,9 @@ public final class Program {
 
     /** Checks a reference that has come in a reply: the oracle could not see it on its way. */
     void received(Ref ref) {
-        if (!hasExpired() && !workload.ghosts.contains(ref.id()))
-            world.fail("a reply brought a freed object", this + " got " + ref);
+        if (hasExpired()) return;
+        if (!workload.ghosts.contains(ref.id())) world.fail("a reply brought a freed object", this + " got " + ref);
+        workload.receiving.accept(ref.id());
     }
 
     private Handle hold(Ref ref) {

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 
 /** The programs of one run. Each that ends is replaced. */
@@ -39,6 +40,7 @@ public final class Workload implements Holders {
     private final ShellGame shellGame;
     private final List<Program> programs = new ArrayList<>();
     private final Map<Host, Pace> paces = new LinkedHashMap<>();
+    LongConsumer receiving = _ -> {};
     private long longestCallNs;
     private boolean stopped;
     private boolean audited;
@@ -100,6 +102,11 @@ public final class Workload implements Holders {
     public void forEachHeld(ObjLongConsumer<Object> holder) {
         for (Program program : programs) program.forEachHeld(holder);
         tickets.forEachHeld(holder);
+    }
+
+    @Override
+    public void onReceived(LongConsumer listener) {
+        receiving = listener;
     }
 
     void callTook(long ns) {
