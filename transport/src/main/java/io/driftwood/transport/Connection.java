@@ -106,14 +106,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
             sawFrame = true;
             sockets.loop.receive(link, frame);
         } else if (dialer != null) {
-            answered(dialer, Hello.readRefusal(frame));
+            answered(dialer, frame);
         } else {
             greeted(Hello.read(frame));
         }
     }
 
-    private void answered(DialedLink dialed, String refusal) {
-        if (refusal.isEmpty()) open(dialed);
+    private void answered(DialedLink dialed, Reader answer) {
+        String refusal = Hello.readRefusal(answer);
+        if (refusal.isEmpty()) open(dialed, answer.i64());
         else refuse(refusal);
     }
 
@@ -124,11 +125,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
             refuse(refusal);
             return;
         }
-        greet(Hello.answer(""));
+        greet(sockets.hello.answer(""));
         Object where = hello.advertised().isEmpty() ? channel.remoteAddress() : hello.advertised();
         String token = tls == null ? "" : Credentials.digest(hello.token());
-        open(new AcceptedLink(
-                sockets, hello.role(), token, hello.role().name().toLowerCase(Locale.ROOT) + " " + where));
+        open(
+                new AcceptedLink(
+                        sockets, hello.role(), token, hello.role().name().toLowerCase(Locale.ROOT) + " " + where),
+                hello.process());
     }
 
     private static boolean isCertified(SslHandler tls) {
@@ -139,10 +142,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
         }
     }
 
-    private void open(SocketLink opened) {
+    private void open(SocketLink opened, long process) {
         if (closed) return;
         link = opened;
         opened.opened(this);
+        sockets.pairs.add(opened, process);
     }
 
     private void greet(Writer frame) {
@@ -168,7 +172,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
         } else {
             sockets.counters.peersRefused++;
             sockets.complain("refused " + channel.remoteAddress() + ": " + why);
-            greet(Hello.answer(why));
+            greet(sockets.hello.answer(why));
         }
         close();
     }
@@ -207,6 +211,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
     }
 
     private int patienceSweeps() {
+        if (link != null && link.twin != null) return DIALED_PATIENCE_SWEEPS;
         if (dialer == null) return LONG_PATIENCE_SWEEPS;
         if (link != null) return DIALED_PATIENCE_SWEEPS;
         return sockets.credentials.dialing == null ? HELLO_PATIENCE_SWEEPS : LONG_PATIENCE_SWEEPS;
@@ -237,6 +242,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
         channel.close();
         SocketLink ended = link != null ? link : dialer;
         link = null;
-        if (ended != null) ended.closed();
+        if (ended == null) return;
+        sockets.pairs.remove(ended);
+        ended.closed();
     }
 }

@@ -31,6 +31,16 @@ final class DialedLink extends SocketLink {
     }
 
     @Override
+    public boolean send(byte[] frame, int offset, int length) {
+        return twin == null ? super.send(frame, offset, length) : twin.send(frame, offset, length);
+    }
+
+    @Override
+    public int queuedBytes() {
+        return twin == null ? super.queuedBytes() : twin.queuedBytes();
+    }
+
+    @Override
     public boolean isConnected() {
         if (connection == null) needsAttention();
         return connection != null;

@@ -84,12 +84,13 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
 
     /** The loop of a program or an operator, which only dials. */
     public static EventLoop forClient(String threadName, Link.Role role, Credentials credentials) {
-        return new EventLoop(threadName, new Hello(role, "", credentials.token), credentials);
+        return new EventLoop(threadName, new Hello(role, "", credentials.token, 0), credentials);
     }
 
     /** The loop of a node, which listens too. */
     public static EventLoop forNode(Address listen, String advertised, Credentials credentials) {
-        var loop = new EventLoop("driftwood-node", new Hello(Link.Role.NODE, advertised, ""), credentials);
+        var hello = new Hello(Link.Role.NODE, advertised, "", new SecureRandom().nextLong());
+        var loop = new EventLoop("driftwood-node", hello, credentials);
         loop.listen = listen;
         return loop;
     }

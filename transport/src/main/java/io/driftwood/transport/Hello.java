@@ -6,14 +6,15 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
 /**
- * The first frame of a connection: {@code magic:i32 version:u16 role:u8 advertised:string token:string}. The answer is
- * {@code magic:i32 version:u16 refusal:string}, with no refusal for a welcome. The magic, the version and the answer
- * keep their form in every version, so that any two versions can tell each other that they differ.
+ * The first frame of a connection: {@code magic:i32 version:u16 role:u8 advertised:string token:string process:i64}.
+ * The answer is {@code magic:i32 version:u16 refusal:string process:i64}, with no refusal for a welcome. The magic, the
+ * version and the refusal keep their form in every version, so that any two versions can tell each other that they differ.
  *
  * @param advertised the address of the node that connects; empty for a program or an operator
+ * @param process a node's random number for as long as it runs, by which its two connections to a peer are paired
  */
-record Hello(Role role, String advertised, String token) {
-    static final int VERSION = 1;
+record Hello(Role role, String advertised, String token, long process) {
+    static final int VERSION = 2;
     static final int MAX_BYTES = 1024;
     private static final int MAGIC = 0x54465244; // "DRFT"
 
@@ -23,18 +24,19 @@ record Hello(Role role, String advertised, String token) {
                 .u16(VERSION)
                 .code(role)
                 .string(advertised)
-                .string(token);
+                .string(token)
+                .i64(process);
     }
 
     static Hello read(Reader in) {
         int version = version(in);
         if (version != VERSION)
             throw new MalformedException("this node speaks protocol version " + VERSION + ", not " + version);
-        return new Hello(in.oneOf(Role.values()), in.string(), in.string());
+        return new Hello(in.oneOf(Role.values()), in.string(), in.string(), in.i64());
     }
 
-    static Writer answer(String refusal) {
-        return new Writer().i32(MAGIC).u16(VERSION).string(refusal);
+    Writer answer(String refusal) {
+        return new Writer().i32(MAGIC).u16(VERSION).string(refusal).i64(process);
     }
 
     static String readRefusal(Reader in) {

@@ -11,6 +11,12 @@ abstract class SocketLink implements Link {
     @Nullable
     Connection connection;
 
+    /** The other link with the same process, if the two share a connection. Kept by {@link Pairs}. */
+    @Nullable
+    SocketLink twin;
+
+    long process;
+
     private boolean listed;
 
     SocketLink(Sockets sockets) {

@@ -52,6 +52,7 @@ final class Sockets {
     final ByteBufAllocator allocator = POOL;
     final Traffic.Counters counters = new Traffic.Counters();
     final Set<Connection> connections = new HashSet<>();
+    final Pairs pairs;
     final byte[] scratch = new byte[ReadBudget.READ_BYTES];
     final Reader reader = new Reader();
     /** For DNS and the arithmetic of TLS handshakes. A link has at most one task here. */
@@ -70,6 +71,7 @@ final class Sockets {
         this.io = io;
         this.hello = hello;
         this.credentials = credentials;
+        pairs = new Pairs(hello);
         helpers.allowCoreThreadTimeOut(true);
     }
 

@@ -128,7 +128,7 @@ class EventLoopTest {
         try (var server = new ServerSocket(0, 5, LOOPBACK)) {
             send(server.getLocalPort(), (byte) 1);
             try (Socket socket = server.accept()) {
-                write(socket, Hello.answer(""));
+                write(socket, new Hello(Link.Role.NODE, "", "", 1).answer(""));
                 Thread.sleep(400);
                 var accepted = new CompletableFuture<Integer>();
                 client.execute(() -> {
@@ -156,12 +156,12 @@ class EventLoopTest {
     @Test
     void anotherVersionIsRefusedInWords() throws Exception {
         try (var socket = new Socket(LOOPBACK, echo(0).port())) {
-            Writer hello = new Hello(Link.Role.PROGRAM, "", "").write();
+            Writer hello = new Hello(Link.Role.PROGRAM, "", "", 0).write();
             hello.array()[4] = 99;
             write(socket, hello);
             Reader answer =
                     Reader.of(Reader.of(socket.getInputStream().readAllBytes()).bytes());
-            assertEquals("this node speaks protocol version 1, not 99", Hello.readRefusal(answer));
+            assertEquals("this node speaks protocol version 2, not 99", Hello.readRefusal(answer));
         }
     }
 
@@ -173,7 +173,7 @@ class EventLoopTest {
                 })
                 .port();
         try (var socket = new Socket(LOOPBACK, port)) {
-            write(socket, new Hello(Link.Role.PROGRAM, "", "").write());
+            write(socket, new Hello(Link.Role.PROGRAM, "", "", 0).write());
             socket.getOutputStream()
                     .write(new Writer().i32(Link.MAX_FRAME_BYTES + 1).toArray());
             assertTrue(socket.getInputStream().readAllBytes().length > 0);
