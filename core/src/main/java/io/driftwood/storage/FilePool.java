@@ -60,6 +60,10 @@ final class FilePool {
         return spare.file;
     }
 
+    boolean hasSpare() {
+        return !spares.isEmpty();
+    }
+
     private @Nullable Spare latestOf(int owner) {
         for (Spare spare : spares.reversed()) if (spare.owner == owner) return spare;
         return null;

@@ -28,6 +28,7 @@ final class SharedLog {
     private final Loop loop;
     private final StorageSettings settings;
     private final FilePool files;
+    private final NextSegment next;
     private final Health health;
     private final LogFormat format = new LogFormat();
     private final TreeMap<Long, Segment> segments = new TreeMap<>();
@@ -60,6 +61,7 @@ final class SharedLog {
         this.settings = settings;
         this.files = files;
         this.health = health;
+        next = new NextSegment(disk, files, settings);
         for (Segment segment : found.segments()) segments.put(segment.sequence(), segment);
         position = found.end();
         durable = found.end();
@@ -122,6 +124,7 @@ final class SharedLog {
 
     void flush() {
         if (!writing && !pending.isEmpty()) writeFirst();
+        if (writing) next.keepAheadOf(Segment.offsetOf(position));
     }
 
     private void writeFirst() {
