@@ -19,6 +19,10 @@ public final class Memory {
             link("malloc", FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
     private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG));
 
+    static {
+        free(0); // The first call links it, which takes milliseconds.
+    }
+
     private Memory() {}
 
     // Not an Arena: a confined one cannot be closed by another thread, and closing a shared one stops every thread.

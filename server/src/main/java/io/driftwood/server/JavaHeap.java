@@ -5,6 +5,8 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import io.driftwood.wire.Longest;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import javax.management.Notification;
 import javax.management.NotificationEmitter;
 import javax.management.openmbean.CompositeData;
@@ -24,6 +26,7 @@ final class JavaHeap {
     private final @Nullable Object safepoints = findSafepoints();
     private long stoppedMs = readStoppedMs();
     private final Longest pauses = new Longest();
+    private final Lock looking = new ReentrantLock();
 
     JavaHeap() {
         for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
@@ -43,11 +46,17 @@ final class JavaHeap {
      * The most time in safepoints, with the wait for threads to reach them, between two looks. We look after each of the
      * collector's pauses and at each heartbeat. The JVM counts in whole milliseconds, so it may be 2 ms out.
      */
-    synchronized Longest pauses() {
-        long beforeMs = stoppedMs;
-        stoppedMs = readStoppedMs();
-        pauses.add((stoppedMs - beforeMs) * 1_000_000, System.nanoTime());
-        return pauses;
+    Longest pauses() {
+        // The loop must not wait for a listener that has lost its core.
+        if (!looking.tryLock()) return pauses;
+        try {
+            long beforeMs = stoppedMs;
+            stoppedMs = readStoppedMs();
+            pauses.add((stoppedMs - beforeMs) * 1_000_000, System.nanoTime());
+            return pauses;
+        } finally {
+            looking.unlock();
+        }
     }
 
     /** The public beans leave out the wait, which is nearly all of a pause. Null unless node.options opens this one. */

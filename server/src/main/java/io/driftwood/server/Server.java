@@ -21,6 +21,7 @@ public final class Server implements AutoCloseable {
     private final FileDisk disk;
     private @Nullable Node node;
     private @Nullable Endpoints endpoints;
+    private @Nullable RightOfWay rightOfWay;
 
     private Server(ServerSettings settings) {
         loop = EventLoop.forNode(settings.listen(), settings.node().address(), settings.credentials());
@@ -40,10 +41,10 @@ public final class Server implements AutoCloseable {
     }
 
     private void serve(ServerSettings settings) {
+        Preloader.start();
         var meter = new ProcessMeter(loop);
-        LoopCore core = settings.loopCore() == null ? null : new LoopCore(settings.loopCore());
+        rightOfWay = new RightOfWay(settings.loopCore());
         loop.start(() -> {
-            if (core != null) core.claim();
             var made = new Node(settings.node(), loop, loop, disk, meter, Witness.NONE);
             made.start();
             node = made;
@@ -81,6 +82,7 @@ public final class Server implements AutoCloseable {
 
     private void release() {
         if (endpoints != null) endpoints.close();
+        if (rightOfWay != null) rightOfWay.close();
         loop.close();
         disk.close();
         if (node != null) node.close();

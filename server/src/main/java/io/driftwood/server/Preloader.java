@@ -1,0 +1,41 @@
+package io.driftwood.server;
+
+import io.driftwood.node.Node;
+import io.driftwood.wire.Message;
+import java.io.File;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads the protocol's classes before they are needed. Compiled code that meets a class which was not loaded is thrown
+ * away, so the first checkpoint or failover would stall the loop for tens of milliseconds.
+ */
+final class Preloader {
+    private static final String SUFFIX = ".class";
+
+    private Preloader() {}
+
+    static void start() {
+        Thread.ofPlatform()
+                .name("preloader")
+                .daemon()
+                .start(() -> List.of(Message.class, Node.class).forEach(Preloader::loadJarOf));
+    }
+
+    private static void loadJarOf(Class<?> member) {
+        try (var jar = new ZipFile(new File(
+                member.getProtectionDomain().getCodeSource().getLocation().toURI()))) {
+            for (String entry : jar.stream().map(ZipEntry::getName).toList()) {
+                if (!entry.endsWith(SUFFIX)) continue;
+                String name = entry.substring(0, entry.length() - SUFFIX.length());
+                Class.forName(name.replace('/', '.'), false, member.getClassLoader());
+            }
+        } catch (IOException | URISyntaxException | ClassNotFoundException e) {
+            LoggerFactory.getLogger(Preloader.class).debug("{} is not in a jar, and loads on demand", member, e);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.driftwood.server;
+
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On Linux, lets the threads that requests wait for go ahead of the JIT and the JVM's collector. Otherwise one that
+ * wakes on a busy core waits for the scheduler's next tick, which may be 4 ms away.
+ */
+final class RightOfWay implements AutoCloseable {
+    private static final String LOOP = "driftwood-node";
+    private static final long LOOK_EVERY_NS = 500_000_000;
+    private static final long USUAL_SLICE_NS = 3_000_000;
+
+    /** A pause of the JVM lasts until its own thread, and every running Java thread, has had a core. */
+    private static final Map<String, Long> SLICES_NS =
+            Map.of("disk-log", 100_000L, "VM Thread", 100_000L, LOOP, 400_000L, "driftwood-aside", 700_000L);
+
+    private final BitSet own = new BitSet();
+    private final BitSet others = new BitSet();
+    private volatile boolean closed;
+
+    /**
+     * @param loopCore a core for the loop alone
+     * @throws IllegalArgumentException unless this process may use that core and at least one more
+     */
+    RightOfWay(@Nullable Integer loopCore) {
+        if (!Threads.areVisible()) {
+            if (loopCore != null)
+                throw new IllegalArgumentException("only on Linux can the loop have a core to itself");
+            return;
+        }
+        Threads threads = new Threads();
+        if (loopCore != null) divide(threads.allowedCores(), loopCore);
+        Thread.ofPlatform().name("right-of-way").daemon().start(() -> keep(threads));
+    }
+
+    private void divide(BitSet allowed, int core) {
+        if (core < 0 || !allowed.get(core) || allowed.cardinality() < 2)
+            throw new IllegalArgumentException(
+                    "the loop can't have core " + core + " to itself: this process may use " + allowed);
+        own.set(core);
+        others.or(allowed);
+        others.clear(core);
+    }
+
+    /** A new thread inherits its parent's cores, its slice, and for a moment its name. So each is placed twice. */
+    private void keep(Threads threads) {
+        for (Set<Integer> seen = Set.of(), settled = Set.of(); !closed; LockSupport.parkNanos(LOOK_EVERY_NS)) {
+            Set<Integer> ids = threads.ids();
+            for (int thread : ids) if (!settled.contains(thread)) place(threads, thread);
+            settled = seen;
+            seen = ids;
+        }
+    }
+
+    private void place(Threads threads, int thread) {
+        String name = threads.name(thread);
+        threads.setSlice(thread, SLICES_NS.getOrDefault(name, USUAL_SLICE_NS));
+        if (!own.isEmpty()) threads.confine(thread, name.equals(LOOP) ? own : others);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+}
