@@ -171,6 +171,7 @@ public final class Collector {
         for (int index = record.i32(); record.hasMore(); index++) {
             long garbage = record.i64() & heap.live().word(index) & ~state.bornSinceArm.word(index);
             counters.freedBySweeps += Long.bitCount(garbage);
+            heap.prepareToFree(index, garbage);
             for (; garbage != 0; garbage &= garbage - 1) free(64 * index + Long.numberOfTrailingZeros(garbage), false);
         }
     }

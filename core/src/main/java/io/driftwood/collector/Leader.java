@@ -72,7 +72,7 @@ public final class Leader implements Participant {
 
     private void sweep(long verdictTerm) {
         // G6. The verdict is about one leader's mark bits. A later leader may have rebuilt only part of them.
-        if (state.opening || verdictTerm == log.term()) sweeper.begin();
+        if (state.opening || verdictTerm == log.term()) sweeper.begin(loop.nanoTime());
         else sweeper.proposeEnd(Phase.GAVE_UP);
     }
 
@@ -127,7 +127,7 @@ public final class Leader implements Participant {
         int budget = Math.clamp(due, Math.ceilDiv(sliceWork, 32), sliceWork);
         allocatedAtSlice = heap.allocated();
         boolean worked = marker.slice(budget, startNs, alarm)
-                || sweeper.slice(sliceWork / 4 + 1)
+                || sweeper.slice(sliceWork / 16 + 1, startNs, alarm)
                 || local.slice(budget, startNs, alarm);
         sliceEndNs = worked ? loop.nanoTime() : startNs;
         if (worked) counters.slice(startNs, sliceEndNs);

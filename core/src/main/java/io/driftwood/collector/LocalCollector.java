@@ -61,7 +61,8 @@ final class LocalCollector {
     }
 
     Loans loansTo(int program) {
-        return loans.computeIfAbsent(program, _ -> new Loans(heap, exported));
+        Loans lent = loans.get(program);
+        return lent != null ? lent : loans.computeIfAbsent(program, _ -> new Loans(heap, exported));
     }
 
     /** L2. An expired program will never say what it sent to other shards. */

@@ -1,12 +1,15 @@
 package io.driftwood.collector;
 
 import io.driftwood.heap.Heap;
+import io.driftwood.platform.Alarm;
 import io.driftwood.wire.Writer;
 
 /** G6: a leader puts what it left unmarked into the log, a stretch at a time, and every member frees the same. */
 final class Sweeper {
     private static final int MAX_WORDS = 1024;
-    private static final int STRETCHES_IN_FLIGHT = 4;
+    private static final int STRETCHES_IN_FLIGHT = 16;
+    private static final long NS_PER_OBJECT = 2000;
+    private static final long OBJECTS_PER_ALLOCATION = 3;
 
     private final Heap heap;
     private final CycleState state;
@@ -19,6 +22,11 @@ final class Sweeper {
     private int nextWord = -1;
     private int inFlight;
 
+    // Of the latest stretch.
+    private int proposed;
+    private long proposedNs;
+    private long allocatedThen;
+
     Sweeper(Heap heap, CycleState state, Marker marker, Proposer log) {
         this.heap = heap;
         this.state = state;
@@ -26,18 +34,27 @@ final class Sweeper {
         this.log = log;
     }
 
-    void begin() {
+    void begin(long nowNs) {
         if (cycle == state.cycle) return;
         cycle = state.cycle;
+        proposed = 0;
+        proposedNs = nowNs;
         nextWord = state.opening ? heap.words() : 0;
     }
 
     /** Proposes the next stretch, of about so many objects. Returns whether it did. */
-    boolean slice(int budget) {
+    boolean slice(int budget, long nowNs, Alarm alarm) {
         if (nextWord < 0 || inFlight == STRETCHES_IN_FLIGHT) return false;
         // A new ARM cancels an unfinished sweep: the mark bits are about to mean something else.
         if (cycle != state.cycle || state.phase.isOver()) {
             nextWord = -1;
+            return false;
+        }
+        // Every member frees these, and two of them share a core with a disk's thread. So they are not sent in a rush.
+        long earned =
+                (nowNs - proposedNs) / NS_PER_OBJECT + OBJECTS_PER_ALLOCATION * (heap.allocated() - allocatedThen);
+        if (earned < proposed) {
+            alarm.ringWithin((proposed - earned) * NS_PER_OBJECT, nowNs);
             return false;
         }
         int end = state.opening ? 0 : heap.words();
@@ -51,10 +68,13 @@ final class Sweeper {
         Writer record = Step.SWEEP.begin(log, 12 + 8 * MAX_WORDS);
         if (record == null) return false;
         record.i64(cycle).i32(nextWord);
-        for (int stop = Math.min(end, nextWord + MAX_WORDS); nextWord < stop && budget > 0; nextWord++) {
+        proposed = 0;
+        proposedNs = nowNs;
+        allocatedThen = heap.allocated();
+        for (int stop = Math.min(end, nextWord + MAX_WORDS); nextWord < stop && proposed < budget; nextWord++) {
             long word = garbage(nextWord);
             record.i64(word);
-            budget -= Long.bitCount(word);
+            proposed += Long.bitCount(word);
         }
         log.endRecord();
         inFlight++;

@@ -1,8 +1,9 @@
 package io.driftwood.heap;
 
-import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** One bit for each slot. Unlike {@link java.util.BitSet} it gives out whole words, which is how sweeps work. */
@@ -67,7 +68,11 @@ public final class Bitmap {
         int used = words.length;
         while (used > 0 && words[used - 1] == 0) used--;
         int at = out.i32(used).reserve(8 * used);
-        for (int i = 0; i < used; i++) Bytes.putI64(out.array(), at + 8 * i, words[i]);
+        // In bulk, since this runs too seldom to be compiled.
+        ByteBuffer.wrap(out.array(), at, 8 * used)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer()
+                .put(words, 0, used);
     }
 
     public void read(Reader in) {

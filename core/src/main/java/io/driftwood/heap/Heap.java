@@ -159,6 +159,11 @@ public final class Heap {
         slots.put(slot, slots.get(slot) & ~Slots.FROZEN | (frozen ? Slots.FROZEN : 0));
     }
 
+    /** These slots of a word are about to be freed. A snapshot will copy them first, a cache miss at a time. */
+    public void prepareToFree(int word, long bits) {
+        if (snapshot != null) snapshot.fetch(word, bits);
+    }
+
     public void free(int slot) {
         long entry = slots.get(slot);
         check((entry & (Slots.LIVE | Slots.FROZEN)) == Slots.LIVE, "T4: what is freed is live and not moving");

@@ -39,6 +39,13 @@ public final class Snapshot {
         return false;
     }
 
+    void fetch(int word, long bits) {
+        if (64 * word < cursor) return;
+        int count = 0;
+        for (; bits != 0; bits &= bits - 1) ahead[count++] = 64L * word + Long.numberOfTrailingZeros(bits);
+        heap.fetchSlots(ahead, count);
+    }
+
     private void fetchAhead() {
         int count = Math.min(ahead.length, end - cursor);
         for (int i = 0; i < count; i++) ahead[i] = cursor + (long) i;

@@ -73,7 +73,7 @@ public final class Node implements Actor {
         int group = frame.u16();
         switch (type.sender()) {
             case PROGRAM -> fromProgram(type, group, from, frame);
-            case ANYONE -> fromAnyone(type, from, frame);
+            case ANYONE -> fromAnyone(type, group, from, frame);
             case NODE -> {
                 if (from.role() != Link.Role.NODE) throw new MalformedException("only a node may send " + type);
                 long cluster = Stamps.remove(frame);
@@ -102,13 +102,17 @@ public final class Node implements Actor {
         else membership.redirect(from, group);
     }
 
-    private void fromAnyone(Message type, Link from, Reader body) {
+    private void fromAnyone(Message type, int group, Link from, Reader body) {
         Leadership leadership = membership.leadership();
         switch (type) {
             case GET_MAP -> {
                 boolean foreign = body.i64() != self.map().cluster();
                 boolean older = body.i64() < self.map().version();
                 if (!self.charter().isNone() && (foreign || older)) self.sendMap(from);
+            }
+            case ASK_VOUCH -> {
+                Members members = membership.members();
+                if (members != null) members.replication.vouch(group, body.i64(), from);
             }
             case JOIN -> {
                 if (leadership != null) leadership.join(from, body);

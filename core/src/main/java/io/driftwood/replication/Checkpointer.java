@@ -14,8 +14,11 @@ final class Checkpointer {
     /** Every roster since the checkpoint is repeated in the state record. */
     private static final int MAX_ROSTERS = 16;
 
-    /** With this much copied on write and waiting in memory, a checkpoint is no longer throttled. */
-    private static final int HURRY_BYTES = 4 << 20;
+    /** With this much copied on write and waiting in memory, a checkpoint goes twice as fast; and so on. */
+    private static final int HURRY_BYTES = 8 << 20;
+
+    /** Requests wait while a chunk is made, for about a microsecond a kilobyte. */
+    private static final int CHUNK_BYTES = 16 << 10;
 
     private static final int MAX_REPEAT_BYTES = 32 << 20;
 
@@ -51,10 +54,18 @@ final class Checkpointer {
         long thresholdBytes = thresholdBytes(machine);
         long from = log.checkpointIndex();
         boolean due = log.bytes(from, appliedIndex) > thresholdBytes * spread
+                // The first is early and cheap. The JVM then has this code ready, before a large one needs it.
+                || (from == 0 && log.bytes(0, appliedIndex) > context.settings().checkpointLogBytes())
                 || appliedIndex - from > maxEntries
                 || log.rostersSinceCheckpoint() > MAX_ROSTERS
                 || (squeezed && log.baseIndex() == from);
-        if (due && writer == null && appliedIndex > from && context.nowNs() >= retryAtNs) {
+        // Large ones take turns: each is then over sooner, and has less to copy on write.
+        boolean isLarge = machine.sizeBytes() > context.settings().checkpointLogBytes();
+        if (due
+                && writer == null
+                && appliedIndex > from
+                && context.nowNs() >= retryAtNs
+                && (!isLarge || context.checkpoints().claim(this))) {
             writer = log.beginCheckpoint(log.cutAt(appliedIndex));
             source = machine.beginCheckpoint();
             spread = context.random().nextDouble(1, 1.25);
@@ -121,11 +132,12 @@ final class Checkpointer {
             return false;
         }
         if (!writer.hasRoom()) return false;
-        if (source.backlogBytes() < HURRY_BYTES && !context.checkpoints().allows()) return false;
+        if (!context.checkpoints().allows()) return false;
         Writer chunk = context.chunk().truncate(0);
-        boolean more = source.writeChunk(chunk, context.settings().chunkBytes());
+        boolean more = source.writeChunk(
+                chunk, Math.min(CHUNK_BYTES, context.settings().chunkBytes()));
         writer.write(chunk.array(), 0, chunk.length());
-        context.checkpoints().spend(chunk.length());
+        context.checkpoints().spend(chunk.length() >> Math.min(30, source.backlogBytes() / HURRY_BYTES));
         if (!more) {
             source = null;
             writer.finish(this::finished);
@@ -135,6 +147,7 @@ final class Checkpointer {
 
     private void finished(@Nullable StoredCheckpoint checkpoint) {
         writer = null;
+        context.checkpoints().release(this);
         if (checkpoint != null) log.adopt(checkpoint);
         else retryAtNs = context.nowNs() + 3 * context.settings().electionNs();
     }
@@ -147,6 +160,7 @@ final class Checkpointer {
     /** It leaves the machine alone, which may be away on an errand. Closing the machine ends its side of a checkpoint. */
     void close() {
         if (writer != null) writer.abandon();
+        context.checkpoints().release(this);
         source = null;
         writer = null;
         repeating = null;

@@ -21,7 +21,7 @@ record Context(
         Storage storage,
         Tail tail,
         Throttle copies,
-        Throttle checkpoints,
+        CheckpointPace checkpoints,
         Writer chunk) {
     int node() {
         return process.node();

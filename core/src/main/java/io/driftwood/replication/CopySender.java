@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
 /** Streams a leader's checkpoint to a member that its log no longer reaches (R3). */
 final class CopySender {
     /** How many chunks may be unacknowledged. */
-    static final int WINDOW = 8;
+    static final int WINDOW = 32;
 
     private record Chunk(int number, boolean last, byte[] bytes) {}
 

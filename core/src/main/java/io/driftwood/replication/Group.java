@@ -35,4 +35,7 @@ public interface Group {
      * order, never within this call, and are dropped if leadership is lost first.
      */
     void confirm(Runnable task);
+
+    /** The incarnations of the voters of which any one makes a majority with this leader (R2). Do not change it. */
+    long[] vouchers();
 }

@@ -28,6 +28,7 @@ final class Leader {
     private final Reconciler reconciler;
     private final long firstIndex;
     private List<Feed> feeds = List.of();
+    private long[] vouchers = {};
 
     /** The state machine that has been told that it leads. */
     private @Nullable StateMachine serving;
@@ -67,6 +68,10 @@ final class Leader {
 
     List<Feed> feeds() {
         return feeds;
+    }
+
+    long[] vouchers() {
+        return vouchers;
     }
 
     Reconciler reconciler() {
@@ -130,6 +135,10 @@ final class Leader {
         int needed = roster.majority() - 1;
         for (Feed feed : next) feed.eager = feed.voter && needed-- > 0;
         feeds = next;
+        vouchers = next.stream()
+                .filter(feed -> feed.voter && roster.majority() == 2)
+                .mapToLong(feed -> feed.to().incarnation())
+                .toArray();
     }
 
     private @Nullable Feed feed(Identity to) {

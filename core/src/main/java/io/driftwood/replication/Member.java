@@ -397,4 +397,9 @@ final class Member implements Group {
     public void confirm(Runnable task) {
         if (leader != null && leader.isServing()) leader.confirm(task);
     }
+
+    @Override
+    public long[] vouchers() {
+        return leader == null ? new long[0] : leader.vouchers();
+    }
 }

@@ -4,6 +4,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.Storage;
+import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ public final class Replication {
     /** Groups in which the process's own identity has been used and given up. A founder founds only once (R4). */
     private final IntHashSet spent = new IntHashSet();
 
+    private final Writer vouch = new Writer();
     private List<StateMachine> machines = List.of();
     private int worker;
     private boolean handingOver;
@@ -59,7 +61,7 @@ public final class Replication {
                 storage,
                 new Tail(settings.tailBytes()),
                 new Throttle(pacer, settings.copyBytesPerSecond()),
-                new Throttle(pacer, 2 * settings.copyBytesPerSecond()),
+                new CheckpointPace(pacer, storage, settings.copyBytesPerSecond() / 3),
                 new Writer());
         newMachine = machines;
         for (GroupLog stored : storage.groups()) add(stored.id());
@@ -133,6 +135,16 @@ public final class Replication {
             member = add(group);
         }
         if (!member.isRemoved()) member.receive(header, body);
+    }
+
+    /** R2: tells a program what a probe would tell the leader. An identity's term never falls, so no disk is needed. */
+    public void vouch(int group, long number, Link program) {
+        Member member = byGroup.get(group);
+        if (member == null || member.isRemoved() || member.isFrozen() || !member.isVoter()) return;
+        program.send(vouch.begin(Message.VOUCH, group)
+                .i64(number)
+                .i64(member.identity().incarnation())
+                .i64(member.term()));
     }
 
     /** If the link is to a leader, its followers need not wait out its silence. */

@@ -45,7 +45,7 @@ final class Leadership {
         this.nextSearchNs = startNs;
         this.log = new Batch(group, routes, this::clockMs);
         this.collector = state.collector.startLeading(log);
-        this.service = new Service(state, interpreter, log, collector, routes);
+        this.service = new Service(group, state, interpreter, log, collector, routes);
         for (Move move : state.departures.all()) move.asked = false;
     }
 

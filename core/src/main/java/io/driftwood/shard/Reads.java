@@ -7,7 +7,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
-/** R2: READ frames wait here until a majority has confirmed the leader, once for all that came in a turn. */
+/**
+ * R2: READ frames wait here until a majority has confirmed the leader, once for all that came in a turn. Provisional
+ * ones wait only for the end of the turn, so that their cache misses overlap.
+ */
 final class Reads {
     private static final int MAX_WAITING_BYTES = 8 << 20;
 
@@ -16,16 +19,17 @@ final class Reads {
     private final Server server;
     private final ArrayDeque<Round> spare = new ArrayDeque<>();
     private final Reader frame = new Reader();
+    private final Round provisional = new Round();
     private Round next = new Round();
     private int waitingBytes;
 
     interface Server {
-        void read(int program, Link from, Reader body);
+        void read(int program, Link from, Reader body, boolean isProvisional);
     }
 
     private final class Round implements Runnable {
         /** {@code program:i32 length:i32 body}, for each link. */
-        final Writer frames = new Writer();
+        Writer frames = new Writer();
 
         final List<Link> links = new ArrayList<>();
         final Reader in = new Reader();
@@ -40,9 +44,11 @@ final class Reads {
             }
             lookahead.fetch();
             in.wrap(frames.array(), 0, frames.length());
-            for (int i = 0; i < links.size(); i++) server.read(in.i32(), links.get(i), frame.slice(in, in.i32()));
+            for (int i = 0; i < links.size(); i++)
+                server.read(in.i32(), links.get(i), frame.slice(in, in.i32()), this == provisional);
             links.clear();
-            if (frames.truncate(0).array().length <= 256 << 10 && spare.size() < 8) spare.add(this);
+            frames = frames.length() > 256 << 10 ? new Writer() : frames.truncate(0);
+            if (this != provisional && spare.size() < 8) spare.add(this);
         }
     }
 
@@ -53,14 +59,16 @@ final class Reads {
     }
 
     /** Drops the frame, and returns false, if too many are waiting. The program will send it again. */
-    boolean add(int program, Link from, Reader body) {
+    boolean add(int program, Link from, Reader body, boolean isProvisional) {
         if (waitingBytes + body.remaining() > MAX_WAITING_BYTES) return false;
         waitingBytes += 8 + body.remaining();
-        next.frames.i32(program).i32(body.remaining()).raw(body.array(), body.position(), body.remaining());
-        return next.links.add(from);
+        Round round = isProvisional ? provisional : next;
+        round.frames.i32(program).i32(body.remaining()).raw(body.array(), body.position(), body.remaining());
+        return round.links.add(from);
     }
 
     void flush() {
+        if (!provisional.links.isEmpty()) provisional.run();
         if (next.links.isEmpty()) return;
         log.confirm(next);
         next = spare.isEmpty() ? new Round() : spare.remove();

@@ -3,6 +3,7 @@ package io.driftwood.shard;
 import io.driftwood.collector.Leader;
 import io.driftwood.collector.Loans;
 import io.driftwood.platform.Link;
+import io.driftwood.replication.Group;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
@@ -25,6 +26,7 @@ final class Service {
     /** A program's last replies are kept until its next write, unless they are worth a record of their own. */
     private static final int WORTH_FORGETTING_BYTES = 64 << 10;
 
+    private final Group group;
     private final int shard;
     private final ShardState state;
     private final Interpreter interpreter;
@@ -56,14 +58,15 @@ final class Service {
         }
     }
 
-    Service(ShardState state, Interpreter interpreter, Batch log, Leader collector, Routes routes) {
+    Service(Group group, ShardState state, Interpreter interpreter, Batch log, Leader collector, Routes routes) {
+        this.group = group;
         this.routes = routes;
         this.shard = state.heap.shard();
         this.state = state;
         this.interpreter = interpreter;
         this.log = log;
         this.collector = collector;
-        this.reads = new Reads(log, state.lookahead, this::confirmed);
+        this.reads = new Reads(log, state.lookahead, this::due);
         this.referrers = new Referrers(state);
         this.watches = new Watches(shard, state.channels);
     }
@@ -71,10 +74,11 @@ final class Service {
     void receive(Message type, int program, Link from, Reader body) {
         if (refuseIfFenced(program, from)) return;
         switch (type) {
-            case READ -> {
+            case READ, PROVISIONAL_READ -> {
                 Interpreter.checkFraming(peekPast(body, READ_HEAD_BYTES));
                 Guest guest = guest(program, from);
-                if (guest.readsWaiting < Message.MAX_WRITES_IN_FLIGHT && reads.add(program, from, body))
+                boolean isProvisional = type == Message.PROVISIONAL_READ && group.vouchers().length > 0;
+                if (guest.readsWaiting < Message.MAX_WRITES_IN_FLIGHT && reads.add(program, from, body, isProvisional))
                     guest.readsWaiting++;
             }
             case WRITE -> write(program, from, body);
@@ -106,30 +110,29 @@ final class Service {
         return true;
     }
 
-    /** The leader has been confirmed since the frame came. */
-    private void confirmed(int program, Link from, Reader body) {
+    /** Unless the frame is provisional, the leader has been confirmed since it came. */
+    private void due(int program, Link from, Reader body, boolean isProvisional) {
         Guest guest = guests.get(program);
         if (guest != null) guest.readsWaiting--;
-        read(program, from, body);
+        read(program, from, body, isProvisional);
     }
 
-    private void read(int program, Link from, Reader body) {
+    private void read(int program, Link from, Reader body, boolean isProvisional) {
         if (refuseIfFenced(program, from)) return;
         if (state.collector.horizon().lacksProgram(program)) {
             // Q3: the reply may show a new object to an absent program, so the log must forget the horizon first.
             byte[] frame = Arrays.copyOfRange(body.array(), body.position(), body.position() + body.remaining());
-            if (collector.proposeToForgetHorizon()) log.afterApply(() -> read(program, from, Reader.of(frame)));
+            if (collector.proposeToForgetHorizon())
+                log.afterApply(() -> read(program, from, Reader.of(frame), isProvisional));
             return;
         }
         long number = body.i64();
         body.skip(8);
-        requests += interpreter.run(
-                body,
-                false,
-                out.begin(Message.REPLY, shard).i64(number),
-                number,
-                collector.loansTo(program),
-                Integer.MAX_VALUE);
+        if (isProvisional)
+            out.begin(Message.PROVISIONAL_REPLY, shard).i64(group.term()).longs(group.vouchers());
+        else out.begin(Message.REPLY, shard);
+        requests +=
+                interpreter.run(body, false, out.i64(number), number, collector.loansTo(program), Integer.MAX_VALUE);
         from.send(out);
         if (out.length() > 1 << 20) out = new Writer();
     }

@@ -262,6 +262,11 @@ final class Rig implements AutoCloseable {
         }
 
         @Override
+        public long[] vouchers() {
+            return new long[0];
+        }
+
+        @Override
         public void confirm(Runnable task) {
             pending.add(task);
         }

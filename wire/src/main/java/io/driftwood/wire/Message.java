@@ -87,7 +87,19 @@ public enum Message {
     /** {@code nonce:i64 reason:string}: there is no room for another program. It may ask again. */
     JOIN_REFUSED(Sender.NODE),
     /** No body. A member that knows answers with a REDIRECT, even to itself. */
-    WHO_LEADS(Sender.NODE);
+    WHO_LEADS(Sender.NODE),
+
+    /** As READ, from a program that is asking a follower to vouch. The leader may still answer with a REPLY. */
+    PROVISIONAL_READ(Sender.PROGRAM),
+    /**
+     * {@code term:i64 vouchers:i64[]} and then as REPLY, from a leader that has not been confirmed. It counts once one
+     * of those incarnations has vouched, for this number or a later one, with this term or an earlier one (R2).
+     */
+    PROVISIONAL_REPLY(Sender.NODE),
+    /** {@code number:i64}: the program's latest frame for this shard. Only a voter answers. */
+    ASK_VOUCH(Sender.ANYONE),
+    /** {@code number:i64 incarnation:i64 term:i64}: when it was asked, this member had joined no later term. */
+    VOUCH(Sender.NODE);
 
     /** A program keeps at most this many WRITE frames unanswered at one shard, and as many READ frames. */
     public static final int MAX_WRITES_IN_FLIGHT = 64;

@@ -61,7 +61,15 @@ final class Contact {
 
     /** How long a short frame waits after an unanswered one of its kind, so that a slow network gets fewer packets. */
     long spacingNs() {
-        return floor.isOver(MS) ? Math.max(0, roundTripNs - MS) / 2 : 0;
+        return isFar() ? Math.max(0, roundTripNs - MS) / 2 : 0;
+    }
+
+    boolean isFar() {
+        return floor.isOver(MS);
+    }
+
+    long roundTripNs() {
+        return roundTripNs;
     }
 
     void measured(long sampleNs) {

@@ -1,6 +1,7 @@
 package io.driftwood.client.program;
 
 import io.driftwood.platform.Link;
+import io.driftwood.wire.Reader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,12 @@ final class Frame {
 
     /** A reply that came before that of an earlier WRITE, and waits for it. */
     byte @Nullable [] earlyReply;
+
+    /** A reply to a READ that counts only once a follower has vouched for its leader (R2). */
+    @Nullable
+    Provisional provisional;
+
+    record Provisional(Vouchers.Claim claim, Reader results) {}
 
     /** It was outstanding when the current report began (G2). */
     boolean inReport;

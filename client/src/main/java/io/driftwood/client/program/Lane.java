@@ -48,6 +48,7 @@ final class Lane {
     Pools.@Nullable Pool pool;
 
     private final Program program;
+    private final Vouchers vouchers;
     private final ArrayDeque<Request> reads = new ArrayDeque<>();
     private final ArrayDeque<Request> writes = new ArrayDeque<>();
     private long queuedBytes;
@@ -72,6 +73,7 @@ final class Lane {
         contact = new Contact(program, this);
         marks = new Marks(program, this);
         loans = new Loans(program, this);
+        vouchers = new Vouchers(program, this);
         fullAtNs = program.now() - 3_600_000 * MS;
     }
 
@@ -169,7 +171,9 @@ final class Lane {
     }
 
     private void send(Frame frame, Link to) {
-        Writer out = program.begin(frame.writes ? Message.WRITE : Message.READ, shard);
+        Message type = frame.writes ? Message.WRITE : Message.READ;
+        if (!frame.writes && frame.sendings == 0 && vouchers.ask(frame.number, to)) type = Message.PROVISIONAL_READ;
+        Writer out = program.begin(type, shard);
         out.i64(frame.number).i64(resolved());
         if (frame.writes) out.i64(frame.previous);
         for (int i = 0; i < frame.requests.size(); i++) {
@@ -200,6 +204,8 @@ final class Lane {
             if (frame.earlyReply != null) continue;
             boolean lost = frame.sentTo != leader
                     || leader.queuedBytes() < MAX_LINK_BYTES && contact.isLost(frame.sentNs, frame.sendings);
+            // No follower has vouched, so the leader must have itself confirmed.
+            lost |= frame.provisional != null && frame.sendings == 1 && vouchers.isLate(frame.sentNs);
             // A shard drops a WRITE that comes before the one that it follows.
             if (lost || gap && frame.writes) send(frame, leader);
             gap |= lost && frame.writes;
@@ -208,14 +214,11 @@ final class Lane {
     }
 
     void replied(Link from, Reader in) {
-        long number = in.i64();
-        Frame frame = null;
-        for (int i = 0; i < frames.size() && frame == null; i++)
-            if (frames.get(i).number == number) frame = frames.get(i);
+        Frame frame = find(in.i64());
         // Otherwise it is a ping's answer, a repeat, or the late answer to a read that was given up.
         if (frame != null) {
             checkReply(in, frame.requests.size());
-            if (frame.sendings == 1) contact.measured(program.now() - frame.sentNs);
+            measure(frame);
             // T2: writes are settled in the order that they ran, or a later take could hand over its message first.
             if (frame.writes && frame != firstWrite())
                 frame.earlyReply = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
@@ -224,6 +227,41 @@ final class Lane {
                 settle(next, Reader.of(next.earlyReply));
         }
         heard(from);
+    }
+
+    void repliedProvisionally(Link from, Reader in) {
+        var claim = new Vouchers.Claim(in.i64(), in.longs());
+        Frame frame = find(in.i64());
+        if (frame != null && !frame.writes) {
+            checkReply(in, frame.requests.size());
+            measure(frame);
+            vouchers.claimed(claim);
+            if (vouchers.confirm(frame.number, claim)) settle(frame, in);
+            else frame.provisional = new Frame.Provisional(claim, Reader.of(in.rest()));
+        }
+        heard(from);
+    }
+
+    void vouched(Link from, Reader in) {
+        vouchers.vouched(from, in.i64(), in.i64(), in.i64());
+        for (int i = 0; i < frames.size(); ) {
+            Frame frame = frames.get(i);
+            if (frame.provisional == null || !vouchers.confirm(frame.number, frame.provisional.claim())) {
+                i++;
+                continue;
+            }
+            settle(frame, frame.provisional.results());
+            if (!contact.isSilent() && frame.sentTo != null) heard(frame.sentTo);
+        }
+    }
+
+    private void measure(Frame frame) {
+        if (frame.sendings == 1) contact.measured(program.now() - frame.sentNs);
+    }
+
+    private @Nullable Frame find(long number) {
+        for (int i = 0; i < frames.size(); i++) if (frames.get(i).number == number) return frames.get(i);
+        return null;
     }
 
     private @Nullable Frame firstWrite() {

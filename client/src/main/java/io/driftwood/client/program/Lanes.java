@@ -4,6 +4,7 @@ import static io.driftwood.client.program.Program.MS;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class Lanes {
     private static final long TICK_NS = 10 * MS;
 
+    /** Two nodes taken for one cost only a packet. */
+    private static final int NODE_MASK = 4095;
+
     private final Program program;
     private final List<Lane> all = new ArrayList<>();
     private final List<Lane> ready = new ArrayList<>();
     private final List<Lane> watched = new ArrayList<>();
+    private final BitSet destinations = new BitSet();
     private @Nullable Lane[] byShard = new Lane[0];
     private boolean ticking;
 
@@ -50,7 +55,14 @@ final class Lanes {
         ready.add(lane);
     }
 
+    /** During a flush: whether the node is about to be sent a packet. */
+    boolean isSendingTo(int node) {
+        return destinations.get(node & NODE_MASK);
+    }
+
     void flush() {
+        destinations.clear();
+        for (int i = 0; i < ready.size(); i++) destinations.set(program.routes.leader(ready.get(i).shard) & NODE_MASK);
         for (int i = 0; i < ready.size(); i++) {
             ready.get(i).ready = false;
             ready.get(i).flush();

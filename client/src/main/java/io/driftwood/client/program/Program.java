@@ -216,6 +216,8 @@ public final class Program implements Actor {
     private void fromShard(Message type, Lane lane, Link from, Reader in) {
         switch (type) {
             case REPLY -> lane.replied(from, in);
+            case PROVISIONAL_REPLY -> lane.repliedProvisionally(from, in);
+            case VOUCH -> lane.vouched(from, in);
             case REDIRECT -> lane.redirected(from, in.i64(), in.i32());
             case MARK_ACK -> lane.marks.acknowledged(from, in.i64(), in.i64());
             case NOTICE_ACK -> lane.loans.acknowledged(in.i64());

@@ -171,6 +171,11 @@ public final class Ghosts implements AutoCloseable {
         }
 
         @Override
+        public long[] vouchers() {
+            return new long[0];
+        }
+
+        @Override
         public void confirm(Runnable task) {
             throw new AssertionError("only a leader is confirmed");
         }

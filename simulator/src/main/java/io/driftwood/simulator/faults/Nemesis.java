@@ -40,7 +40,8 @@ public final class Nemesis {
             Message.MOVE_ACK,
             Message.NOTICE,
             Message.WRITE,
-            Message.REPLY);
+            Message.REPLY,
+            Message.PROVISIONAL_REPLY);
     private static final int MAX_WOUNDS = 5;
 
     private final World world;

@@ -35,6 +35,8 @@ final class NetworkFaults {
             Message.MARK,
             Message.WRITE,
             Message.REPLY,
+            Message.PROVISIONAL_REPLY,
+            Message.VOUCH,
             Message.NOTICE,
             Message.MOVE,
             Message.MOVE_ACK,

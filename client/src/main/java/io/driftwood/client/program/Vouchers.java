@@ -1,0 +1,134 @@
+package io.driftwood.client.program;
+
+import static io.driftwood.client.program.Program.MS;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Message;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * R2 in one round trip: while the leader runs a read, the program asks a follower for its term. If both were still in
+ * the leader's term after the read was sent, no later leader can have been elected before it was.
+ *
+ * <p>Only {@link #confirm} bears on safety. The rest chooses whom to ask, and a wrong choice costs a second sending.
+ */
+final class Vouchers {
+    private static final long LEAST_PATIENCE_NS = 4 * MS;
+    private static final long RETRY_NS = 100 * MS;
+
+    private final Program program;
+    private final Lane lane;
+    private final List<Member> members = new ArrayList<>(3);
+    private int[] nodes = {};
+
+    /** What a leader says of itself in a provisional reply. */
+    record Claim(long term, long[] vouchers) {}
+
+    private Claim latest = new Claim(Long.MAX_VALUE, new long[0]);
+
+    private static final class Member {
+        final int node;
+        final Link link;
+        long asked;
+        long askedNs;
+        long waitingSinceNs;
+
+        // Its latest answer.
+        long number;
+        long incarnation;
+        long term;
+
+        Member(int node, Link link) {
+            this.node = node;
+            this.link = link;
+        }
+
+        boolean supports(Claim claim) {
+            for (long voucher : claim.vouchers) if (voucher == incarnation) return term <= claim.term;
+            return false;
+        }
+    }
+
+    Vouchers(Program program, Lane lane) {
+        this.program = program;
+        this.lane = lane;
+    }
+
+    /** Whether the reply to a frame may be believed. A vouch for a later frame was asked for later, and so will do. */
+    boolean confirm(long number, Claim claim) {
+        for (int i = 0; i < members.size(); i++)
+            if (members.get(i).number >= number && members.get(i).supports(claim)) return true;
+        return false;
+    }
+
+    /**
+     * Asks about a frame that is leaving now, and says whether a vouch can be expected. It asks the followers to which
+     * a packet is going anyway. Failing that it asks one, unless packets are dear: the leader's probes share theirs.
+     */
+    boolean ask(long number, Link leader) {
+        follow(program.routes.members(lane.shard));
+        Member spare = null;
+        boolean expected = false;
+        for (int i = 0; i < members.size(); i++) {
+            Member member = members.get(i);
+            boolean rides = program.lanes.isSendingTo(member.node);
+            if (member.link == leader || (!rides && lane.contact.isFar())) continue;
+            if (!isPrompt(member)) {
+                if (member.asked == 0 || program.now() - member.askedNs > RETRY_NS) ask(member, number);
+            } else if (rides) {
+                ask(member, number);
+                expected = true;
+            } else if (spare == null) {
+                spare = member;
+            }
+        }
+        if (!expected && spare != null) ask(spare, number);
+        return expected || spare != null;
+    }
+
+    private void follow(int[] placed) {
+        if (placed == nodes) return;
+        nodes = placed;
+        List<Member> known = List.copyOf(members);
+        members.clear();
+        for (int node : placed) {
+            Link link = program.routes.toNode(node);
+            if (link == null) continue;
+            members.add(known.stream().filter(old -> old.link == link).findAny().orElse(new Member(node, link)));
+        }
+    }
+
+    private boolean isPrompt(Member member) {
+        if (member.number == 0 || (latest.vouchers.length > 0 && !member.supports(latest))) return false;
+        return member.number == member.asked || !isLate(member.waitingSinceNs);
+    }
+
+    boolean isLate(long askedNs) {
+        return program.now() - askedNs > Math.max(LEAST_PATIENCE_NS, 2 * lane.contact.roundTripNs());
+    }
+
+    private void ask(Member member, long number) {
+        if (member.number == member.asked) member.waitingSinceNs = program.now();
+        member.asked = number;
+        member.askedNs = program.now();
+        member.link.send(program.begin(Message.ASK_VOUCH, lane.shard).i64(number));
+    }
+
+    void claimed(Claim claim) {
+        latest = claim;
+    }
+
+    void vouched(Link from, long number, long incarnation, long term) {
+        for (int i = 0; i < members.size(); i++) {
+            Member member = members.get(i);
+            if (member.link != from || number <= member.number || number > member.asked) continue;
+            // It has news of the group, so what the last leader said is no guide to whom the next will name.
+            if (incarnation != member.incarnation || term != member.term) latest = new Claim(term, new long[0]);
+            member.number = number;
+            member.incarnation = incarnation;
+            member.term = term;
+            member.waitingSinceNs = program.now();
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package io.driftwood.replication;
+
+import io.driftwood.storage.Storage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How fast a node writes checkpoints: as fast as it writes its log, so that they keep up under any load, and no faster,
+ * since they take the loop and the disk from requests. One is due when the log has grown by three times the state.
+ */
+final class CheckpointPace {
+    private final Storage storage;
+    private final Throttle least;
+    private long paidBytes;
+    private @Nullable Checkpointer large;
+
+    CheckpointPace(Pacer pacer, Storage storage, long leastBytesPerSecond) {
+        this.storage = storage;
+        least = new Throttle(pacer, leastBytesPerSecond);
+    }
+
+    boolean allows() {
+        return paidBytes < storage.writtenBytes() || least.allows();
+    }
+
+    void spend(int bytes) {
+        // What was logged while no checkpoint was being written is no reason to rush now.
+        paidBytes = Math.clamp(paidBytes, storage.writtenBytes() - (256 << 10), storage.writtenBytes()) + bytes;
+        least.spend(bytes);
+    }
+
+    boolean claim(Checkpointer checkpointer) {
+        if (large == null) large = checkpointer;
+        return large == checkpointer;
+    }
+
+    void release(Checkpointer checkpointer) {
+        if (large == checkpointer) large = null;
+    }
+}
