@@ -17,6 +17,7 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
+import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
@@ -129,6 +130,7 @@ class CommandsTest {
             scope.setRoot(
                     "berth", scope.allocate(Place.onNode(1), Berth.class, new Berth("near", 14.5, true, 7, null, far)));
             last = text(far.ref());
+            scope.raw().setRoot("berths", HeapMap.create(heap, Berth.class).ref());
         }
         driftwood.succeeds(
                 "get berth",
@@ -140,6 +142,7 @@ class CommandsTest {
                 "other   null",
                 "next    " + last);
         driftwood.succeeds("why " + last, "CommandsTest$Berth, whose field next is");
+        driftwood.succeeds("get berths", "of type HeapMap,");
     }
 
     @Test

@@ -15,6 +15,10 @@ public final class Types {
     /** Numbers below this are for untyped objects. */
     private static final int FIRST_RESERVED = 0xF000;
 
+    /** The first of the others, in order. */
+    private static final List<String> COLLECTIONS =
+            List.of("HeapList", "HeapList branch", "HeapList page", "HeapMap", "HeapMap branch", "HeapMap bucket");
+
     private final ClusterOptions cluster;
     private @Nullable Map<Integer, Declaration> declared;
 
@@ -46,6 +50,8 @@ public final class Types {
 
     private @Nullable Declaration declaration(int type) {
         if (type < FIRST_RESERVED) return null;
+        if (type < FIRST_RESERVED + COLLECTIONS.size())
+            return new Declaration(COLLECTIONS.get(type - FIRST_RESERVED), List.of());
         if (declared == null) declared = fetch();
         return declared.get(type);
     }
