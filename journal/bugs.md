@@ -272,3 +272,10 @@ stayed, with all that it led to. Partial cycles now check the generation (`Races
 Seed 44633 at 93baec8 said that garbage had outlived three cycles. The object was in a program's hand between them: at the
 end of the first two it happened to be in a reply on its way, which the oracle can't see. The count for an object now
 starts again when a live program receives a reference that leads to it. That can't happen to real garbage.
+
+## Several groups that were behind kept each other behind
+
+A learner never caught up. Found by the simulator (seed 47338 at d9f066a). Seven readers on its leader's node had fallen
+out of the log's tail in memory. Each read the whole shared log for its own entries, they took turns, and each went slower
+than the log grew. The group nearest the end now goes first, until it needs no disk. Switched on 20 s into that run, this
+ended the stall. The same run showed sends to a full channel being retried every 12 ms, which was meant only for moves.

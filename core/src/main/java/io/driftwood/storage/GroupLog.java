@@ -125,7 +125,7 @@ public final class GroupLog {
 
     /** Reads back an entry of a known length, durable or not. The caller bounds how many reads it has waiting. */
     public void read(long handle, int length, EntryCallback callback) {
-        storage.reader().read(handle, length, callback);
+        storage.reader().read(id, handle, length, callback);
     }
 
     /** Removes the entries from an index on, which must be past the checkpoint. */

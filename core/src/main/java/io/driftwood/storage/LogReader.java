@@ -6,13 +6,15 @@ import io.driftwood.platform.Loop;
 import io.driftwood.wire.Reader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
-/** Reads entries back, in the order asked, through a window: whoever wants one entry soon wants the next. */
+/** Reads entries back, each group's in the order asked, through a window: whoever wants one entry soon wants the next. */
 final class LogReader {
     private static final int MAX_RUN_PAGES = 8;
 
-    private record Request(long handle, int length, EntryCallback callback) {
+    private record Request(int group, long handle, int length, EntryCallback callback) {
         long end() {
             return handle + RECORD_HEADER_BYTES + length;
         }
@@ -39,8 +41,8 @@ final class LogReader {
         window = disk.allocate(disk.blockBytes());
     }
 
-    void read(long handle, int length, EntryCallback callback) {
-        requests.addLast(new Request(handle, length, callback));
+    void read(int group, long handle, int length, EntryCallback callback) {
+        requests.addLast(new Request(group, handle, length, callback));
         if (!busy) loop.schedule(0, this::serve);
         busy = true;
     }
@@ -61,7 +63,8 @@ final class LogReader {
             } else if (request.handle >= log.durable()) {
                 Batch batch = log.pendingBatch(request.handle);
                 deliver(batch.buffer, Segment.offsetOf(request.handle) - batch.offset);
-            } else if (request.handle < windowStart || request.end() > windowEnd) {
+            } else if (!isInWindow(request)) {
+                if (makeWayForNearest()) continue;
                 fillWindow(segment, request);
                 return;
             } else {
@@ -70,6 +73,32 @@ final class LogReader {
             served += RECORD_HEADER_BYTES + request.length;
         }
         busy = false;
+    }
+
+    private boolean isInWindow(Request request) {
+        return request.handle >= windowStart && request.end() <= windowEnd;
+    }
+
+    /**
+     * Each group that is behind reads through all the others' records too. Taking turns, several of them might each go
+     * slower than the log grows, and none ever arrive. So the nearest to the end goes first, until it needs no disk.
+     *
+     * @return whether another group's requests are now at the front
+     */
+    private boolean makeWayForNearest() {
+        Request best = requests.getFirst();
+        IntHashSet seen = new IntHashSet();
+        for (Request request : requests) {
+            if (!seen.add(request.group) || isInWindow(best)) continue;
+            if (isInWindow(request) || request.handle > best.handle) best = request;
+        }
+        int group = best.group;
+        if (group == requests.getFirst().group) return false;
+        List<Request> theirs =
+                requests.stream().filter(request -> request.group == group).toList();
+        requests.removeIf(request -> request.group == group);
+        theirs.reversed().forEach(requests::addFirst);
+        return true;
     }
 
     private void fillWindow(Segment segment, Request request) {

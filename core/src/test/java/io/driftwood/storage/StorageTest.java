@@ -12,7 +12,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Reader;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,30 @@ class StorageTest {
         List<Object> read = rig.readAll(1, entries);
         for (int i = 0; i < entries.size(); i++) assertArrayEquals(Rig.content(1, i + 1), (byte[]) read.get(i));
         assertTrue(rig.disk.reads < entries.size() / 4, () -> rig.disk.reads + " reads");
+    }
+
+    @Test
+    void theGroupThatIsLeastBehindIsReadFirst() {
+        List<Integer> served = new ArrayList<>();
+        List<List<LogEntry>> backlogs = List.of(rig.append(1, 50), rig.append(2, 50));
+        for (int i = 0; i < 100; i++) {
+            int group = 1 + i % 2;
+            LogEntry entry = backlogs.get(group - 1).get(i / 2);
+            storage.group(group).read(entry.handle(), entry.length(), new EntryCallback() {
+                @Override
+                public void read(Reader bytes) {
+                    assertArrayEquals(Rig.content(group, entry.index()), bytes.rest());
+                    served.add(group);
+                }
+
+                @Override
+                public void failed(String why) {
+                    throw new AssertionError(why);
+                }
+            });
+        }
+        rig.settle();
+        assertEquals(List.of(49, 50, 100), List.of(served.lastIndexOf(2), served.indexOf(1), served.size()));
     }
 
     @Test

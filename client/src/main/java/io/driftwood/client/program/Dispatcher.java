@@ -146,7 +146,7 @@ final class Dispatcher {
                     redirect(request, lane);
                 }
             }
-            case FROZEN -> retry(request, lane, Failure.refused("the object is being migrated"));
+            case FROZEN -> retryAfterMove(request, lane, "the object is being migrated");
             case BUSY -> retry(request, lane, Failure.refused("shard " + lane.shard + " is busy"));
             case CHANNEL_FULL -> retry(request, lane, new Failure(Kind.CHANNEL_FULL, "the channel is full"));
             case HEAP_FULL -> {
@@ -175,14 +175,22 @@ final class Dispatcher {
             request.retries++;
             dispatch(request);
         } else {
-            retry(request, lane, Failure.refused("the object keeps moving"));
+            retryAfterMove(request, lane, "the object keeps moving");
         }
     }
 
+    /** A move that has waited for a failover is over in a moment, and the next may begin as soon. */
+    private void retryAfterMove(Request request, Lane lane, String why) {
+        long mostNs = Math.max(BRISK_BACKOFF_NS, Math.min(MOST_BACKOFF_NS, (program.now() - request.startNs) / 32));
+        retry(request, lane, Failure.refused(why), mostNs);
+    }
+
     private void retry(Request request, @Nullable Lane lane, Failure ifTooLate) {
-        long backoffNs = Math.min(MOST_BACKOFF_NS, MS / 2 << Math.min(request.retries++, 16));
-        // What has waited only for a failover should not wait much longer than that.
-        backoffNs = Math.min(backoffNs, Math.max(BRISK_BACKOFF_NS, (program.now() - request.startNs) / 32));
+        retry(request, lane, ifTooLate, MOST_BACKOFF_NS);
+    }
+
+    private void retry(Request request, @Nullable Lane lane, Failure ifTooLate, long mostBackoffNs) {
+        long backoffNs = Math.min(mostBackoffNs, MS / 2 << Math.min(request.retries++, 16));
         // A try that begins at the last moment would turn a plain refusal into an unknown outcome.
         long marginNs = Math.min(200 * MS, (request.deadlineNs - request.startNs) / 4);
         if (program.now() + backoffNs + marginNs - request.deadlineNs >= 0) {
