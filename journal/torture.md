@@ -94,6 +94,7 @@ that another is elected. Whether torture would catch a missing confirmation alon
   fault, and would have excused any expiry at all. A program's calls can't settle it: these three went on being answered by
   shards on their own side. So the old rule stands unchanged, and `--faults` tells it of outside faults; and a second rule was
   added, that the program's process must itself have lost the coordinator. The old record has neither, and stays a failure.
+  A review found two ways past the second rule, both now closed: an expired call with no record of contacts, and a program that was dropped wrongly and told late.
 
 ## Results, 4 January 2027
 

@@ -30,12 +30,18 @@ public final class LeaseCheck {
     public static List<Violation> check(History history) {
         List<Violation> violations = new ArrayList<>();
         List<Call> faults = history.of(Loads.FAULT);
+        List<Call> expiries = history.of(Loads.LEASE, "life").stream()
+                .filter(life -> life.outcome() == Outcome.EXPIRED)
+                .toList();
         Hiccups hiccups = new Hiccups(history);
         for (Call call : history.calls()) {
             if (call.outcome() != Outcome.EXPIRED) continue;
             if (disturbedUs(faults, hiccups, call.end()) < LEASE_US - TENURE_US - LAPSE_US)
                 violations.add(new Violation(
                         Promise.LEASES, "a program expired though no known fault had lasted for its lease", call));
+            else if (expiries.stream().noneMatch(life -> endedIn(call, life)))
+                violations.add(new Violation(
+                        Promise.LEASES, "a program expired, and its record does not show a silence", call));
         }
         for (List<Call> lines : history.byKey(Loads.LEASE)) {
             for (Call life : lines) {
@@ -48,6 +54,12 @@ public final class LeaseCheck {
             }
         }
         return violations;
+    }
+
+    /** A program writes down its expiry before any call that was told of it. */
+    private static boolean endedIn(Call call, Call life) {
+        long afterUs = call.end() - life.end();
+        return call.who().equals(life.who()) && afterUs >= 0 && afterUs < LOOK_BACK_US;
     }
 
     /** For how long some fault was in force, lately. */
@@ -66,7 +78,8 @@ public final class LeaseCheck {
     private static long longestSilenceUs(Call life, List<Call> lines) {
         List<Call> contacts =
                 lines.stream().filter(line -> line.op().equals("contact")).toList();
-        long heard = Math.max(life.start(), life.end() - LOOK_BACK_US);
+        long end = expiredBy(life, lines, contacts);
+        long heard = Math.max(life.start(), end - LOOK_BACK_US);
         long longest = 0;
         for (int i = 0; i < contacts.size(); i++) {
             long instant = contacts.get(i).start();
@@ -74,7 +87,17 @@ public final class LeaseCheck {
             longest = Math.max(longest, instant - heard);
             heard = instant;
         }
-        return Math.max(longest, life.end() - heard);
+        return Math.max(longest, end - heard);
+    }
+
+    /** It may be told long after a coordinator has stopped listing it, and that wait is no silence of its own. */
+    private static long expiredBy(Call life, List<Call> lines, List<Call> contacts) {
+        Call listed = contacts.isEmpty() ? life : contacts.getLast();
+        return lines.stream()
+                .filter(line -> line.op().equals("unlisted"))
+                .filter(line -> line.start() >= listed.start() && line.result() >= listed.result())
+                .mapToLong(Call::end)
+                .reduce(life.end(), Math::min);
     }
 
     /** Whether the coordinator of one term went on answering for so long that it can't have been deposed at first. */

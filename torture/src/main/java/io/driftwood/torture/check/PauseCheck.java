@@ -26,7 +26,7 @@ final class PauseCheck {
 
     private static final int CROWDED_LIMIT_WAITS = 10;
 
-    /** If the control was never later than this in the whole spell, crowding did no harm and is no excuse. */
+    /** If the control was never later than this in the whole spell, neither crowding nor a stall is an excuse. */
     private static final long STEADY_US = 1_000;
 
     private final Histogram probes = new Histogram(3);
@@ -84,8 +84,8 @@ final class PauseCheck {
 
     private Judged judge(Call probe, long end, long usualUs, boolean steady, Hiccups hiccups) {
         long extraUs = end - probe.start() - usualUs;
-        long unexplainedUs =
-                extraUs - Math.max(hiccups.stalledUs(probe.start(), end), hiccups.diskUs(probe.start(), end));
+        long stallUs = steady ? 0 : hiccups.stalledUs(probe.start(), end);
+        long unexplainedUs = extraUs - Math.max(stallUs, hiccups.diskUs(probe.start(), end));
         boolean crowded = !steady && hiccups.wasCrowded(probe.start(), end);
         unexplainedMaxUs = Math.max(unexplainedMaxUs, unexplainedUs);
         if (!crowded) {

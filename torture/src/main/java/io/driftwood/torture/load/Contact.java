@@ -8,7 +8,7 @@ import io.driftwood.wire.ClusterStatus;
 import java.util.List;
 
 /**
- * Writes down when a program's process could reach a coordinator that listed it, and how its life ended. It listens to
+ * Writes down when a program's process could reach a coordinator, whether that listed it, and if it expired. It listens to
  * the watcher, which has connections of its own, so it does nothing to help the program keep its lease.
  */
 final class Contact {
@@ -28,18 +28,16 @@ final class Contact {
     }
 
     void start(Watcher watcher) {
+        session.beforeExpiry(() -> life.forEach(line -> line.end(Outcome.EXPIRED, 0)));
         session.start(() -> {
             for (; session.isRunning(); Clock.sleepMs(PERIOD_MS)) {
-                List<Recorder.Entry> lines = begin("contact");
-                watcher.await(this::lists, PERIOD_MS * 4)
-                        .ifPresent(status -> lines.forEach(
-                                line -> line.done(status.directory().term())));
+                long askedUs = session.recorder().clock().nowUs();
+                watcher.await(_ -> true, PERIOD_MS * 4).ifPresent(status -> {
+                    for (Recorder.Entry line : begin(lists(status) ? "contact" : "unlisted"))
+                        line.since(askedUs).done(status.directory().term());
+                });
             }
         });
-    }
-
-    void end() {
-        life.forEach(line -> line.end(session.isExpired() ? Outcome.EXPIRED : Outcome.DONE, 0));
     }
 
     private boolean lists(ClusterStatus status) {

@@ -58,13 +58,12 @@ public final class Program {
     private void work(Session connected, Watcher watcher, Recorder shared, long dialledUs) {
         try (Session session = connected) {
             Scope held = session.heap.scope(); // until the connection closes
-            session.start(() -> session.inScope(_ -> startLoads(session, held, watcher, shared)));
             Recorder own = session.recorder();
             Contact contact = new Contact(
                     session, assignment.sharedRoot().isEmpty() ? List.of(own) : List.of(own, shared), dialledUs);
             contact.start(watcher);
+            session.start(() -> session.inScope(_ -> startLoads(session, held, watcher, shared)));
             while (running && !session.isExpired()) Clock.sleepMs(20);
-            contact.end();
         }
     }
 

@@ -53,6 +53,7 @@ final class Session implements AutoCloseable {
     private volatile boolean stopping;
     private volatile boolean closing;
     private volatile boolean expired;
+    private Runnable beforeExpiry = () -> {};
 
     /** A call did not succeed. It has been written down, and the task that made it gives up. */
     static final class Failed extends RuntimeException {
@@ -110,6 +111,16 @@ final class Session implements AutoCloseable {
 
     boolean isExpired() {
         return expired;
+    }
+
+    /** Runs once, before any call is written down as expired. */
+    synchronized void beforeExpiry(Runnable task) {
+        beforeExpiry = task;
+    }
+
+    private synchronized void expire() {
+        if (!expired) beforeExpiry.run();
+        expired = true;
     }
 
     <T> T step(String op, Object key, Class<T> type, Supplier<@Nullable T> call) {
@@ -197,7 +208,7 @@ final class Session implements AutoCloseable {
         Throwable cause = unwrap(thrown);
         if (cause instanceof Failed already) return already;
         Outcome outcome = classify(cause);
-        if (outcome == Outcome.EXPIRED) expired = true;
+        if (outcome == Outcome.EXPIRED) expire();
         if (outcome == Outcome.ERROR) cause.printStackTrace();
         entry.note(cause.getClass().getSimpleName() + ": " + cause.getMessage()).end(outcome, 0);
         return new Failed(outcome, cause);

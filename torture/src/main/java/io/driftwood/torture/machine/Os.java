@@ -38,6 +38,9 @@ public final class Os {
     private static final FunctionDescriptor AFFINITY = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
     private static final MethodHandle GET_AFFINITY = function("sched_getaffinity", AFFINITY);
     private static final MethodHandle SET_AFFINITY = function("sched_setaffinity", AFFINITY);
+    private static final MethodHandle SET_SCHEDULER =
+            function("sched_setscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS));
+    private static final int SCHED_FIFO = 1;
     private static final long CORE_SET_BYTES = 1024;
 
     private Os() {}
@@ -57,6 +60,13 @@ public final class Os {
             set.setAtIndex(JAVA_LONG, core / Long.SIZE, 1L << core);
             if (call(SET_AFFINITY, 0, CORE_SET_BYTES, set) != 0)
                 throw new IllegalStateException("could not tie a thread to core " + core);
+        }
+    }
+
+    /** Puts this thread ahead of every ordinary one. False if that is not allowed. */
+    static boolean makeThreadUrgent() {
+        try (Arena arena = Arena.ofConfined()) {
+            return call(SET_SCHEDULER, 0, SCHED_FIFO, arena.allocateFrom(JAVA_INT, 1)) == 0;
         }
     }
 

@@ -48,6 +48,12 @@ public final class Sentries implements AutoCloseable {
 
     private void watch(int core) {
         Os.tieThreadTo(core);
+        // An ordinary thread would wait behind a collector that was hogging its core, and so excuse that very pause.
+        if (!Os.makeThreadUrgent())
+            recorder.begin(Loads.WATCH, "skipped", "real-time-sentries")
+                    .note(
+                            "it needs the right to use SCHED_FIFO; without, a busy pause of up to 10 ms can excuse itself")
+                    .done(0);
         String key = "core " + core;
         while (running) {
             long dueUs = recorder.clock().nowUs() + TICK_US;

@@ -37,7 +37,7 @@ public final class Loads {
     /** The read that is sent every millisecond. */
     public static final String PROBE = "probe";
 
-    /** A program's {@code life}, and each {@code contact} of its process with the coordinator. The key is its id. */
+    /** A program's {@code life}, and each status that it got: {@code contact} or {@code unlisted}. The key is its id. */
     public static final String LEASE = "lease";
 
     /** The machine's worst hiccup in each tenth of a second. */

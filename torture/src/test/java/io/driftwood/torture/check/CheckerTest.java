@@ -112,7 +112,9 @@ class CheckerTest {
     @Test
     void anExpiryNeedsASilence() {
         breaks(LEASES, "0-3000 fault pause_program done", "3000-3001 step walk expired");
-        passes("0-16000 fault pause_program done", "16000-16001 step walk expired");
+        String pause = "0-16000 fault pause_program done";
+        passes(pause, "0-16001 lease life expired", "16000-16001 step walk expired");
+        breaks(LEASES, pause, "16000-16001 step walk expired");
     }
 
     @Test
@@ -129,6 +131,13 @@ class CheckerTest {
         // Nor is another program's silence, nor a change of coordinator.
         breaks(LEASES, faults, life, contacts(0, 40_000, 1), "0-40000 lease life expired key=other");
         breaks(LEASES, faults, life, contacts(0, 30_000, 1), contacts(30_200, 40_000, 2));
+    }
+
+    @Test
+    void theWaitToBeToldIsNotASilence() {
+        String cut = "0-60000 fault partition done\n0-40000 lease life expired\n" + contacts(0, 26_000, 2);
+        breaks(LEASES, cut, "26200-26240 lease unlisted done result=2");
+        passes(cut, "26200-26240 lease unlisted done result=1", "39900-39940 lease unlisted done result=2");
     }
 
     @Test
@@ -178,8 +187,10 @@ class CheckerTest {
 
     @Test
     void aPauseIsExcusedOnlyByAStallAtTheSameInstant() {
-        String calm = "0-100 watch calm done\n1-2 probe read done\n2-3 probe read done\n3-4 probe read done";
+        String steady = "0-100 watch calm done\n1-2 probe read done\n2-3 probe read done\n3-4 probe read done";
         String slow = "10-20 probe read done";
+        breaks(PAUSELESS, steady, slow, "11-15 control late done");
+        String calm = steady + "\n0-100 control sleep done result=2000";
         breaks(PAUSELESS, calm, slow);
         passes(calm, "10-16 probe read done");
         passes(calm, slow, "11-15 control late done");
