@@ -94,8 +94,8 @@ final class CycleState {
         }
         if (horizon.isNone() || opening) return;
         // Q2: an absent party may hold any old object, and so anything that an old object leads to.
-        for (int word = 0; word < heap.words(); word++)
-            seeds.setWord(word, heap.live().word(word) & ~fresh.word(word));
+        seeds.copyFrom(heap.live());
+        seeds.andNot(fresh);
     }
 
     /** Leaves the current cycle, for this phase. */
@@ -112,14 +112,14 @@ final class CycleState {
      * way. Freed, it would turn that mark into no work, and G5 would not wait for the references that it held.
      */
     boolean mayFreeLocally(int slot) {
-        return (freeableLocally(slot >>> 6) & 1L << slot) != 0;
+        return freeableLocally().get(slot);
     }
 
-    long freeableLocally(int word) {
+    Bitmap freeableLocally() {
         return switch (phase) {
-            case ARMED -> bornSinceArm.word(word);
-            case TRACING, SWEEPING -> bornSinceTrace.word(word);
-            case SWEPT, GAVE_UP -> -1;
+            case ARMED -> bornSinceArm;
+            case TRACING, SWEEPING -> bornSinceTrace;
+            case SWEPT, GAVE_UP -> heap.live();
         };
     }
 

@@ -126,17 +126,15 @@ final class LocalCollector {
             if (heap.contains(pin)) roots.set(Refs.slot(pin));
         });
         // L3, L5. What may not be freed is a root, and that covers all that is grey in the global mark.
-        long candidates = 0;
-        for (int word = 0; word < wordsAtStart; word++) {
-            long live = heap.live().word(word);
-            long fixed = live & (roots.word(word) | ~state.freeableLocally(word));
-            roots.setWord(word, fixed);
-            candidates |= live & ~fixed;
-        }
-        if (candidates == 0) {
+        roots.invert(wordsAtStart);
+        roots.and(heap.live());
+        roots.and(state.freeableLocally());
+        boolean hasCandidates = roots.next(0) >= 0;
+        roots.invert(wordsAtStart);
+        if (!hasCandidates) {
             rest(nowNs);
         } else {
-            tracer.begin(roots::word, _ -> 0);
+            tracer.begin(roots, new Bitmap());
             stage = Stage.TRACING;
         }
         return true;

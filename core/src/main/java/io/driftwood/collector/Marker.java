@@ -56,7 +56,7 @@ final class Marker {
         filter.clear();
         tracer.scansGarbage = !state.kept.isNone();
         // Q1: a cycle that opens a horizon frees nothing, so it has nothing to trace.
-        tracer.begin(word -> state.opening ? 0 : state.seeds.word(word), state.bornSinceTrace::word);
+        tracer.begin(state.opening ? new Bitmap() : state.seeds, state.bornSinceTrace);
         owedQueued = state.owed.paid();
         // G5. The last leader may have done work whose marks it never sent, so all of owed is due again.
         countWork();

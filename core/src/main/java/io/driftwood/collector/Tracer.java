@@ -6,7 +6,6 @@ import io.driftwood.heap.Memory;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Refs;
 import java.util.Arrays;
-import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 
 /** Follows local edges in slices, without recursion, and hands remote ones on. Both kinds of collection use one. */
@@ -43,17 +42,16 @@ final class Tracer {
         this.remote = remote;
     }
 
-    /** Starts afresh. Both functions give a word of slots: those to scan, and those taken as live without a scan. */
-    void begin(IntToLongFunction grey, IntToLongFunction black) {
-        marked.clearAll();
-        backlog.clearAll();
-        for (int word = heap.words() - 1; word >= 0; word--) {
-            // A free slot counts as marked, as whatever is born in it will be.
-            long passed = black.applyAsLong(word) | ~heap.live().word(word);
-            long roots = grey.applyAsLong(word) & ~passed;
-            backlog.setWord(word, roots);
-            marked.setWord(word, roots | passed);
-        }
+    /** Starts afresh, given the slots to scan, and those taken as live without a scan. */
+    void begin(Bitmap grey, Bitmap black) {
+        // A free slot counts as marked, as whatever is born in it will be.
+        marked.copyFrom(heap.live());
+        marked.invert(heap.words());
+        marked.or(black);
+        backlog.copyFrom(grey);
+        backlog.and(heap.live());
+        backlog.andNot(black);
+        marked.or(backlog);
         backlogCursor = 0;
         depth = 0;
         wideSlot = -1;

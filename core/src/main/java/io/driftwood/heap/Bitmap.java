@@ -30,11 +30,6 @@ public final class Bitmap {
         return index < words.length ? words[index] : 0;
     }
 
-    public void setWord(int index, long word) {
-        if (index >= words.length) grow(index);
-        words[index] = word;
-    }
-
     private void grow(int index) {
         words = Arrays.copyOf(words, index + index / 4 + 1);
     }
@@ -47,6 +42,31 @@ public final class Bitmap {
         if (words.length < other.words.length) words = new long[other.words.length];
         System.arraycopy(other.words, 0, words, 0, other.words.length);
         Arrays.fill(words, other.words.length, words.length, 0);
+    }
+
+    // Whole-shard work is made of these small loops, which the JIT compiles once. A loop of its own in code that runs
+    // once a cycle stays in the interpreter, and takes ten times as long.
+
+    public void or(Bitmap other) {
+        if (words.length < other.words.length) words = Arrays.copyOf(words, other.words.length);
+        for (int i = 0; i < other.words.length; i++) words[i] |= other.words[i];
+    }
+
+    public void and(Bitmap other) {
+        int shared = Math.min(words.length, other.words.length);
+        for (int i = 0; i < shared; i++) words[i] &= other.words[i];
+        Arrays.fill(words, shared, words.length, 0);
+    }
+
+    public void andNot(Bitmap other) {
+        int shared = Math.min(words.length, other.words.length);
+        for (int i = 0; i < shared; i++) words[i] &= ~other.words[i];
+    }
+
+    /** Flips every bit of so many words. */
+    public void invert(int count) {
+        if (count > words.length) grow(count - 1);
+        for (int i = 0; i < count; i++) words[i] = ~words[i];
     }
 
     /** The first set bit at or after this one, or -1. */

@@ -2,6 +2,7 @@ package io.driftwood.server;
 
 import com.sun.management.GarbageCollectionNotificationInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.ThreadMXBean;
 import io.driftwood.wire.Longest;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
@@ -14,16 +15,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Watches the JVM's own collector. Left alone, ZGC fills all the heap that it is allowed; under a fixed soft limit, it
- * collects without a break once the live data comes near that. So the soft limit follows the live data.
+ * collects without a break once the live data comes near that. So the soft limit follows the live data, and leaves
+ * room for some seconds of allocation: each collection disturbs the loop, however little it has to do.
  */
 final class JavaHeap {
     private static final String SOFT_LIMIT = "SoftMaxHeapSize";
-    private static final long SPARE_BYTES = 48 << 20;
+    private static final long LEAST_SPARE_BYTES = 48 << 20;
+    private static final long MOST_SPARE_BYTES = 256 << 20;
+    private static final long SPARE_NS = 20_000_000_000L;
 
     private final HotSpotDiagnosticMXBean flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     private final long leastLimitBytes =
             Long.parseLong(flags.getVMOption(SOFT_LIMIT).getValue());
     private final @Nullable Object safepoints = findSafepoints();
+    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    private long allocatedBytes = threads.getTotalThreadAllocatedBytes();
+    private long collectedNs = System.nanoTime();
     private long stoppedMs = readStoppedMs();
     private final Longest pauses = new Longest();
     private final Lock looking = new ReentrantLock();
@@ -81,12 +88,23 @@ final class JavaHeap {
         }
     }
 
+    private long spareBytes() {
+        long bytes = threads.getTotalThreadAllocatedBytes() - allocatedBytes;
+        long elapsedNs = System.nanoTime() - collectedNs;
+        allocatedBytes += bytes;
+        collectedNs += elapsedNs;
+        return Math.clamp(
+                (long) ((double) bytes * SPARE_NS / Math.max(SPARE_NS / 4, elapsedNs)),
+                LEAST_SPARE_BYTES,
+                MOST_SPARE_BYTES);
+    }
+
     private void collected(Notification event) {
         var info = GarbageCollectionNotificationInfo.from((CompositeData) event.getUserData());
         // Only the old generation counts: the young one is mostly what was allocated while this collection ran.
         MemoryUsage old = info.getGcInfo().getMemoryUsageAfterGc().get("ZGC Old Generation");
         if (old == null) return;
-        long wanted = Math.max(leastLimitBytes, old.getUsed() * 3 / 2 + SPARE_BYTES);
+        long wanted = Math.max(leastLimitBytes, old.getUsed() * 3 / 2 + spareBytes());
         flags.setVMOption(
                 SOFT_LIMIT, String.valueOf(Math.min(wanted, Runtime.getRuntime().maxMemory())));
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class RightOfWay implements AutoCloseable {
     private static final String LOOP = "driftwood-node";
     private static final long LOOK_EVERY_NS = 500_000_000;
-    private static final long USUAL_SLICE_NS = 3_000_000;
+    private static final long USUAL_SLICE_NS = 1_000_000;
 
     /** A pause of the JVM lasts until its own thread, and every running Java thread, has had a core. */
     private static final Map<String, Long> SLICES_NS =

@@ -7,7 +7,6 @@ import io.driftwood.platform.Network;
 import io.driftwood.wire.Reader;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ManualIoEventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -19,8 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -52,9 +49,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private final RandomGenerator random = new SecureRandom();
     private final CompletableFuture<Void> started = new CompletableFuture<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
-    /** Its thread starts when it is first needed. Callers of {@link #aside} have one piece of work out at a time. */
-    private final ExecutorService second =
-            Executors.newSingleThreadExecutor(new DefaultThreadFactory("driftwood-aside", true));
+    private final SecondThread second = new SecondThread();
 
     private final Runnable sweep = this::sweep;
     private BiConsumer<String, String> onRefused = (address, reason) -> {};
@@ -154,7 +149,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
 
     @Override
     public void aside(Runnable work, Runnable then) {
-        second.execute(() -> {
+        second.submit(() -> {
             try {
                 work.run();
                 execute(then);
@@ -278,7 +273,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     }
 
     private void shutDown() {
-        second.shutdown();
+        second.close();
         if (listening != null) listening.channel().close();
         sockets.close();
         for (DialedLink link : links.values()) link.outbox.clear();

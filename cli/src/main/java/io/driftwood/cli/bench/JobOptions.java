@@ -115,7 +115,7 @@ final class JobOptions {
         if (planners >= 0) return planners;
         int cores = plannerCores.isEmpty()
                 ? Runtime.getRuntime().availableProcessors() / (startsCluster() ? 8 : 1)
-                : Cores.parse(plannerCores).size() * 3 / 8;
+                : Cores.parse(plannerCores).size() / 2;
         return Math.max(2, cores);
     }
 

@@ -1,0 +1,41 @@
+package io.driftwood.transport;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Runs a loop's work aside, in order. Not an executor: those share a lock with their thread, so the loop would wait
+ * whenever that thread lost its core. Callers have one piece of work out at a time.
+ */
+final class SecondThread {
+    private final Queue<Runnable> work = new ConcurrentLinkedQueue<>();
+    private final Thread thread = new Thread(this::run, "driftwood-aside");
+    private boolean started;
+    private volatile boolean closed;
+
+    /** On the loop. The thread starts when it is first needed. */
+    void submit(Runnable task) {
+        work.add(task);
+        if (!started) {
+            thread.setDaemon(true);
+            thread.start();
+            started = true;
+        }
+        LockSupport.unpark(thread);
+    }
+
+    private void run() {
+        while (!closed || !work.isEmpty()) {
+            Runnable task = work.poll();
+            if (task == null) LockSupport.park(this);
+            else task.run();
+        }
+    }
+
+    /** What has been submitted still runs. */
+    void close() {
+        closed = true;
+        LockSupport.unpark(thread);
+    }
+}
