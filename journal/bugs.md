@@ -279,3 +279,9 @@ A learner never caught up. Found by the simulator (seed 47338 at d9f066a). Seven
 out of the log's tail in memory. Each read the whole shared log for its own entries, they took turns, and each went slower
 than the log grew. The group nearest the end now goes first, until it needs no disk. Switched on 20 s into that run, this
 ended the stall. The same run showed sends to a full channel being retried every 12 ms, which was meant only for moves.
+
+## The simulator took an old object for a new one
+
+Seed 240 at 1a59fa2 said that garbage had outlived three partial cycles. A cycle under one horizon was counted just as the
+next horizon's opening cycle began, and the check noted the old objects then, too early. It now waits for the first cycle
+that completes under the new horizon, as it always meant to.

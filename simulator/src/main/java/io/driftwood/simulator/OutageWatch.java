@@ -42,6 +42,8 @@ final class OutageWatch implements Cluster.CycleListener {
         if (full && absent.shard() == 0 && cluster.hasExpired(absent.program())) fullCycles++;
         CycleStatus cycle = cluster.cycle();
         if (full || cycle == null || cycle.horizon().isNone()) return;
+        // The cycle that has completed was under the horizon before. What is old under this one is not settled yet.
+        if (cycle.horizon().id() == cycle.cycle()) return;
         if (cycle.horizon().id() != horizon) {
             horizon = cycle.horizon().id();
             if (++horizons > MAX_HORIZONS) world.fail("horizons keep breaking in a clean outage", cluster.describe());

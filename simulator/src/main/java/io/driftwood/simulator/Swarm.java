@@ -38,6 +38,7 @@ public final class Swarm {
             "failed: ExpiredException",
             "failed: HeapFullException",
             "frames: answered by a detour",
+            "frames: answered provisionally",
             "freed: by a local collection",
             "freed: in a clean outage",
             "members: went on from a checkpoint");

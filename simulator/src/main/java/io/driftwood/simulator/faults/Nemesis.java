@@ -118,6 +118,7 @@ public final class Nemesis {
     private void watch(Frame frame) {
         Message type = frame.type();
         if (type == Message.DETOUR_BACK) world.count("frames: answered by a detour");
+        if (type == Message.PROVISIONAL_REPLY) world.count("frames: answered provisionally");
         if (!raging) return;
         boolean isOfCycle = type == Message.CYCLE || type == Message.ROOTS || type == Message.SHARD_MARK;
         if (isOfCycle && wounds.size() < MAX_WOUNDS && dice.chance(stallPercent))
