@@ -13,6 +13,7 @@ import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.faults.Fault;
 import io.driftwood.simulator.faults.LostMajority;
 import io.driftwood.simulator.faults.Nemesis;
+import io.driftwood.simulator.workload.Duet;
 import io.driftwood.simulator.workload.Program;
 import io.driftwood.simulator.workload.Workload;
 import io.driftwood.simulator.world.Dice;
@@ -89,6 +90,7 @@ public final class Simulation {
         if (scenario.faults().contains(Fault.CLEAN_OUTAGE)) cleanOutage();
         if (scenario.faults().contains(Fault.LOST_MAJORITY)) loseMajority();
         if (scenario.faults().contains(Fault.PROGRAM_HALF_CUT)) halfCut();
+        if (scenario.faults().contains(Fault.DEPOSED_LEADER)) readFromDeposedLeader();
         collectUnderLoad();
         audit();
         if (world.violation() == null) workload.checkHistories();
@@ -158,6 +160,20 @@ public final class Simulation {
         await("cycles stop for a program that can't reach a shard", () -> evictTheDead() && watch.hasSeenEnough());
         cluster.onCycle(_ -> {});
         heal();
+    }
+
+    /** R2. The register's history is checked with the others. */
+    private void readFromDeposedLeader() {
+        if (world.violation() != null) return;
+        Duet duet = workload.duet();
+        int shard = duet.prepare();
+        if (shard != 0) {
+            nemesis.depose(shard, duet.reader());
+            duet.write();
+            duet.read();
+        }
+        heal();
+        duet.close();
     }
 
     private void collectUnderLoad() {

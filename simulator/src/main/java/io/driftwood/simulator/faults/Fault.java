@@ -49,7 +49,9 @@ public enum Fault {
     /** After the storm: a node is gone for good while others restart, and an operator forces its groups on. */
     LOST_MAJORITY,
     /** A program reaches the directory but not some shards. After the storm, full cycles must go on in spite of it. */
-    PROGRAM_HALF_CUT;
+    PROGRAM_HALF_CUT,
+    /** After the storm: a leader is cut off from the nodes, and read from just after its successor has taken a write. */
+    DEPOSED_LEADER;
 
     /** As on the command line, such as {@code power-cut}. */
     public String word() {
@@ -64,7 +66,7 @@ public enum Fault {
     /** Whether it strikes at a moment, rather than lasting for a whole part of the run. */
     public boolean isBlow() {
         return switch (this) {
-            case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY -> false;
+            case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY, DEPOSED_LEADER -> false;
             default -> true;
         };
     }

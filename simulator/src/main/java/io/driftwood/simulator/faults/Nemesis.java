@@ -10,6 +10,7 @@ import io.driftwood.simulator.workload.Program;
 import io.driftwood.simulator.workload.Workload;
 import io.driftwood.simulator.world.Dice;
 import io.driftwood.simulator.world.Frame;
+import io.driftwood.simulator.world.Host;
 import io.driftwood.simulator.world.Net;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.Weather;
@@ -181,7 +182,7 @@ public final class Nemesis {
             case DRAIN -> machines.drain(victim, durationNs + SECOND);
             case PROGRAM_PAUSE, PROGRAM_CUT, PROGRAM_DEATH, PROGRAM_CLOSE, ZOMBIE, PROGRAM_HALF_CUT ->
                 strikeProgram(fault, durationNs);
-            case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY -> false;
+            case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY, DEPOSED_LEADER -> false;
         };
     }
 
@@ -229,6 +230,12 @@ public final class Nemesis {
 
     public LostMajority lostMajority() {
         return new LostMajority(world, dice, cluster, console);
+    }
+
+    /** Until {@link #heal}. The reader still reaches that leader, and perhaps nobody else. */
+    public void depose(int shard, Host reader) {
+        Machine leader = cluster.leaderOf(shard);
+        if (leader != null) network.cutFromNodes(leader, dice.chance(50) ? reader : leader.host(), 3600 * SECOND);
     }
 
     public Program anyProgram() {

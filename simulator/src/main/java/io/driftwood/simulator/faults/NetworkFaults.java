@@ -107,6 +107,16 @@ final class NetworkFaults {
         }
     }
 
+    void cutFromNodes(Machine victim, Host companion, long durationNs) {
+        List<Host> side = List.of(victim.host(), companion);
+        List<Host> others = cluster.machines().stream()
+                .filter(machine -> machine != victim)
+                .map(Machine::host)
+                .toList();
+        BiPredicate<Host, Host> out = (from, to) -> side.contains(from) && others.contains(to);
+        wounds.add(side + " is cut off from " + others, durationNs, net.cut(out.or((from, to) -> out.test(to, from))));
+    }
+
     void isolate(Program program, long durationNs) {
         Host host = program.host();
         wounds.add(program + " is cut off", durationNs, net.cut((from, to) -> from == host || to == host));

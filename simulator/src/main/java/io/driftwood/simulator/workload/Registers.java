@@ -26,6 +26,11 @@ final class Registers {
     private final int migratePercent;
     private final List<Register> registers = List.of(new Register("register 1"), new Register("register 2"));
 
+    /** It never migrates, and is only for a {@link Duet}. */
+    private final Register spare = new Register("register 3");
+
+    private final List<Register> all = List.of(registers.getFirst(), registers.getLast(), spare);
+
     private static final class Register {
         final String root;
         final History history = new History();
@@ -59,6 +64,17 @@ final class Registers {
                     register.unanswered < MAX_UNANSWERED ? program.dice.pick(KINDS) : Kind.GET,
                     () -> {});
         }
+    }
+
+    /** Makes the call, or else begins to find the register. */
+    void playSpare(Program program, Kind kind) {
+        Ref ref = find(program, spare);
+        if (ref != null) call(program, spare, ref, kind, () -> {});
+    }
+
+    @Nullable
+    Ref spare(Program program) {
+        return program.fixture(spare.root);
     }
 
     private @Nullable Ref find(Program program, Register register) {
@@ -99,7 +115,7 @@ final class Registers {
 
     /** Takes a step towards a last read of each, which shows any write that was lost. True if all are done. */
     boolean audit(Program auditor) {
-        for (Register register : registers) {
+        for (Register register : all) {
             if (register.audited || register.history.size() == 0) continue;
             Ref ref = find(auditor, register);
             if (ref != null) call(auditor, register, ref, Kind.GET, () -> register.audited = true);
@@ -109,7 +125,7 @@ final class Registers {
     }
 
     void check() {
-        for (Register register : registers) {
+        for (Register register : all) {
             if (!register.history.isLinearizable())
                 world.fail("a register is not linearizable", register.root + register.history.whereItFails());
         }

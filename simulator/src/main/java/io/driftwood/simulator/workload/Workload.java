@@ -80,6 +80,10 @@ public final class Workload implements Holders {
         programs.add(new Program(this, host, dice.split(), options, leaseMs == LONG_LEASE_MS, connected));
     }
 
+    public Duet duet() {
+        return new Duet(this, registers);
+    }
+
     private void burstAtReports(Frame frame) {
         Pace pace = frame.type() == Message.ROOTS ? paces.get(frame.to()) : null;
         if (pace != null && dice.chance(50)) pace.burst();
