@@ -285,3 +285,13 @@ ended the stall. The same run showed sends to a full channel being retried every
 Seed 240 at 1a59fa2 said that garbage had outlived three partial cycles. A cycle under one horizon was counted just as the
 next horizon's opening cycle began, and the check noted the old objects then, too early. It now waits for the first cycle
 that completes under the new horizon, as it always meant to.
+
+## What a new user met
+
+Found by following the README and the guides from a clean clone. None lost data.
+
+- `why` called an object garbage when it had been freed, and when its shard did not exist. It now looks first.
+- A program that found the list of programs full was told that the directory was out of reach, and one token's programs
+  could fill it. There is now a bound for each token, and `JOIN_REFUSED` says why.
+- `cluster up` failed after `cluster up --nodes 4` and `down`, as the guide had it. It now starts what was there.
+- `recover` of a shard timed out while the directory was down too. It now says that the directory goes first.
