@@ -4,8 +4,8 @@ import io.driftwood.storage.Storage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How fast a node writes checkpoints: as fast as it writes its log, so that they keep up under any load, and no faster,
- * since they take the loop and the disk from requests. One is due when the log has grown by three times the state.
+ * How fast a node writes checkpoints: half as fast as it writes its log, or at a least rate. One is due when the log
+ * has grown by three times the state, so they keep up under any load, and take no more of the loop and disk than that.
  */
 final class CheckpointPace {
     private final Storage storage;
@@ -24,7 +24,7 @@ final class CheckpointPace {
 
     void spend(int bytes) {
         // What was logged while no checkpoint was being written is no reason to rush now.
-        paidBytes = Math.clamp(paidBytes, storage.writtenBytes() - (256 << 10), storage.writtenBytes()) + bytes;
+        paidBytes = Math.clamp(paidBytes, storage.writtenBytes() - (256 << 10), storage.writtenBytes()) + 2L * bytes;
         least.spend(bytes);
     }
 

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class JavaHeap {
     private static final String SOFT_LIMIT = "SoftMaxHeapSize";
     private static final long LEAST_SPARE_BYTES = 48 << 20;
-    private static final long MOST_SPARE_BYTES = 256 << 20;
-    private static final long SPARE_NS = 20_000_000_000L;
+    private static final long MOST_SPARE_BYTES = 128 << 20;
+    private static final long SPARE_NS = 12_000_000_000L;
 
     private final HotSpotDiagnosticMXBean flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     private final long leastLimitBytes =
