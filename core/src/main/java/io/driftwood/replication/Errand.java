@@ -3,9 +3,10 @@ package io.driftwood.replication;
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.function.Consumer;
 
 /**
- * Committed entries that a follower's state machine applies aside, on the node's second core. Two thirds of all applying
+ * Committed entries, or a checkpoint's chunks, that a follower's state machine takes in aside, on the node's second core. Two thirds of all applying
  * is followers', and nobody waits for it. The machine has one owner at a time: the errand, from {@link #start} until
  * the loop hears that it is over.
  */
@@ -34,10 +35,15 @@ final class Errand {
         entries.i32(bytes.remaining()).raw(bytes.array(), bytes.position(), bytes.remaining());
     }
 
-    void start(Runnable applied) {
+    int bytes() {
+        return entries.length();
+    }
+
+    /** Gives the machine what has been added, one piece at a time. */
+    void start(Consumer<Reader> taker, Runnable applied) {
         isAway = true;
         isApplied = false;
-        loop.aside(this::applyAll, () -> {
+        loop.aside(() -> giveAll(taker), () -> {
             isAway = false;
             entries = entries.length() > 1 << 20 ? new Writer() : entries.truncate(0);
             if (closeWhenBack) machine.close();
@@ -45,9 +51,9 @@ final class Errand {
         });
     }
 
-    private void applyAll() {
+    private void giveAll(Consumer<Reader> taker) {
         all.wrap(entries.array(), 0, entries.length());
-        while (all.hasMore()) machine.apply(entry.slice(all, all.i32()));
+        while (all.hasMore()) taker.accept(entry.slice(all, all.i32()));
         isApplied = true;
     }
 

@@ -16,6 +16,12 @@ final class Feed {
     /** How many full appends may be unacknowledged. */
     private static final int WINDOW_APPENDS = 16;
 
+    /** A learner that is far behind gets appends of this fraction of the usual size. */
+    private static final int CATCH_UP_FRACTION = 8;
+
+    /** A byte of log takes far longer to apply than a byte of a checkpoint does to load. */
+    private static final int REPLAY_COST = 3;
+
     private final Member member;
     private final Context context;
     private final ReplicationSettings settings;
@@ -37,6 +43,11 @@ final class Feed {
 
     /** While it is not known where the logs match, one append goes at a time. */
     private boolean searching;
+
+    /** What a learner may be sent on account of the log's growth, and up to which entry that has been counted. */
+    private long earnedBytes;
+
+    private long earnedIndex;
 
     private long sentNs;
     private long fedNs;
@@ -135,11 +146,14 @@ final class Feed {
         if (context.post().isBusy(to.node())) {
             return context.pacer().reached(context.nowNs() + settings.hedgeNs());
         }
+        boolean catchingUp = !voter && log.bytes(sentIndex, log.lastIndex()) > settings.appendBytes();
+        if (catchingUp && !mayCatchUp()) return false;
+        int appendBytes = settings.appendBytes() / (catchingUp ? CATCH_UP_FRACTION : 1);
         Writer out = begin(true);
         long from = sentIndex;
         while (sentIndex < log.lastIndex()
                 && sentIndex - from < MAX_APPEND_ENTRIES
-                && log.bytes(from, sentIndex) < settings.appendBytes()) {
+                && log.bytes(from, sentIndex) < appendBytes) {
             long index = sentIndex + 1;
             Reader entry = cursor.get(index, log.lastIndex());
             if (entry == null) break;
@@ -149,12 +163,25 @@ final class Feed {
         }
         if (sentIndex == from) return false;
         send();
+        if (catchingUp && earnedBytes > 0) earnedBytes -= log.bytes(from, sentIndex);
+        else if (catchingUp) context.copies().spend(REPLAY_COST * (int) log.bytes(from, sentIndex));
         fedNs = context.nowNs();
         if (timedIndex == 0) {
             timedIndex = sentIndex;
             timedNs = fedNs;
         }
         return sentIndex < log.lastIndex();
+    }
+
+    /**
+     * Nobody waits for a learner, but what it is sent goes through its node's shared log, ahead of other groups' syncs.
+     * So it gets the log as fast as that grows, and its backlog at a third of the pace of a copy.
+     */
+    private boolean mayCatchUp() {
+        long from = Math.clamp(earnedIndex, log.baseIndex(), log.lastIndex());
+        earnedBytes = Math.min(settings.appendBytes(), earnedBytes + log.bytes(from, log.lastIndex()));
+        earnedIndex = log.lastIndex();
+        return earnedBytes > 0 || context.copies().allows();
     }
 
     private boolean hasWindow() {

@@ -61,7 +61,7 @@ final class Replica {
         StateMachine target = machine == null ? open() : machine;
         if (loading != null) return load(target, loading);
         if (leads || errand == null) return apply(target);
-        applyAside(errand);
+        applyAside(errand, target);
         return false;
     }
 
@@ -89,6 +89,13 @@ final class Replica {
 
     private boolean load(StateMachine target, CheckpointReader reader) {
         Reader chunk = reader.poll();
+        if (chunk != null && errand != null) {
+            // Faulting in a shard's memory takes seconds, and the loop may be serving other shards.
+            errand.add(chunk);
+            while (errand.bytes() < SLICE_BYTES && (chunk = reader.poll()) != null) errand.add(chunk);
+            errand.start(target::restore, () -> {});
+            return false;
+        }
         if (chunk != null) {
             target.restore(chunk);
             return true;
@@ -109,7 +116,7 @@ final class Replica {
     }
 
     /** Waits for enough entries to be worth waking another thread for. */
-    private void applyAside(Errand aside) {
+    private void applyAside(Errand aside, StateMachine target) {
         if (appliedIndex == log.commitIndex()) return;
         boolean isEnough = log.bytes(appliedIndex, log.commitIndex()) >= SLICE_BYTES / 4;
         if (!isEnough
@@ -117,7 +124,7 @@ final class Replica {
         long endIndex = takeSlice(aside::add);
         if (endIndex == appliedIndex) return;
         sentAsideNs = context.nowNs();
-        aside.start(() -> {
+        aside.start(target::apply, () -> {
             if (errand == aside) appliedIndex = endIndex;
         });
     }

@@ -9,7 +9,7 @@ public interface StateMachine {
     void apply(Reader entry);
 
     /**
-     * Whether a follower may apply entries late, and on another thread. Meanwhile the loop calls only {@link #sizeBytes}.
+     * Whether a follower may load a checkpoint and apply entries late, and on another thread. Meanwhile the loop calls only {@link #sizeBytes}.
      */
     default boolean appliesAside() {
         return false;
