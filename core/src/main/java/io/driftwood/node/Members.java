@@ -80,13 +80,16 @@ final class Members {
     boolean endTurn() {
         // Not at the moment that a map is learned: that may be in the middle of applying the directory's log.
         if (placed != self.map()) place(self.map());
-        boolean busy = false;
         List<StateMachine> machines = replication.machines();
         for (int i = 0; i < machines.size(); i++) {
-            if (machines.get(i) instanceof Shard shard) busy |= shard.endTurn();
+            if (machines.get(i) instanceof Shard shard) shard.endTurn();
             else if (machines.get(i) instanceof Directory directory) directory.endTurn();
         }
-        busy |= replication.endTurn();
+        boolean busy = replication.endTurn();
+        // So that this turn's replies, appends and acknowledgements do not wait for the collector.
+        self.loop.sendNow();
+        machines = replication.machines();
+        for (int i = 0; i < machines.size(); i++) if (machines.get(i) instanceof Shard shard) busy |= shard.slice();
         Directory directory = directory();
         return busy || placed != self.map() || (directory != null && directory.canPropose());
     }

@@ -90,14 +90,15 @@ final class Leadership {
         }
     }
 
-    boolean endTurn() {
+    void endTurn() {
         service.endTurn();
-        // Before the slice, so that the requests of this turn do not wait for it.
         log.flush();
-        boolean worked = collector.slice();
-        if (worked) log.flush();
         if (!state.departures.all().isEmpty()) driveMoves(loop.nanoTime());
         keepTime();
+    }
+
+    boolean slice() {
+        boolean worked = collector.slice();
         return service.referrers.slice() || worked;
     }
 

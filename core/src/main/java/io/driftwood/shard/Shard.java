@@ -61,9 +61,14 @@ public final class Shard implements StateMachine {
         return leadership == null ? (_, _, _) -> {} : leadership.collector;
     }
 
-    /** Proposes what the turn has batched, and does a slice of collection. Returns whether there may be more to do. */
-    public boolean endTurn() {
-        return leadership != null && leadership.endTurn();
+    /** Answers the reads and proposes the writes that the turn has batched. */
+    public void endTurn() {
+        if (leadership != null) leadership.endTurn();
+    }
+
+    /** Does a slice of collection, and says whether it did. What that adds to the log is proposed in the next turn. */
+    public boolean slice() {
+        return leadership != null && leadership.slice();
     }
 
     @Override

@@ -73,7 +73,8 @@ final class Rig implements AutoCloseable {
 
     void settle() {
         for (boolean busy = true; busy; ) {
-            busy = leader.endTurn() || !pending.isEmpty();
+            leader.endTurn();
+            busy = leader.slice() || !pending.isEmpty();
             while (!pending.isEmpty()) pending.remove().run();
         }
     }

@@ -60,6 +60,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private @Nullable Actor actor;
     private @Nullable Throwable failure;
     private boolean turnBegun;
+    private boolean hasSent;
     private long turnBeganNs;
     private volatile boolean woken;
     private volatile boolean closing;
@@ -160,6 +161,12 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     }
 
     @Override
+    public void sendNow() {
+        sockets.endTurn();
+        hasSent = true;
+    }
+
+    @Override
     public RandomGenerator random() {
         return random;
     }
@@ -245,7 +252,8 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         }
         timers.runDue(nowNs);
         boolean more = Objects.requireNonNull(actor).endTurn();
-        sockets.endTurn();
+        if (!hasSent) sockets.endTurn();
+        hasSent = false;
         sockets.counters.turnTook(turnBeganNs, System.nanoTime());
         turnBegun = false;
         return more;

@@ -21,4 +21,7 @@ public interface Loop {
         work.run();
         schedule(0, then);
     }
+
+    /** Sends what is queued on links now, instead of at the end of this turn. What follows goes in the next turn. */
+    default void sendNow() {}
 }
