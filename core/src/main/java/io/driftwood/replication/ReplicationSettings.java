@@ -35,7 +35,7 @@ public record ReplicationSettings(
             MILLISECONDS.toNanos(10),
             MILLISECONDS.toNanos(2),
             MILLISECONDS.toNanos(3000),
-            1,
+            8,
             256 << 10,
             32 << 20,
             128 << 10,
