@@ -295,3 +295,9 @@ Found by following the README and the guides from a clean clone. None lost data.
   could fill it. There is now a bound for each token, and `JOIN_REFUSED` says why.
 - `cluster up` failed after `cluster up --nodes 4` and `down`, as the guide had it. It now starts what was there.
 - `recover` of a shard timed out while the directory was down too. It now says that the directory goes first.
+
+## Followers stayed one entry behind for ever
+
+Found by the simulator (seed 71673 at 391aa7b), with a full heap and so a cycle every 50 ms. A commit is announced with the
+next append, or by a heartbeat after 40 ms of quiet, and the gaps were shorter than that. So no follower ever had the
+leader's state. A tick now announces a commit whenever nothing else is on its way. Switched on in mid-run, that ended it.

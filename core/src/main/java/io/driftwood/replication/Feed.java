@@ -34,6 +34,7 @@ final class Feed {
     private long matchIndex;
 
     private long sentIndex;
+    private long toldCommitIndex;
 
     /** What was sent after this has not been acknowledged. */
     private long settledIndex;
@@ -124,7 +125,9 @@ final class Feed {
         if (successor != null) return false;
         if (sentIndex < log.baseIndex()) goBackTo(log.baseIndex());
         boolean more = copy != null ? advanceCopy(copy) : advanceLog(urgent);
-        if (context.pacer().isTick() && context.nowNs() - sentNs >= settings.heartbeatNs() / 2) {
+        // In the gaps between bursts too, or a follower would always be one entry behind.
+        boolean hasNews = toldCommitIndex < log.commitIndex() && matchIndex == log.lastIndex();
+        if (context.pacer().isTick() && (hasNews || context.nowNs() - sentNs >= settings.heartbeatNs() / 2)) {
             // An idle follower answers only now and then. One that has missed something refuses this, and is resent it.
             boolean answer = matchIndex < sentIndex || !ready || silenceNs() > settings.electionNs() / 2;
             begin(answer);
@@ -198,6 +201,7 @@ final class Feed {
     }
 
     private Writer begin(boolean answer) {
+        toldCommitIndex = log.commitIndex();
         Writer out = member.frame(Signal.APPEND, to).i64(sentIndex).i32(log.termAt(sentIndex));
         return out.i64(log.commitIndex()).i64(attempt).bool(answer);
     }
