@@ -26,6 +26,10 @@ one move after another keep a caller out.
 | before | 503 | 670 | 999 |
 | when two pre-votes cross, the later voter withdraws | 491 | 511 | 646 |
 
+With real processes afterwards (`torture --minutes 3 --seed 5 --nodes 4 --only one-node-paused`, on seven cores, at b5f14ce),
+the longest waits in five pauses were 968, 448, 339, 323 and 371 ms. The first came 20 s after the JVMs had started, with the
+cores overloaded. The second was a migration.
+
 The timeout stays at 300 ms, under four heartbeats. Nothing here makes an election begin sooner, so none can be false that
 was not before. An object that is moved without a break can still keep a caller waiting: there is no queue for it.
 
