@@ -17,6 +17,7 @@ final class Contact {
     private static final long LEAST_PATIENCE_NS = 50 * MS;
     private static final long MOST_PATIENCE_NS = 300 * MS;
     private static final long SEARCH_NS = 20 * MS;
+    private static final long CONGESTED_NS = 10 * MS;
     private static final int FEW_SILENT = 8;
 
     private final Program program;
@@ -61,7 +62,13 @@ final class Contact {
 
     /** How long a short frame waits after an unanswered one of its kind, so that a slow network gets fewer packets. */
     long spacingNs() {
+        if (isCongested()) return roundTripNs;
         return isFar() ? Math.max(0, roundTripNs - MS) / 2 : 0;
+    }
+
+    /** Then the round trip is mostly queues of packets, and one packet at a time for each shard is quicker than several. */
+    boolean isCongested() {
+        return roundTripNs > CONGESTED_NS && isFar();
     }
 
     boolean isFar() {

@@ -26,7 +26,8 @@ final class Inbox {
     private static final long GRACE_NS = 50 * MS;
 
     private static final long LIVELY_NS = 10 * MS;
-    private static final int MAX_WIDTH = 256;
+    private static final int MAX_WIDTH = 1024;
+    private static final int NARROW = 16;
     private static final int MAX_RECEIVERS = 1 << 16;
 
     private final Program program;
@@ -232,7 +233,8 @@ final class Inbox {
             end();
             if (empty) {
                 lastEmptyTake = Math.max(lastEmptyTake, number);
-                width = Math.max(2, width / 2);
+                // Halving for each empty take of a wide round would leave two, and it takes many round trips to regrow.
+                width = width > NARROW ? width - 1 : Math.max(2, width / 2);
                 seemsEmpty = true;
                 nextWatchNs = program.now();
                 if (taking == 0) timeOut(null);

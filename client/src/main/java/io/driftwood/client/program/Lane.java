@@ -123,22 +123,28 @@ final class Lane {
         }
         marks.flush(leader);
         long before = lastNumber;
-        while (isDue(reads, false) && frames.size() - writesInFlight < READ_WINDOW && hasRoom(leader))
+        while (isDue(reads, false, before) && frames.size() - writesInFlight < READ_WINDOW && hasRoom(leader))
             send(pack(reads, false), leader);
         // R6: once a write has gone, it can no longer be refused. So it waits for a connection.
         if (!writes.isEmpty() && !leader.isConnected()) contact.check();
         else
-            while (isDue(writes, true) && writesInFlight < WRITE_WINDOW && hasRoom(leader))
+            while (isDue(writes, true, before) && writesInFlight < WRITE_WINDOW && hasRoom(leader))
                 send(pack(writes, true), leader);
         if (lastNumber != before) loans.ride(leader);
     }
 
-    /** Whether these should go now, or gather company until the last frame of their kind is answered or a while old. */
-    private boolean isDue(ArrayDeque<Request> queue, boolean writing) {
+    /**
+     * Whether these should go now, or gather company until the last frame of their kind is answered or a while old. On a
+     * congested network they wait for a frame of either kind, so that reads and writes leave in one packet.
+     */
+    private boolean isDue(ArrayDeque<Request> queue, boolean writing, long lastOfEarlierTurns) {
         if (queue.isEmpty()) return false;
         if (queue.size() >= requestsPerFrame || queuedBytes >= FRAME_BYTES) return true;
+        boolean together = contact.isCongested();
+        if (together && lastNumber != lastOfEarlierTurns) return true;
         for (int i = frames.size() - 1; i >= 0; i--)
-            if (frames.get(i).writes == writing) return program.now() - frames.get(i).sentNs >= contact.spacingNs();
+            if (together || frames.get(i).writes == writing)
+                return program.now() - frames.get(i).sentNs >= contact.spacingNs();
         return true;
     }
 

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Roots {
     private static final int SLICE = 2048;
 
+    /** A program that is behind has few, long turns and holds much, so a slice grows with what the turn has added. */
+    private static final int WORK_PER_HOLDING = 16;
+
     private @Nullable Holding newest;
     private long handles;
     private long releases;
@@ -23,6 +26,7 @@ final class Roots {
     private @Nullable Scanner scanner;
     private @Nullable Holding cursor;
     private int index;
+    private long addedSinceSlice;
 
     interface Scanner {
         /** It may be shown a reference more than once, or one that was acquired after the scan began. */
@@ -35,6 +39,7 @@ final class Roots {
     }
 
     void add(Holding holding) {
+        addedSinceSlice++;
         holding.listed = true;
         holding.passedBy = scan;
         holding.older = newest;
@@ -97,8 +102,9 @@ final class Roots {
     /** Does a slice of the scan, if there is one. True if more remains. */
     boolean step() {
         Scanner visitor = scanner;
+        long left = Math.max(SLICE, WORK_PER_HOLDING * addedSinceSlice);
+        addedSinceSlice = 0;
         if (visitor == null) return false;
-        int left = SLICE;
         for (Holding holding = cursor; holding != null; holding = cursor) {
             boolean wasHeld = !holding.released || holding.releasedIn == scan;
             for (; wasHeld && index < holding.size(); index++) {

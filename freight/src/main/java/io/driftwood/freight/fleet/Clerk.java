@@ -28,7 +28,10 @@ import java.util.function.Consumer;
 /** Does a desk's replans, hands some to the next desk, publishes those of the previous one, and notes how each ended. */
 final class Clerk {
     /** How many receives wait at the tray, and so how many messages one round trip can take. */
-    private static final int RECEIVERS = 128;
+    private static final int LEAST_RECEIVERS = 128;
+
+    /** Round trips are longer in a large cluster. */
+    private static final int RECEIVERS_PER_NODE = 2;
 
     private static final Duration WAIT = Duration.ofHours(1);
     private static final Duration TICK = Duration.ofMillis(50);
@@ -61,7 +64,8 @@ final class Clerk {
     /** What this starts goes on for as long as the client does. */
     void watch(Ref tray) throws InterruptedException {
         if (workload().plain()) return;
-        for (int i = 0; i < RECEIVERS; i++) receive(tray);
+        int receivers = Math.max(LEAST_RECEIVERS, RECEIVERS_PER_NODE * heap().nodes().size());
+        for (int i = 0; i < receivers; i++) receive(tray);
         if (!seat.previousSharesClock()) Thread.startVirtualThread(this::tick);
         while (!seat.nextSharesClock() && !nextClock.isKnown()) Thread.sleep(TICK);
     }
