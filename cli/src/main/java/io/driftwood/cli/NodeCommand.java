@@ -5,6 +5,7 @@ import io.driftwood.cli.admin.Units;
 import io.driftwood.cli.local.ClusterPlan;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.node.NodeSettings;
+import io.driftwood.replication.ReplicationSettings;
 import io.driftwood.server.Server;
 import io.driftwood.server.ServerSettings;
 import io.driftwood.transport.Address;
@@ -94,6 +95,12 @@ final class NodeCommand implements Runnable {
     private int shardsPerNode = DirectorySettings.DEFAULT.shardsPerNode();
 
     @Option(
+            names = "--election",
+            paramLabel = "TIME",
+            description = "How long a leader is silent before another is elected. Default: 300ms.")
+    private Duration election = Duration.ofNanos(ReplicationSettings.DEFAULT.electionNs());
+
+    @Option(
             names = "--grace",
             paramLabel = "TIME",
             description = "How long a node is silent before it is replaced. Default: 30s.")
@@ -170,6 +177,7 @@ final class NodeCommand implements Runnable {
                         host == null ? machineName() : host,
                         seeds.stream().map(Address::toString).toList(),
                         memory == null ? ClusterPlan.machineBytes() * 3 / 4 : Units.parseBytes(memory))
+                .with(ReplicationSettings.DEFAULT.withElectionNs(election.toNanos()))
                 .with(DirectorySettings.DEFAULT
                         .withShardsPerNode(shardsPerNode)
                         .withProgramsPerToken(programsPerToken)

@@ -27,6 +27,10 @@ final class Outbox {
     private static final int SHORT_BATCH_WINDOW = 16;
 
     private static final int MOST_DOUBLINGS = 2;
+
+    /** A slow shard hears every leader's repeats, which slow it further. So the more there are, the longer each waits. */
+    private static final int DESTINATIONS_PER_PATIENCE = 64;
+
     private static final int SPARE_FRAMES = 32;
 
     /** Scanning pauses while so many marks are unacknowledged. Receiving never does, so there is no deadlock. */
@@ -217,8 +221,9 @@ final class Outbox {
 
     private void resendOverdue(long nowNs) {
         nextResendCheckNs = nowNs + resendNs / 4;
+        long patienceNs = resendNs * (1 + destinations.size() / DESTINATIONS_PER_PATIENCE);
         for (Destination to : destinations) {
-            if (to.inFlight.isEmpty() || nowNs - to.lastProgressNs < resendNs << to.doublings) continue;
+            if (to.inFlight.isEmpty() || nowNs - to.lastProgressNs < patienceNs << to.doublings) continue;
             to.doublings = Math.min(MOST_DOUBLINGS, to.doublings + 1);
             to.lastProgressNs = nowNs;
             for (Batch batch : to.inFlight) transmit(to, batch);

@@ -24,6 +24,11 @@ public interface Group {
      */
     boolean canPropose();
 
+    /** The same for an entry that can grow no larger, and so gains nothing by waiting. */
+    default boolean canProposeFull() {
+        return canPropose();
+    }
+
     /**
      * Copies an entry into the log (R1). It is applied later, never within this call: in the order proposed, and
      * before {@link StateMachine#stopLeading} or else perhaps never. Call only if {@link #canPropose}.

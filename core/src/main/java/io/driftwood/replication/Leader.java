@@ -87,8 +87,9 @@ final class Leader {
         return log.commitIndex() >= Math.max(firstIndex, log.rosterIndex());
     }
 
-    boolean canPropose() {
-        int window = context.nowNs() - proposedNs >= confirmations.spacingNs() ? settings.entriesInFlight() : 1;
+    /** Spacing out full entries too would hold a shard to one for each round trip, however much it had to write. */
+    boolean canPropose(boolean full) {
+        int window = full || context.nowNs() - proposedNs >= confirmations.spacingNs() ? settings.entriesInFlight() : 1;
         return serving != null
                 && heir == null
                 && log.lastIndex() - log.commitIndex() < window
@@ -248,7 +249,13 @@ final class Leader {
             Feed feed = feeds.get(i);
             if (feed.voter && feed.roundTripNs() > 0) quickestNs = Math.min(quickestNs, feed.roundTripNs());
         }
-        return Math.max(settings.hedgeNs(), Math.min(3 * quickestNs, settings.lazyNs()));
+        // If even the quickest takes longer than the bound, everything is late, and a congested network gets it all
+        // twice.
+        boolean isCongested = !confirmations.isNear() && quickestNs < Long.MAX_VALUE / 4;
+        long mostNs = isCongested
+                ? Math.max(settings.lazyNs(), Math.min(2 * quickestNs, settings.heartbeatNs()))
+                : settings.lazyNs();
+        return Math.max(settings.hedgeNs(), Math.min(3 * quickestNs, mostNs));
     }
 
     /** Whether a majority still answers. A leader that can speak but not hear must make way. */

@@ -383,7 +383,12 @@ final class Member implements Group {
 
     @Override
     public boolean canPropose() {
-        return leader != null && leader.canPropose();
+        return leader != null && leader.canPropose(false);
+    }
+
+    @Override
+    public boolean canProposeFull() {
+        return leader != null && leader.canPropose(true);
     }
 
     @Override

@@ -45,6 +45,24 @@ public record ReplicationSettings(
     /** The usual timeouts with tiny sizes, so that a short run meets checkpoints, copies and reads from the disk. */
     public static final ReplicationSettings SMALL = DEFAULT.withSizes(2 << 10, 16 << 10, 1 << 10, 8 << 10);
 
+    public ReplicationSettings withElectionNs(long ns) {
+        if (ns < 3 * heartbeatNs)
+            throw new IllegalArgumentException(
+                    "the election timeout must be at least " + 3 * heartbeatNs / 1_000_000 + " ms");
+        return new ReplicationSettings(
+                heartbeatNs,
+                ns,
+                lazyNs,
+                hedgeNs,
+                steadyNs,
+                entriesInFlight,
+                appendBytes,
+                checkpointLogBytes,
+                chunkBytes,
+                copyBytesPerSecond,
+                tailBytes);
+    }
+
     public ReplicationSettings withSizes(int appendBytes, long checkpointLogBytes, int chunkBytes, int tailBytes) {
         return new ReplicationSettings(
                 heartbeatNs,

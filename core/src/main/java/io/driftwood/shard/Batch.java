@@ -97,7 +97,7 @@ final class Batch implements Proposer {
 
     /** Proposes as much as the log will take. Returns whether nothing is left. */
     boolean flush() {
-        while (!closed.isEmpty() && group.canPropose()) {
+        while (!closed.isEmpty() && group.canProposeFull()) {
             closedBytes -= closed.getFirst().length();
             propose(closed.remove());
         }

@@ -18,6 +18,8 @@ final class Contact {
     private static final long MOST_PATIENCE_NS = 300 * MS;
     private static final long SEARCH_NS = 20 * MS;
     private static final long CONGESTED_NS = 10 * MS;
+    private static final long MOST_CONGESTED_PATIENCE_NS = 2000 * MS;
+    private static final int CONGESTED_ROUND_TRIPS = 10;
     private static final int FEW_SILENT = 8;
 
     private final Program program;
@@ -52,6 +54,8 @@ final class Contact {
 
     /** How long an answer may take before it is missed. */
     long patienceNs() {
+        // The slowest machine is then several times slower than usual, and every program would repeat itself to it.
+        if (isCongested()) return Math.min(MOST_CONGESTED_PATIENCE_NS, CONGESTED_ROUND_TRIPS * roundTripNs);
         return Math.max(LEAST_PATIENCE_NS, Math.min(MOST_PATIENCE_NS, 3 * roundTripNs));
     }
 
@@ -138,7 +142,7 @@ final class Contact {
         // A failover takes a few hundred milliseconds. After that, look less often, and less still for nobody.
         long silentNs = silentNs();
         nextSearchNs = nowNs + Math.max(SEARCH_NS, Math.min(silentNs / 16, hasWork ? 100 * MS : 1000 * MS));
-        nextSearchNs += crowdingNs();
+        nextSearchNs += crowdingNs() + (isCongested() ? roundTripNs : 0);
         Link leader = leader();
         if (leader != null) lane.ping(leader);
         for (int node : routes.members(lane.shard)) {

@@ -64,7 +64,8 @@ final class Clerk {
     /** What this starts goes on for as long as the client does. */
     void watch(Ref tray) throws InterruptedException {
         if (workload().plain()) return;
-        int receivers = Math.max(LEAST_RECEIVERS, RECEIVERS_PER_NODE * heap().nodes().size());
+        int receivers =
+                Math.max(LEAST_RECEIVERS, RECEIVERS_PER_NODE * heap().nodes().size());
         for (int i = 0; i < receivers; i++) receive(tray);
         if (!seat.previousSharesClock()) Thread.startVirtualThread(this::tick);
         while (!seat.nextSharesClock() && !nextClock.isKnown()) Thread.sleep(TICK);
