@@ -20,6 +20,10 @@ final class Contact {
     private static final long CONGESTED_NS = 10 * MS;
     private static final long MOST_CONGESTED_PATIENCE_NS = 2000 * MS;
     private static final int CONGESTED_ROUND_TRIPS = 10;
+
+    /** With no more shards in use than this, a long round trip is not of the program's own making. */
+    private static final int FEW_LANES = 32;
+
     private static final int FEW_SILENT = 8;
 
     private final Program program;
@@ -72,7 +76,7 @@ final class Contact {
 
     /** Then the round trip is mostly queues of packets, and one packet at a time for each shard is quicker than several. */
     boolean isCongested() {
-        return roundTripNs > CONGESTED_NS && isFar();
+        return roundTripNs > CONGESTED_NS && isFar() && program.lanes.all().size() > FEW_LANES;
     }
 
     boolean isFar() {
