@@ -5,7 +5,6 @@ import io.driftwood.cli.admin.Units;
 import io.driftwood.cli.local.ClusterPlan;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.node.NodeSettings;
-import io.driftwood.replication.ReplicationSettings;
 import io.driftwood.server.Server;
 import io.driftwood.server.ServerSettings;
 import io.driftwood.transport.Address;
@@ -98,7 +97,7 @@ final class NodeCommand implements Runnable {
             names = "--election",
             paramLabel = "TIME",
             description = "How long a leader is silent before another is elected. Default: 300ms.")
-    private Duration election = Duration.ofNanos(ReplicationSettings.DEFAULT.electionNs());
+    private Duration election = Duration.ofNanos(NodeSettings.DEFAULT_ELECTION_NS);
 
     @Option(
             names = "--grace",
@@ -177,7 +176,7 @@ final class NodeCommand implements Runnable {
                         host == null ? machineName() : host,
                         seeds.stream().map(Address::toString).toList(),
                         memory == null ? ClusterPlan.machineBytes() * 3 / 4 : Units.parseBytes(memory))
-                .with(ReplicationSettings.DEFAULT.withElectionNs(election.toNanos()))
+                .withElectionNs(election.toNanos())
                 .with(DirectorySettings.DEFAULT
                         .withShardsPerNode(shardsPerNode)
                         .withProgramsPerToken(programsPerToken)

@@ -23,6 +23,7 @@ public record NodeSettings(
         CollectorSettings collector,
         ReplicationSettings replication,
         StorageSettings storage) {
+    public static final long DEFAULT_ELECTION_NS = ReplicationSettings.DEFAULT.electionNs();
 
     public NodeSettings {
         if (address.isBlank() || host.isBlank())
@@ -59,6 +60,10 @@ public record NodeSettings(
 
     public NodeSettings with(ReplicationSettings next) {
         return new NodeSettings(address, host, seeds, memoryLimitBytes, directory, collector, next, storage);
+    }
+
+    public NodeSettings withElectionNs(long ns) {
+        return with(replication.withElectionNs(ns));
     }
 
     public NodeSettings with(StorageSettings next) {
