@@ -301,3 +301,10 @@ Found by following the README and the guides from a clean clone. None lost data.
 Found by the simulator (seed 71673 at 391aa7b), with a full heap and so a cycle every 50 ms. A commit is announced with the
 next append, or by a heartbeat after 40 ms of quiet, and the gaps were shorter than that. So no follower ever had the
 leader's state. A tick now announces a commit whenever nothing else is on its way. Switched on in mid-run, that ended it.
+
+## A receive said "nothing" of a channel that had messages
+
+Found by the hour of torture (at 6992519, twice in 19.8 million calls), after a power cut and a program's pause. Once a
+receive had been reported unknown, it ended as empty whenever no take was left for it, even if its take had been refused.
+It is now empty only on the word of a take that began after it did, and is otherwise refused (`ChannelsTest`). The
+simulator had no check of empty receives. It now has one, though 4,000 seeds did not meet this case.

@@ -183,6 +183,26 @@ class ChannelsTest {
     }
 
     @Test
+    void anUnknownReceiveIsNotCalledEmptyUnlessATakeFoundNothing() {
+        var receive = scope.async().receive(channel, Duration.ZERO);
+        Sent take = stage.one(Message.WRITE);
+        stage.pass(5400);
+        var outcome = failure(OutcomeUnknownException.class, receive).outcome();
+        stage.reply(take, outcome(Outcome.BUSY));
+        failure(RefusedException.class, outcome);
+    }
+
+    @Test
+    void anUnknownReceiveIsEmptyIfItsTakeFindsNothing() {
+        var receive = scope.async().receive(channel, Duration.ZERO);
+        Sent take = stage.one(Message.WRITE);
+        stage.pass(5400);
+        var outcome = failure(OutcomeUnknownException.class, receive).outcome();
+        stage.reply(take, EMPTY);
+        assertEquals(Optional.empty(), result(outcome));
+    }
+
+    @Test
     void takesGoAlongWithWritesOnlyWhileMessagesKeepComing() {
         var first = scope.async().receive(channel, Duration.ofMinutes(1));
         stage.reply(stage.one(Message.WRITE), MESSAGE);

@@ -192,7 +192,7 @@ final class Inbox {
                     receiver.overdue = true;
                     receiver.caller.overdue("a take from the channel has not been answered; it may bring a message");
                 }
-            } else if (receiver.overdue || lastEmptyTake > receiver.afterTake) {
+            } else if (lastEmptyTake > receiver.afterTake) {
                 receiver.caller.done(NOTHING);
                 continue;
             } else if (refusal != null || overdueTakes > 0 || late) {

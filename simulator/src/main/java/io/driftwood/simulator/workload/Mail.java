@@ -26,6 +26,10 @@ final class Mail {
         /** Each may have taken a message that nobody will ever see. */
         int unansweredReceives;
 
+        /** When the latest receive began that has found nothing. */
+        long emptyAt;
+
+        boolean auditing;
         boolean drained;
 
         Channel(String root, int capacity) {
@@ -38,6 +42,7 @@ final class Mail {
         final Program sender;
         final long enclosed;
         boolean acknowledged;
+        long acknowledgedAt;
         boolean refused;
         long receiveBegan;
         long receiveEnded;
@@ -75,7 +80,10 @@ final class Mail {
         byte[] number = new Writer().i32(channel.letters.size()).toArray();
         channel.letters.add(letter);
         program.start(new Call<>("send", scope -> scope.async().send(ref, number, new Ref[] {enclosed}), ref, enclosed)
-                .whenDone(_ -> letter.acknowledged = true)
+                .whenDone(_ -> {
+                    letter.acknowledged = true;
+                    letter.acknowledgedAt = ++clock;
+                })
                 .whenRefused(_ -> letter.refused = true));
     }
 
@@ -92,6 +100,7 @@ final class Mail {
                         "receive", scope -> scope.async().receive(ref, Duration.ofMillis(waitMs)), ref)
                 .whenDone(message -> {
                     channel.unansweredReceives--;
+                    if (message.isEmpty()) channel.emptyAt = Math.max(channel.emptyAt, began);
                     message.ifPresentOrElse(taken -> open(program, channel, taken, began), empty);
                 })
                 .whenRefused(_ -> channel.unansweredReceives--));
@@ -103,6 +112,9 @@ final class Mail {
         Ref enclosed = message.ref(0);
         if (letter.wasTaken()) fail("a message was taken twice", channel, number);
         if (letter.enclosed != (enclosed == null ? 0 : enclosed.id())) fail("a message was altered", channel, number);
+        // What the auditor finds has been in the channel all along. Any other program may have taken it much earlier.
+        if (channel.auditing && letter.acknowledged && letter.acknowledgedAt < channel.emptyAt)
+            fail("a receive found nothing while a message was waiting", channel, number);
         letter.receiveBegan = began;
         letter.receiveEnded = ++clock;
         program.keep(enclosed);
@@ -112,6 +124,7 @@ final class Mail {
     boolean audit(Program auditor) {
         for (Channel channel : channels) {
             if (channel.drained || channel.letters.isEmpty()) continue;
+            channel.auditing = true;
             receive(auditor, channel, 0, () -> channel.drained = true);
             return false;
         }
