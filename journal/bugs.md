@@ -308,3 +308,14 @@ Found by the hour of torture (at 6992519, twice in 19.8 million calls), after a 
 receive had been reported unknown, it ended as empty whenever no take was left for it, even if its take had been refused.
 It is now empty only on the word of a take that began after it did, and is otherwise refused (`ChannelsTest`). The
 simulator had no check of empty receives. It now has one, though 4,000 seeds did not meet this case.
+
+## A shard on a slow network could write only 64 KB in a round trip
+
+Found by the bench at 400 nodes, where marks took up to 114 s and 3% of replans were missed. A leader spaced out its entries to
+save packets, even full ones. Those now go at once ([scale.md](scale.md)).
+
+## A refusal came 636 ms after its deadline
+
+Found by torture at 1,000 nodes, once in 219,583 calls. The program was four seconds old, on a saturated machine, and its record
+shows gaps of up to 236 ms between answers, which I take for turns of its loop. A deadline begins when the loop takes the call, not
+when it is made, and is noticed only in a later turn. **Open:** that run has not been repeated.

@@ -60,15 +60,65 @@ machines. Whether our reconnecting made it worse is not known. No load ran.
 
 It did show a known limit of the collector in earnest. If a program and a shard's leader each reach the coordinator but not each other,
 neither is absent, the program cannot deliver its roots, and the cycle waits in ROOTS for as long as that lasts (96 s when I
-stopped it). Nothing is lost and status names the programs, but no cycle frees garbage meanwhile. Programs could pass
-their marks through another member.
+stopped it). Nothing is lost and status names the programs, but no cycle frees garbage meanwhile. Programs now pass
+their marks through the coordinator (G10).
 
 The next plan was several nodes on each of fewer, larger machines. Requests for 255 and, ten minutes later, for 140 were both
 refused. The 520 had been given back by then.
 
+## One load for every trial
+
+Loading 2 billion objects takes two minutes and auditing them four, so `bench --step` puts all the trials between one load and
+one audit. The shell game became one of them. With `no-barrier` planted it lost 4,069 of 4,096 peas, and with `replies-not-marked`
+one, each in 14 s on 4 nodes. The bench also read all its planners' reports from one channel, one in a round trip. By arithmetic
+120 planners outrun that, and it may be why the earlier load slowed as it went. Each now has a channel of its own.
+
+## 400 nodes on 100 machines: three loads
+
+Requests for 255 and 195 machines were refused. 131 were granted, and 30 more a few minutes later.
+
+**The planners' machines were full first.** With 280 million objects, at 833,000 replans a second:
+
+| planners, on machines of 4 cores | frames for each shard | done | p50 |
+|---|---|---|---|
+| 120 on 30 | reads and writes apart, each after half a round trip | 785,000/s | 2,092 ms |
+| 120 on 30 | together, once in a round trip (`Contact.isCongested`) | 810,000/s | 1,424 ms |
+| 60 on 30 | the same | 824,000/s | 561 ms |
+
+I had reckoned on a third of the latency from that change, and got two thirds. Those runs showed two more things. The p99 rose
+steadily to 16 s whatever the median did. By arithmetic that was the hand-offs: a planner took at most 128 messages in a round trip,
+and the first empty takes halved that to two. And ROOTS lasted 10 to 15 s, since a program scanned 2,048 references in a turn, and a
+saturated one has few turns. A slice now grows with the turn. After both changes the p99 stopped rising, and ROOTS took 2 to 4 s.
+
+**Then the mark would not end.** On the full heap, with 120 planners on 60 machines and cycles back to back:
+
+| load | a cycle | missed | what had changed |
+|---|---|---|---|
+| first | 114 s | 3.4% | |
+| second | over 80 s | about 1% | an election timeout of 2 s; longer waits before programs, marks and leaders repeat themselves |
+| third | 24 to 34 s | 0.0002% | full entries are not spaced out |
+
+In the first, 46 shards had had needless elections, and the slowest had received twice the usual marks. I took that for the cause.
+It was the smaller part: in the second nobody was elected, and the mark still dragged on behind a few shards on slow machines.
+One of those was applying about 20 entries a second. **The spacing that saved packets at 8 nodes let a leader propose once in a
+round trip, and an entry holds 64 KB.** At 45 ms that is 1.4 MB a second, which is just what 2,083 replans write. So a slow machine's
+shard fell behind for good, and the mark waited for it. The changes of the second load were not measured apart, and it is not known
+whether the default election timeout would do now.
+
+Longer patience made `PauseTest` fail: with answers that take 20 ms, a paused leader held calls for up to 774 ms against its limit of
+580. So a network now counts as congested only if the program uses over 32 shards. Larger clusters pay that price.
+
+The busiest shard still receives four times the median's marks, and it is not the hub's. My guess is the pages of the index, or repeats to a slow machine.
+
+## 1,000 nodes on 140 machines of 4 cores
+
+With over half a core for each node, and the changes above, it ran the job and ended its cycles. Torture found one late refusal:
+see [bugs.md](bugs.md).
+
 ## Still to do
 
-- Run 400 nodes, four on each of 100 machines of 6 cores, and 1,000 nodes on the same machines.
-- Repeat 100 nodes with the bounds on marks, which may have lengthened a cycle, and ramp each size until it fails.
-- Tell `torture --check` that shared records come from a run with outside faults, so that it judges expiries as `--cluster` does.
-- Write a load for the shell game alone. Torture's runs beside its other loads, and records every call.
+- Run 400 nodes of two cores on an ordinary network, for ten cycles at their own pace, and with the heap loaded scattered.
+- Repeat torture at 1,000 nodes, for longer, with partitions and a machine lost for good.
+- Send fewer packets from a program to hundreds of shards, for instance through one node of each machine or rack. That is
+  what the rate for each node depends on, and it was not tried.
+- Keep a mark through a change of coordinator. At 30 s a cycle, two faults in a minute cost two minutes of collection.
