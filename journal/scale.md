@@ -88,7 +88,7 @@ Requests for 255 and 195 machines were refused. 131 were granted, and 30 more a 
 I had reckoned on a third of the latency from that change, and got two thirds. Those runs showed two more things. The p99 rose
 steadily to 16 s whatever the median did. By arithmetic that was the hand-offs: a planner took at most 128 messages in a round trip,
 and the first empty takes halved that to two. And ROOTS lasted 10 to 15 s, since a program scanned 2,048 references in a turn, and a
-saturated one has few turns. A slice now grows with the turn. After both changes the p99 stopped rising, and ROOTS took 2 to 4 s.
+saturated one has few turns. A slice now grows with the turn. After both changes the p99 stopped rising, and ROOTS took 2 to 6 s.
 
 **Then the mark would not end.** On the full heap, with 120 planners on 60 machines and cycles back to back:
 
