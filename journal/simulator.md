@@ -40,6 +40,30 @@ holds up every move and closes the programs, and that caught it three times in 5
 - The operator gave `undrain` once, and it could be lost. A lost node was not replaced when the rest had no room.
 - Partial cycles were counted against old garbage, when a dead program's request to join arrived late. And full cycles
   were not counted as progress when a late eviction had ended a clean outage.
+- Three times the check of garbage saw less than it needed to: an object in a reply on its way, a horizon's old objects
+  noted too early, and what a stuck read of a path holds (see `bugs.md` and `outages.md`).
+
+## Long runs
+
+Any change to the code deals every seed afresh, so each run is new evidence. Some were stopped for a newer commit.
+
+| commit | seeds run | failed |
+|---|---|---|
+| 3a15ab1 | over 58,000 | 16910 and 29322: a replacement taken for growth |
+| 93baec8 | over 40,000 | 23303: too long a rest. 39722: stale edges in old garbage. 44633: the check's mistake |
+| d9f066a | over 30,000 | 47338: laggards kept each other behind. 44633 again |
+| 1a59fa2 | 3,000 | 240: the check's mistake |
+| 391aa7b | 100,000 | 71673: followers one entry behind |
+| b5f14ce | 100,000, from 100,000 on | none |
+| f50593a | 100,001, from 0 on | 90773: the check's mistake |
+
+The last was built from ec80717, which differs from f50593a in one test of torture. In seed 90773 a read of a path waited
+1.8 s for the absent shard, and held an object whose last edge was cut meanwhile. The workload's books don't show that.
+With the half cut's rule for open reads, the same run passes, and the object is freed once the read and the outage are over.
+
+Faults at random seldom make a stale read: the planted one survived to seed 1,364, and three planted in vouching were not
+caught in 2,000 seeds. With the scene `deposed-leader`, it and two of those fall within 33 seeds. The third, a vouch from a
+member that the leader did not name, has only `VouchersTest`.
 
 ## Cost
 
