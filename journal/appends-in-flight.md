@@ -17,5 +17,11 @@ and WRITE frames (against 4, 4, 8 and 16). So the figures are not for appends al
 On the virtual machines the variant also waited 8 ms rather than 2 before asking the lazy follower. The p99 on loopback
 was too noisy at that commit to compare.
 
+Entries alone were measured later, at 150,000/s on loopback, switching within one run. One in flight is `1ad8eaf`.
+
+| entries in flight | 1 | 4 | 8 | 16 |
+|---|---|---|---|---|
+| p50 / p90 in ms | 4.3 / 6.5 | 3.4 / 5.1 | 3.2 / 4.9 | 3.2 / 4.9 |
+
 **Chosen: both.** Several are in flight where the network is quick. Where its least round trip is slow, sends are spaced
 by the round trip, which comes close to one at a time ([scale.md](scale.md)).

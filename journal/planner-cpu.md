@@ -11,6 +11,8 @@ All figures are from a 32-vCPU machine with a load of 30 to over 200 from other 
 neighbouring cores, or alternated every 200 ms within one run. Trust the ratios, and no p99 here. "Closed loop" is a scratch
 program that keeps so many replans in flight against 4 nodes; the rest is `./driftwood bench --plain`.
 
+Two choices below were later undone: G1, and `PerMethodTrapLimit=0`. See [stalls.md](stalls.md).
+
 ## The profile
 
 It is flat, and its warmest frames do almost nothing: they are the first to touch an object after a round trip. A replan

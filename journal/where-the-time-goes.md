@@ -27,17 +27,41 @@ about 30 turns, and what matters is the length of a turn.
 
 | tried | result | kept |
 |---|---|---|
-| A core for the loop alone, and no speculative compilation of rare branches (`0268d47` against `f527826`) | At 80,000/s p99 was 13-26 ms before and 13-17 after, which is noise. At 160,000/s, a second try had p99 of 30-71 ms against 53 ms to overload. JVM pauses seem to have grown since (see below). | yes, doubtfully |
+| A core for the loop alone, and no speculative compilation of rare branches (`0268d47` against `f527826`) | At 80,000/s p99 was 13-26 ms before and 13-17 after, which is noise. At 160,000/s, a second try had p99 of 30-71 ms against 53 ms to overload. JVM pauses seem to have grown since. | the core; not the flag ([stalls.md](stalls.md)) |
 | Spacing packets by the *average* round trip, which helps a slow network | On loopback the average is mostly queueing, so waiting fed on itself. With spacing only where the *least* round trip is slow, a shorter linger, and marking paced by allocation (`f589321` against `f5e4d65`), p99 at 40,000/s went from 11-15 ms to 9.5-10.8, for twice the packets. | yes |
 | 3 planners with no linger, against 4 with 0.1 ms | A lower p99 in six pairs of six at 60,000/s: 9.7-12.1 ms against 12.3-16.5. But three planners are close to saturation at 70,000/s on a slow host. | yes |
 | **Previews**: the leader replies before it is confirmed, so that a path's next read can start (`c8166f4`) | By counting turns it should have taken a fifth off the p99. Over six pairs p99 was 9.7-14.8 ms with it and 10.5-16.5 without, better in four, with 15% more packets. Too little for the risk. | no |
 | **Feeding both followers at once** ([third-member.md](third-member.md)) | p99 8.1-9.7 ms against 11.6-15.7 at 60,000/s. The design had assumed that lazy was better. The quicker of two followers hides the other's long turns. | yes |
 
+## Then: stalls, and the disk
+
+The worst 1% was not the floor at all, but [stalls](stalls.md). And with [reads in one round trip](reads.md), a turn took only
+55 µs, while a sync took 700 and a write waited for one and a half. With the logs in memory, p50 was 2 ms against 5.
+
+A sync that grows its file took 520 µs with four writers, and one that overwrites took 375. `fallocate` made no difference.
+Segments were reused, but not until the first checkpoints, half a minute in. `NextSegment` now fills one with zeros ahead of
+the log, which doubles the bytes written until then. A node's mean sync fell from about 700 µs to 400.
+
+## Telling small gains from noise
+
+Hosts drift by a third within minutes, which hid everything under 20%. So a scratch build switched between variants every
+103 ms, in all processes at once, and counted each replan for the variant that it began in. At 150,000 or 160,000/s:
+
+| variant | p50 | p90 | kept |
+|---|---|---|---|
+| send a turn's frames before its slice of collection (`12aee73`) | -9% | -13% | yes |
+| 8 entries in flight rather than 4; 16 was no better | -4% | -4% | yes |
+| 1 entry in flight (`1ad8eaf`) | +27% | +29% | no |
+| the third member fed lazily | +26% | +38% | no |
+| the least slice of marking 4 times smaller, or larger | +3%, +7% | +4%, +6% | no |
+| a linger of 150 µs in the planners | +9% | 0 | no |
+| spinning before sleeping, in nodes or in planners | -2%, -3% | -1%, -2% | no: both together gave 7%, for a core that never rests |
+| spinning in the log's thread; starting a sync earlier in the turn; larger errands | within 2% | | no |
+
 ## What is in sight
 
-- **JVM pauses of 9 to 44 ms.** ZGC's own work takes a fraction of a millisecond, so the suspect is the wait for a
-  thread that has no core: with `--loop-core`, the JIT, the collector, the disk and the second thread all share one.
-  The baseline's longest was 1 ms, at a seventh of the rate. Not traced.
-- The log's thread shares that core too, and may wait behind the others.
-- System calls are about half of the loop's time. Sending from another thread, or `io_uring`, would shorten every turn.
-- Copying a shard to a new member raises p99 to 40-100 ms for several seconds.
+- **Garbage is the next limit.** At 228,000/s one probe had a p99 of 11.5 ms, but stored 1.52 times the live objects. Marks and
+  sweeps are paced for less, and collection is a fifth of the loop. Marking in the order of slots might save a third of that.
+- **Planners.** One does 45,000 to 120,000 a second, as the host varies, and allocates 12 KB for each, with no large item.
+  Six planners were slower than four, because each lengthens every node's turn.
+- Sockets are still 40% of the loop.
