@@ -20,6 +20,7 @@ final class OutageWatch implements Cluster.CycleListener {
     private final Ghosts ghosts;
     private final Oracle oracle;
     private final Nemesis.Absent absent;
+    private final OpenReads reads;
     private Promptness promptness;
     private LongArrayList old = new LongArrayList();
     private long horizon;
@@ -27,11 +28,12 @@ final class OutageWatch implements Cluster.CycleListener {
     private int fullCycles;
     private long sweptBefore;
 
-    OutageWatch(World world, Cluster cluster, Ghosts ghosts, Oracle oracle, Nemesis.Absent absent) {
+    OutageWatch(World world, Cluster cluster, Ghosts ghosts, Oracle oracle, OpenReads reads, Nemesis.Absent absent) {
         this.world = world;
         this.cluster = cluster;
         this.ghosts = ghosts;
         this.oracle = oracle;
+        this.reads = reads;
         this.absent = absent;
         this.promptness = new Promptness(world, oracle, "partial");
     }
@@ -54,7 +56,7 @@ final class OutageWatch implements Cluster.CycleListener {
         }
         world.count("freed: in a clean outage", oracle.swept() - sweptBefore);
         sweptBefore = oracle.swept();
-        LongArrayList exempt = new LongArrayList();
+        LongArrayList exempt = reads.reached();
         exempt.addAll(old);
         Shard silent = ghosts.shard(absent.shard());
         if (silent != null) for (long ref : silent.objects()) exempt.addLong(ref);

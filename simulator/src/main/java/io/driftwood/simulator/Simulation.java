@@ -131,7 +131,11 @@ public final class Simulation {
     private void cleanOutage() {
         if (world.violation() != null) return;
         world.log("A CLEAN OUTAGE BEGINS");
-        OutageWatch watch = new OutageWatch(world, cluster, ghosts, oracle, nemesis.beginCleanOutage());
+        OpenReads reads = new OpenReads(ghosts);
+        OutageWatch watch = new OutageWatch(world, cluster, ghosts, oracle, reads, nemesis.beginCleanOutage());
+        net.tapSends(_ -> {
+            if (!watch.hasSeenEnough()) reads.follow(workload.programs());
+        });
         cluster.onCycle(watch);
         await("cycles stop in a clean outage", watch::hasSeenEnough);
         cluster.onCycle(_ -> {});
