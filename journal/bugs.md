@@ -317,5 +317,6 @@ save packets, even full ones. Those now go at once ([scale.md](scale.md)).
 ## A refusal came 636 ms after its deadline
 
 Found by torture at 1,000 nodes, once in 219,583 calls. The program was four seconds old, on a saturated machine, and its record
-shows gaps of up to 236 ms between answers, which I take for turns of its loop. A deadline begins when the loop takes the call, not
-when it is made, and is noticed only in a later turn. **Open:** that run has not been repeated.
+shows gaps of up to 236 ms between answers, which I take for turns of its loop. A deadline began when the loop took the call, and is
+noticed only in a later turn. It now begins when the call is made (`RequestsTest`), which by my estimate saves a third of that delay.
+**Open:** long turns still delay a refusal, and that run has not been repeated.

@@ -275,7 +275,7 @@ public final class AsyncScope {
     }
 
     private long deadline() {
-        return program.now() + timeoutNs;
+        return engine.deadline(timeoutNs);
     }
 
     private Location location(long ref) {

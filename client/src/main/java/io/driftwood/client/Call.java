@@ -128,7 +128,7 @@ class Call extends Request implements Runnable {
         boolean closed = false;
         if (lenders != null) for (Owner lender : lenders) closed |= lender.hand.isReleased();
         if (closed || owner.hand.isReleased()) onFailure(Owner.CLOSED);
-        else owner.engine.program.submit(this, owner.engine.program.now() + timeoutNs);
+        else owner.engine.program.submit(this, owner.engine.deadline(timeoutNs));
         lenders = null;
     }
 

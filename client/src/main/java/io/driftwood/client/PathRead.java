@@ -39,7 +39,7 @@ final class PathRead implements Runnable {
             promise.failed(Owner.CLOSED);
             return;
         }
-        deadlineNs = program.now() + timeoutNs;
+        deadlineNs = owner.engine.deadline(timeoutNs);
         program.hold(owner.hand, start.id);
         program.submit(first, deadlineNs);
     }

@@ -64,6 +64,16 @@ class RequestsTest {
     }
 
     @Test
+    void theWaitForTheLoopCountsTowardsTheDeadline() {
+        stage.down.add(1);
+        var read = async.getLong(a, 0);
+        stage.stall(1000);
+        stage.turn();
+        stage.pass(4100);
+        failure(RefusedException.class, read);
+    }
+
+    @Test
     void atTheDeadlineASentWriteIsUnknownAndTheRestAreRefused() {
         stage.down.add(1);
         var sent = async.getAndAdd(a, 0, 1);

@@ -169,6 +169,11 @@ final class Stage implements Loop {
         for (boolean more = true; more; ) more = oneTurn();
     }
 
+    /** Time passes, and the loop gets no turn. */
+    void stall(long ms) {
+        nowNs += ms * MS;
+    }
+
     void pass(long ms) {
         long endNs = nowNs + ms * MS;
         turn();
