@@ -42,14 +42,23 @@ A bare limit of 5 ms fails on any busy machine, and a limit widened until it pas
    the nodes' loops waiting for a core 1.3 to 3 times as long as they ran. A sentry sees little of that: it does no work, so the scheduler
    lets it in first. The promise is not made for such a machine.
 3. **The same, and ask the kernel each tenth of a second** whether the cores were over half busy or the JVMs compiling. Only then is a wait
-   inconclusive, and only up to a bound. This is the rule. It is also applied in full to any spell that the first rule would have judged.
+   inconclusive, and only up to a bound. This is the rule. In a spell that the first rule would have judged, neither crowding nor a sentry excuses anything.
+   The bound was 100 ms, and became ten medians if that is more, after a run on 2 cores with a median of 48 ms came to 74.
 
-With `--nodes 3 --programs 1 --intensity 0.4 --only one-node-paused` on 8 cores, 32,073 of 49,857 probes were uncrowded, and the longest
-unexplained wait among them was 3.7 ms. Among all it was 8.1 ms, and the raw maximum 18.3 ms, beside a control of 10.0.
+A review then showed that **a pause could excuse itself**: a thread that spins for 8 ms holds up the sentry on its core, and was "explained" 34
+times in 40. Sentries now run under `SCHED_FIFO`. The share of time that they call stalled fell from 8% to under 0.1%, and a planted spin of 8 ms is caught.
+A run from before that change, with nothing unexplained over 3.7 ms, does not count.
 
-What can still hide: a stall of any core excuses every probe at that instant, whether or not it needed that core.
-`control_stalled_percent` says how much of the time that was: 8% in that run. And a wait that is convicted may be the JVM's
-or a checkpoint's, and not collection's; from outside they look alike.
+With `--nodes 3 --programs 1 --intensity 0.4 --only one-node-paused --seed 12` on 8 cores, **both runs failed**, each on one spell:
+
+| commit | probes; uncrowded; over 5 ms | p50, p99.9, max | unexplained max | spells within 5 ms, explained, broken | what the record shows |
+|---|---|---|---|---|---|
+| 6992519 | 20,000; 16,943; 1 | 0.37, 2.7, 5.7 ms | 5.1 ms | 3, 0, 1 | All shards' probes ended together: the probe's client, it seems |
+| f50593a | 34,998; 29,188; 6 | 0.37, 2.9, 8.1 ms | 7.7 ms | 5, 1, 1 | Two shards of three waited together: one node or one proxy thread |
+
+Neither cause is known. From outside, collection looks the same as the JVM, a checkpoint, or a thread that is queued behind another while other cores idle.
+A fault that came with every cycle would show several times in every spell. The test suite's short torture shares its machine, so it
+judges this promise only in a steady spell, as it always did.
 
 ## What it found
 
@@ -61,8 +70,10 @@ or a checkpoint's, and not collection's; from outside they look alike.
   shard outage.
 - **A map's or list's write that went unknown gave a wrong result** once it was resolved: `put` said that it had replaced nothing. It was seen
   in the source while a load for the collections was being written, and that load then showed it in three rounds of three.
+- **A receive that had gone unknown could end as "empty"** though the channel was full, if its take had been refused. It took a paused program just after a power cut,
+  and came in the 58th minute of an hour.
 
-Four planted bugs, with `tools/plant-bugs --torture`:
+Seven planted bugs, with `tools/plant-bugs --torture`:
 
 | bug | caught as |
 |---|---|
@@ -70,8 +81,11 @@ Four planted bugs, with `tools/plant-bugs --torture`:
 | a deposed leader stays on and answers reads | calls in the opposite order to the clock |
 | no write barrier | a held reference reported freed |
 | the sweep misses one slot | 4,882 objects stored where 4,881 are reachable |
+| a failed batch is not undone | a batch was seen in part |
+| a lease ends at half time | a program expired though it was never out of reach for over 12.3 s |
+| a sweep begins with a spin of 8 ms | a probe waited 9.7 ms more than anything explains |
 
-The stale read is two bugs in one patch, since a leader that has lost its majority normally steps down at about the time
+The stale read is several bugs in one patch, since a leader that has lost its majority normally steps down at about the time
 that another is elected. Whether torture would catch a missing confirmation alone, in that short gap, was not tried.
 
 ## Mistakes in torture itself
@@ -98,29 +112,38 @@ that another is elected. Whether torture would catch a missing confirmation alon
 
 ## Results, 4 January 2027
 
-Six nodes on one 32-core virtual machine, with each node's file system in memory. Each was run once. The hour had
-8 cores of a busy machine. The other two overlapped, on 16 cores each.
+Six nodes on 8 cores of a shared virtual machine, with each node's file system in memory. Each was run once. The last two reached every kind of fault.
 
-| | `--minutes 60 --keep-going` | `--minutes 8` | `--minutes 3 --only one-node-paused` |
+| | an hour | an hour | 21 minutes, on the final code |
 |---|---|---|---|
-| commit, seed | cc4c8be, 7 | d7b1a7c, 938251 | d7b1a7c, 568370 |
-| **violations** | **1** | 0 | 0 |
-| calls checked | 13,980,305 | 2,733,899 | 1,295,163 |
-| faults; complete cycles | 297; 2,852 | 31; 568 | 5; 150 |
-| forced recoveries | 23 | 5 | 0 |
-| one node paused: longest wait | 908 ms | 482 ms | 581 ms |
-| the same: bystanders' p99 over their usual | 0.77 | 0.89 | 0.91 |
-| outages: most stored over live | 2.08 | 1.32 | |
-| probe: p50, p99.9, max, in ms | 2.2, 72, 120 | 1.0, 6.7, 12.8 | 1.0, 7.3, 18.9 |
-| control's max, in ms | 19.4 | 13.5 | 13.7 |
-| calm spells within 5 ms | 0 of 36 | 0 of 5 | 0 of 5 |
+| commit, seed | cc4c8be, 7 | 6992519, 21 | f50593a, 21 |
+| **violations** | **1** | **2** | 0 |
+| calls checked | 13,980,305 | 19,755,444 | 7,207,988 |
+| faults; complete cycles | 297; 2,852 | 365; 5,420 | 131; 1,686 |
+| forced recoveries | 23 | 24 | 6 |
+| one node paused: longest wait | 908 ms | 341 ms | 330 ms |
+| the same: bystanders' p99 over their usual | 0.77 | 0.52 | 0.28 |
+| outages: most stored over live | 2.08 | 1.89 | 1.90 |
+| probe: p50, p99.9, max, in ms | 2.2, 72, 120 | 0.9, 11, 32 | 0.9, 20, 39 |
+| calm spells inconclusive | 36 of 36 | 39 of 39 | 15 of 15 |
 
-- **The hour failed**, on promise 6: in round 18 a receive with a deadline of 2 s was refused after 3,864 ms. It has the
-  marks of the late receive above, which that commit still had and 0268d47 fixed. No hour has been run since the fix.
-- The 8 minutes reached neither `kill-shard` nor `program-outage`.
-- **Promise 5 is not shown.** All 46 spells were inconclusive, even with cores to spare. One hiccup of 1 ms anywhere in a
-  spell makes it so, and that can hide a real stall. In the last spell of the third run, four probes of one shard waited 10 to
-  19 ms while the control was under 1 ms late. The record can't say whether that was collection, the JVM, the proxy or one stalled core.
+- **Both hours failed, and no hour has been run on the final code.** The first had the late receive, which 0268d47 fixed. The second had
+  the empty receive, which ec80717 fixed. That came once in an hour, so 21 minutes without it prove little; `ChannelsTest` is the evidence.
+- Six nodes crowd 8 cores, so these runs say nothing of promise 5. The smaller runs above do, and failed.
+- The bystanders' ratio is flattered here: the "usual" p99 is taken just after the loads start, on crowded cores. On the small cluster it was 1.08.
+- Two short runs at d7b1a7c found nothing in 4.0 million calls. An hour at 1513e13 was stopped after four clean rounds, to take in a change to reads.
+
+On separate machines, with 8 nodes and 3 machines of programs ([the faults](../docs/scaling.md#faults-on-separate-machines)):
+
+| | just before 1513e13 | f50593a |
+|---|---|---|
+| faults; of them, power cuts of all eight | 19; 4 | 17; 4 |
+| each machine's own check | 0 violations in 4,431,298 calls | 0 in 3,475,885 |
+| the joint check | 0 in 159,399 | **453** in 126,105 |
+
+The second run also froze two machines of programs, for 10 s each. All 453 are late calls (promise 6) of those two machines that span their own freeze, which
+the promise excludes. Each machine's own check knew that from its control. The shared record has no control, and a fault from outside
+excuses no late call. That is a gap in the joint check, and it is still open: the run was neither repeated nor checked under another rule.
 
 ## Not covered
 
