@@ -56,10 +56,12 @@ Any change to the code deals every seed afresh, so each run is new evidence. Som
 | 391aa7b | 100,000 | 71673: followers one entry behind |
 | b5f14ce | 100,000, from 100,000 on | none |
 | f50593a | 100,001, from 0 on | 90773: the check's mistake |
+| 79ebe05 | 100,000, from 0 on | none |
 
-The last was built from ec80717, which differs from f50593a in one test of torture. In seed 90773 a read of a path waited
+The run for f50593a was built from ec80717, which differs in one test of torture. In seed 90773 a read of a path waited
 1.8 s for the absent shard, and held an object whose last edge was cut meanwhile. The workload's books don't show that.
 With the half cut's rule for open reads, the same run passes, and the object is freed once the read and the outage are over.
+That rule came in fcf995d. A leak planted in partial cycles failed 26 of 300 seeds, with it and without.
 
 Faults at random seldom make a stale read: the planted one survived to seed 1,364, and three planted in vouching were not
 caught in 2,000 seeds. With the scene `deposed-leader`, it and two of those fall within 33 seeds. The third, a vouch from a

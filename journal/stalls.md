@@ -37,4 +37,4 @@ Together with [reads.md](reads.md), this took the highest rate that qualifies fr
 - Up to 8 ms as ZGC begins to mark, with a safepoint of 0.2 ms. The suspect is a lock held by its thread, which shares a core
   with three others. Turns of 3 to 5 ms with no safepoint near are probably the machine's page faults. Neither is proved.
 - Without `--loop-core`, on two cores, one run at 150,000/s had a p99 of 21 ms, against 10 to 15 for its neighbours.
-- The trade with memory: room for 20 s, up to 256 MB, held JVM pauses to 2 and 5 ms in two runs, and cost 130 MB more.
+- The trade with memory: room for 20 s, up to 256 MB, held JVM pauses to 2 and 5 ms in two runs, and cost about 80 MB more.
