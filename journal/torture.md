@@ -114,7 +114,7 @@ that another is elected. Whether torture would catch a missing confirmation alon
 
 Six nodes on 8 cores of a shared virtual machine, with each node's file system in memory. Each was run once. The last two reached every kind of fault.
 
-| | an hour | an hour | 21 minutes, on the final code |
+| | an hour | an hour | 21 minutes |
 |---|---|---|---|
 | commit, seed | cc4c8be, 7 | 6992519, 21 | f50593a, 21 |
 | **violations** | **1** | **2** | 0 |
@@ -129,6 +129,7 @@ Six nodes on 8 cores of a shared virtual machine, with each node's file system i
 
 - **Both hours failed, and no hour has been run on the final code.** The first had the late receive, which 0268d47 fixed. The second had
   the empty receive, which ec80717 fixed. That came once in an hour, so 21 minutes without it prove little; `ChannelsTest` is the evidence.
+- One change to the client came later (79ebe05). With it, runs of 3.8 and 6.3 minutes (seeds 21 and 22) had 44 faults and 2,963,514 calls, and no violation.
 - Six nodes crowd 8 cores, so these runs say nothing of promise 5. The smaller runs above do, and failed.
 - The bystanders' ratio is flattered here: the "usual" p99 is taken just after the loads start, on crowded cores. On the small cluster it was 1.08.
 - Two short runs at d7b1a7c found nothing in 4.0 million calls. An hour at 1513e13 was stopped after four clean rounds, to take in a change to reads.
