@@ -17,9 +17,6 @@ final class Checkpointer {
     /** With this much copied on write and waiting in memory, a checkpoint goes twice as fast; and so on. */
     private static final int HURRY_BYTES = 8 << 20;
 
-    /** Requests wait while a chunk is made, for about a microsecond a kilobyte. */
-    private static final int CHUNK_BYTES = 16 << 10;
-
     private static final int MAX_REPEAT_BYTES = 32 << 20;
 
     private final Context context;
@@ -134,8 +131,7 @@ final class Checkpointer {
         if (!writer.hasRoom()) return false;
         if (!context.checkpoints().allows()) return false;
         Writer chunk = context.chunk().truncate(0);
-        boolean more = source.writeChunk(
-                chunk, Math.min(CHUNK_BYTES, context.settings().chunkBytes()));
+        boolean more = source.writeChunk(chunk, context.settings().chunkBytes());
         writer.write(chunk.array(), 0, chunk.length());
         context.checkpoints().spend(chunk.length() >> Math.min(30, source.backlogBytes() / HURRY_BYTES));
         if (!more) {

@@ -88,8 +88,8 @@ final class Confirmations {
         feed.probesInFlight = feed.confirmed == feed.probed ? 0 : Math.max(0, feed.probesInFlight - 1);
         if (timedSequence == 0 || sequence < timedSequence) return;
         timedSequence = 0;
-        // One long sample, as after a pause, says little about the next.
         floor.add(context.nowNs() - timedNs);
+        // One long sample, as after a pause, says little about the next.
         roundTripNs += (Math.min(context.nowNs() - timedNs, 4 * roundTripNs + NEAR_NS) - roundTripNs) / 8;
     }
 

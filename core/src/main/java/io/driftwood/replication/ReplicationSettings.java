@@ -13,7 +13,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param entriesInFlight how many entries a leader may have proposed and not yet committed
  * @param appendBytes the size that an append stops growing at
  * @param checkpointLogBytes the least log that is worth a checkpoint, and how much is kept behind one for laggards
- * @param chunkBytes the size of a checkpoint's chunks, and so of a slice of work on one
+ * @param chunkBytes the size of a checkpoint's chunks; requests wait about a microsecond for each kilobyte of one
  * @param copyBytesPerSecond how fast one node sends checkpoints to others
  * @param tailBytes how much of its latest log one node keeps in memory, over all its groups
  */
@@ -38,7 +38,7 @@ public record ReplicationSettings(
             8,
             256 << 10,
             32 << 20,
-            128 << 10,
+            16 << 10,
             100 << 20,
             16 << 20);
 

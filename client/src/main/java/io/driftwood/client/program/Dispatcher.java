@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dispatcher {
     private static final long MOST_BACKOFF_NS = 64 * MS;
-    private static final long BRISK_BACKOFF_NS = 12 * MS;
+
     private static final long MAP_WAIT_NS = 1000 * MS;
     private static final int APART = -1;
 
@@ -179,10 +179,8 @@ final class Dispatcher {
         }
     }
 
-    /** A move that has waited for a failover is over in a moment, and the next may begin as soon. */
     private void retryAfterMove(Request request, Lane lane, String why) {
-        long mostNs = Math.max(BRISK_BACKOFF_NS, Math.min(MOST_BACKOFF_NS, (program.now() - request.startNs) / 32));
-        retry(request, lane, Failure.refused(why), mostNs);
+        retry(request, lane, Failure.refused(why), Migration.pauseNs(program.now() - request.startNs, MOST_BACKOFF_NS));
     }
 
     private void retry(Request request, @Nullable Lane lane, Failure ifTooLate) {

@@ -53,8 +53,9 @@ final class Migration extends Request {
         watch(source, MS);
     }
 
-    private long longestPollNs() {
-        return Math.max(BRISK_POLL_NS, Math.min(MOST_POLL_NS, (program.now() - startNs) / 32));
+    /** The longest pause between looks at a move. One that has waited for a failover is over in a moment. */
+    static long pauseNs(long waitedNs, long mostNs) {
+        return Math.max(BRISK_POLL_NS, Math.min(mostNs, waitedNs / 32));
     }
 
     private void watch(long source, long delayNs) {
@@ -62,7 +63,7 @@ final class Migration extends Request {
             @Override
             void found(Presence presence, long next) {
                 switch (presence) {
-                    case MOVING -> watch(source, Math.min(2 * delayNs, longestPollNs()));
+                    case MOVING -> watch(source, Math.min(2 * delayNs, pauseNs(program.now() - startNs, MOST_POLL_NS)));
                     case HERE ->
                         caller.failed(new Failure(Failure.Kind.HEAP_FULL, "shard " + destination + " had no room"));
                     case FORWARDED, GONE -> {
