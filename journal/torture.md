@@ -109,6 +109,12 @@ that another is elected. Whether torture would catch a missing confirmation alon
   shards on their own side. So the old rule stands unchanged, and `--faults` tells it of outside faults; and a second rule was
   added, that the program's process must itself have lost the coordinator. The old record has neither, and stays a failure.
   A review found two ways past the second rule, both now closed: an expired call with no record of contacts, and a program that was dropped wrongly and told late.
+- **The joint check could not see that a caller was frozen,** which promise 6 excludes, and so called 453 calls late. Three ways were weighed. The log of faults
+  is somebody's word, and its times are loose. The machine's control says that some other process was held up. So each program now has a pulse, and a gap in it, less the
+  processor time that the kernel charged to the whole process in that gap, is taken from that program's own waits: a pause of the client's own making excuses nothing.
+  Programs on different machines had the same names, so that one could have excused another; in a shared record they no longer do.
+  With two runs on one machine and one of them stopped for 10 s, the joint check passed, and failed with 3 late calls once the pulse's lines were removed.
+  A machine's own check is unchanged. The old record has no pulse, and stays a failure.
 
 ## Results, 4 January 2027
 
@@ -144,7 +150,7 @@ On separate machines, with 8 nodes and 3 machines of programs ([the faults](../d
 
 The second run also froze two machines of programs, for 10 s each. All 453 are late calls (promise 6) of those two machines that span their own freeze, which
 the promise excludes. Each machine's own check knew that from its control. The shared record has no control, and a fault from outside
-excuses no late call. That is a gap in the joint check, and it is still open: the run was neither repeated nor checked under another rule.
+excuses no late call. That was [a gap in the joint check](#mistakes-in-torture-itself).
 
 ## Not covered
 

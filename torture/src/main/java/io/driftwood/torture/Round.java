@@ -129,6 +129,7 @@ final class Round {
         Assignment assignment = new Assignment(
                 rig.access(),
                 act == Act.PROGRAM_OUTAGE ? Stagehand.LONG_LEASE_MS : LeaseCheck.LEASE_MS,
+                rig.name(),
                 root,
                 directory.toString(),
                 rig.sharedRoot(),

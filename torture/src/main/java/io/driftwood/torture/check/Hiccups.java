@@ -11,12 +11,28 @@ final class Hiccups {
     private final List<Call> syncs;
     private final List<Call> stalls;
     private final List<Call> crowds;
+    private final List<Call> stops;
 
     Hiccups(History history) {
         sleeps = history.of(Loads.CONTROL, "sleep");
         syncs = history.of(Loads.CONTROL, "sync");
         stalls = history.of(Loads.CONTROL, "late");
         crowds = history.of(Loads.CONTROL, "crowded");
+        stops = history.of(Loads.CONTROL, "stopped");
+    }
+
+    /**
+     * For how much of a call's wait no thread of its own process can have run. Processor time that was used at any point
+     * of a stop is taken to have been used during the call.
+     */
+    long callerStoppedUs(Call call) {
+        long total = 0;
+        for (Call stop : stops) {
+            if (!stop.who().equals(call.who())) continue;
+            long overlapUs = Math.min(stop.end(), call.start() + call.waited()) - Math.max(stop.start(), call.start());
+            total += Math.max(0, overlapUs - stop.result());
+        }
+        return total;
     }
 
     /** Whether cores were short, or JVMs compiling, at some time in the interval. */

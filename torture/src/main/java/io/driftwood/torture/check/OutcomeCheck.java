@@ -60,7 +60,8 @@ public final class OutcomeCheck {
             boolean stopped = fault.op().contains("pause") && fault.key().equals(call.who());
             if (stopped && call.waitedDuring(fault.start(), fault.latest())) return;
         }
-        if (overUs > hiccups.cpuUs(call.start(), call.start() + call.waited()))
+        // The larger and not the sum, since both may have seen the same freeze.
+        if (overUs > Math.max(hiccups.cpuUs(call.start(), call.start() + call.waited()), hiccups.callerStoppedUs(call)))
             add(Promise.REFUSAL, "a call waited " + call.waited() / 1000 + " ms, past its deadline", call);
     }
 

@@ -3,6 +3,7 @@ package io.driftwood.torture.load;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.driftwood.client.Scope;
 import io.driftwood.torture.machine.ProgramProcess;
+import io.driftwood.torture.machine.Pulse;
 import io.driftwood.torture.record.Clock;
 import io.driftwood.torture.record.Recorder;
 import java.io.BufferedReader;
@@ -44,7 +45,8 @@ public final class Program {
     private void run() {
         try (Watcher status = assignment.access().watch();
                 Recorder recorder = new Recorder(Path.of(assignment.recordDirectory()), name, clock);
-                Recorder shared = new Recorder(Path.of(assignment.sharedDirectory()), name, clock)) {
+                Recorder shared = new Recorder(Path.of(assignment.sharedDirectory()), sharedName(), clock);
+                Pulse _ = assignment.sharedRoot().isEmpty() ? null : new Pulse(shared)) {
             while (running) {
                 long dialledUs = clock.nowUs();
                 assignment
@@ -53,6 +55,11 @@ public final class Program {
                         .ifPresent(heap -> work(new Session(heap, recorder), status, shared, dialledUs));
             }
         }
+    }
+
+    /** Every machine has a "program1.1", and in a joint check what happened to one must not excuse another. */
+    private String sharedName() {
+        return assignment.sharedRoot().isEmpty() ? name : name + "@" + assignment.run();
     }
 
     private void work(Session connected, Watcher watcher, Recorder shared, long dialledUs) {

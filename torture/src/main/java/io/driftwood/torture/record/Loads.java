@@ -40,7 +40,7 @@ public final class Loads {
     /** A program's {@code life}, and each status that it got: {@code contact} or {@code unlisted}. The key is its id. */
     public static final String LEASE = "lease";
 
-    /** The machine's worst hiccup in each tenth of a second. */
+    /** The machine's worst hiccup in each tenth of a second, and the times when a program's process was {@code stopped}. */
     public static final String CONTROL = "control";
 
     /** Something that was done to a node, a program or the network. The key names the victims. */

@@ -169,6 +169,28 @@ class CheckerTest {
     }
 
     @Test
+    void aFreezeExcusesOnlyItsOwnProgramAndOnlyItsOwnLength() {
+        String freeze = "1000-11000 control stopped done";
+        passes(freeze, "0-12500 register read refused");
+        breaks(REFUSAL, freeze, "0-12501 register read refused");
+        breaks(REFUSAL, freeze, "0-11000 register read refused who=other");
+        breaks(REFUSAL, "1000-11000 fault pause done key=", "0-11000 register read refused");
+        // Only the part that falls within the wait counts.
+        passes(freeze, "10000-13500 register read refused");
+        breaks(REFUSAL, freeze, "10000-13501 register read refused");
+        breaks(REFUSAL, freeze, "11000-13501 register read refused");
+        passes(freeze, "11500-12500 control stopped done", "0-13500 register read refused");
+        breaks(REFUSAL, freeze, "1000-11000 control sleep done result=10000000", "0-12501 register read refused");
+    }
+
+    @Test
+    void aProgramThatKeptItselfBusyWasNotFrozen() {
+        breaks(REFUSAL, "1000-11000 control stopped done result=10000000", "0-11000 register read refused");
+        passes("1000-11000 control stopped done result=1500000", "0-11000 register read refused");
+        breaks(REFUSAL, "1000-11000 control stopped done result=1501000", "0-11000 register read refused");
+    }
+
+    @Test
     void anAnswerFromAShardThatIsDown() {
         String down = "0-9000 watch unreachable done shard=3";
         breaks(REFUSAL, down, "5-6 register read done shard=3");

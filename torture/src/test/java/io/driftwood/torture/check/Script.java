@@ -34,7 +34,7 @@ final class Script {
         long start = EPOCH_US + Long.parseLong(words[0]) * 1000;
         long end = EPOCH_US + Long.parseLong(words[1]) * 1000;
         return new Call(
-                "p",
+                named.getOrDefault("who", "p"),
                 id,
                 words[2],
                 words[3].replace('_', '-'),
