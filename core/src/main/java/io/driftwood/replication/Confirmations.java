@@ -1,6 +1,6 @@
 package io.driftwood.replication;
 
-import io.driftwood.wire.Floor;
+import io.driftwood.wire.RoundTrip;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -12,9 +12,6 @@ import java.util.List;
 final class Confirmations {
     private static final int PROBES_IN_FLIGHT = 4;
 
-    /** On a network with a round trip as short as this, packets are cheap enough not to be spaced out. */
-    private static final long NEAR_NS = 400_000;
-
     private final Member member;
     private final Context context;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -24,8 +21,7 @@ final class Confirmations {
     private long probedNs;
     private long timedSequence;
     private long timedNs;
-    private long roundTripNs;
-    private final Floor floor = new Floor();
+    private final RoundTrip roundTrip = RoundTrip.toMember();
 
     Confirmations(Member member) {
         this.member = member;
@@ -48,11 +44,11 @@ final class Confirmations {
      * this is to one for each round trip. An answer ends the wait, so it needs no timer (journal/scale.md).
      */
     long spacingNs() {
-        return isNear() ? 0 : Math.max(0, roundTripNs - NEAR_NS);
+        return roundTrip.excessNs();
     }
 
     boolean isNear() {
-        return !floor.isOver(NEAR_NS);
+        return !roundTrip.isFar();
     }
 
     /** Probes the eager voters, in the same packets as their appends; and all the voters if those are slow. */
@@ -88,9 +84,7 @@ final class Confirmations {
         feed.probesInFlight = feed.confirmed == feed.probed ? 0 : Math.max(0, feed.probesInFlight - 1);
         if (timedSequence == 0 || sequence < timedSequence) return;
         timedSequence = 0;
-        floor.add(context.nowNs() - timedNs);
-        // One long sample, as after a pause, says little about the next.
-        roundTripNs += (Math.min(context.nowNs() - timedNs, 4 * roundTripNs + NEAR_NS) - roundTripNs) / 8;
+        roundTrip.add(context.nowNs() - timedNs, 4 * roundTrip.usualNs() + roundTrip.nearNs());
     }
 
     /** Runs the tasks that this leader and enough others have confirmed. */

@@ -3,7 +3,7 @@ package io.driftwood.client.program;
 import static io.driftwood.client.program.Program.MS;
 
 import io.driftwood.platform.Link;
-import io.driftwood.wire.Floor;
+import io.driftwood.wire.RoundTrip;
 import io.driftwood.wire.Routes;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,6 @@ final class Contact {
     private static final long LEAST_PATIENCE_NS = 50 * MS;
     private static final long MOST_PATIENCE_NS = 300 * MS;
     private static final long SEARCH_NS = 20 * MS;
-    private static final long CONGESTED_NS = 10 * MS;
     private static final long MOST_CONGESTED_PATIENCE_NS = 2000 * MS;
     private static final int CONGESTED_ROUND_TRIPS = 10;
 
@@ -34,8 +33,7 @@ final class Contact {
     private boolean expecting;
     private long quietSinceNs;
     private long nextSearchNs;
-    private long roundTripNs;
-    private final Floor floor = new Floor();
+    private final RoundTrip roundTrip = RoundTrip.toShard();
 
     Contact(Program program, Lane lane) {
         this.program = program;
@@ -59,8 +57,8 @@ final class Contact {
     /** How long an answer may take before it is missed. */
     long patienceNs() {
         // The slowest machine is then several times slower than usual, and every program would repeat itself to it.
-        if (isCongested()) return Math.min(MOST_CONGESTED_PATIENCE_NS, CONGESTED_ROUND_TRIPS * roundTripNs);
-        return Math.max(LEAST_PATIENCE_NS, Math.min(MOST_PATIENCE_NS, 3 * roundTripNs));
+        if (isCongested()) return Math.min(MOST_CONGESTED_PATIENCE_NS, CONGESTED_ROUND_TRIPS * roundTripNs());
+        return Math.max(LEAST_PATIENCE_NS, Math.min(MOST_PATIENCE_NS, 3 * roundTripNs()));
     }
 
     /** Whether something sent for the given time, at the given instant, has waited long enough to go again. */
@@ -70,27 +68,25 @@ final class Contact {
 
     /** How long a short frame waits after an unanswered one of its kind, so that a slow network gets fewer packets. */
     long spacingNs() {
-        if (isCongested()) return roundTripNs;
-        return isFar() ? Math.max(0, roundTripNs - MS) / 2 : 0;
+        return isCongested() ? roundTripNs() : roundTrip.excessNs() / 2;
     }
 
     /** Then the round trip is mostly queues of packets, and one packet at a time for each shard is quicker than several. */
     boolean isCongested() {
-        return roundTripNs > CONGESTED_NS && isFar() && program.lanes.all().size() > FEW_LANES;
+        return roundTrip.isCongested() && program.lanes.all().size() > FEW_LANES;
     }
 
     boolean isFar() {
-        return floor.isOver(MS);
+        return roundTrip.isFar();
     }
 
     long roundTripNs() {
-        return roundTripNs;
+        return roundTrip.usualNs();
     }
 
     void measured(long sampleNs) {
         program.tempo.measured(sampleNs);
-        floor.add(sampleNs);
-        roundTripNs += (Math.min(sampleNs, MOST_PATIENCE_NS) - roundTripNs) / 8;
+        roundTrip.add(sampleNs, MOST_PATIENCE_NS);
     }
 
     @Nullable
@@ -146,7 +142,7 @@ final class Contact {
         // A failover takes a few hundred milliseconds. After that, look less often, and less still for nobody.
         long silentNs = silentNs();
         nextSearchNs = nowNs + Math.max(SEARCH_NS, Math.min(silentNs / 16, hasWork ? 100 * MS : 1000 * MS));
-        nextSearchNs += crowdingNs() + (isCongested() ? roundTripNs : 0);
+        nextSearchNs += crowdingNs() + (isCongested() ? roundTripNs() : 0);
         Link leader = leader();
         if (leader != null) lane.ping(leader);
         for (int node : routes.members(lane.shard)) {
