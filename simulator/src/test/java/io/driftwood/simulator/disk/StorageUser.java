@@ -7,6 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
+import io.driftwood.platform.Loop;
+import io.driftwood.simulator.world.Violation;
+import io.driftwood.simulator.world.World;
 import io.driftwood.storage.CheckpointReader;
 import io.driftwood.storage.CheckpointWriter;
 import io.driftwood.storage.EntryCallback;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 
 /**
  * Uses a {@link Storage} at random and remembers every state that it has been in. All that is written carries a serial
@@ -37,11 +41,35 @@ final class StorageUser {
 
     private record Moment(long position, Map<Integer, Kept> groups) {}
 
+    /** The loop of one life of the process. A crash drops it, and its timers with it. */
+    private final class Boot implements Loop {
+        final World world = new World(null);
+        private final RandomGenerator dice = new SplittableRandom(random.nextLong());
+
+        @Override
+        public long nanoTime() {
+            return world.nowNs();
+        }
+
+        @Override
+        public void schedule(long delayNs, Runnable task) {
+            world.after(delayNs, () -> {
+                task.run();
+                storage.flush();
+            });
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return dice;
+        }
+    }
+
     final SimulatedDisk disk;
     private final SplittableRandom random;
     private final TreeMap<Integer, Kept> groups = new TreeMap<>();
     private final List<Moment> history = new ArrayList<>();
-    private SteppedLoop loop;
+    private Boot loop;
     private Storage storage;
     private long serial;
     private long durableRecord;
@@ -50,7 +78,7 @@ final class StorageUser {
     StorageUser(long seed) {
         random = new SplittableRandom(seed);
         disk = new SimulatedDisk(random.split());
-        loop = new SteppedLoop(random.nextLong());
+        loop = new Boot();
         storage = Storage.open(disk.mount(loop), loop, TINY);
         remember();
     }
@@ -60,7 +88,10 @@ final class StorageUser {
     }
 
     void pass(long ns) {
-        loop.run(ns, storage::flush);
+        storage.flush();
+        loop.world.runFor(ns);
+        Violation thrown = loop.world.violation();
+        if (thrown != null) fail(thrown.detail(), thrown.cause());
     }
 
     void step() {
@@ -158,7 +189,7 @@ final class StorageUser {
     /** Crashes, recovers, and requires the groups to be as they were at one moment since the last durable one. */
     void crashAndCheck() {
         long durable = storage.durable();
-        loop = new SteppedLoop(random.nextLong());
+        loop = new Boot();
         storage = Storage.open(disk.mount(loop), loop, TINY);
         assertEquals(Map.of(), storage.lost());
         groups.clear();
