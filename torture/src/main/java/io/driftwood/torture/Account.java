@@ -35,6 +35,10 @@ record Account(PrintStream out, Path file) {
             if (call.load().equals(Loads.FAULT)) say(when + call.op() + " " + call.key() + "  " + call.note());
             if (call.is(Loads.WATCH, "recovery")) say(when + "the cluster became whole");
             if (call.is(Loads.WATCH, "recover")) say(when + "OPERATOR: recover " + call.key() + ": " + call.note());
+            if (call.is(Loads.WATCH, "half-cut"))
+                say(when
+                        + "meanwhile %d cycles were completed, at most %d ms apart"
+                                .formatted(call.value(), call.result() / 1000));
             if (call.is(Loads.WATCH, "outage"))
                 say(when
                         + "without %s: %d live, %d allocated, at most %d stored, %s"

@@ -12,6 +12,9 @@ enum Act {
     PROGRAM_OUTAGE,
     /** A rolling restart and a drain. */
     MAINTENANCE,
+    /** A program that reaches the coordinator, and not some shard. */
+    PROGRAM_HALF_CUT,
+    DIRECTORY_OUTAGE,
     /** Somebody else is breaking the cluster, at times that we don't know. */
     OUTSIDE_FAULTS;
 
@@ -20,7 +23,7 @@ enum Act {
         return switch (this) {
             case ONE_NODE_PAUSED, ALONE -> 1;
             case OVERLAPPING -> 3;
-            case SHARD_OUTAGE, PROGRAM_OUTAGE, MAINTENANCE, OUTSIDE_FAULTS -> 0;
+            case SHARD_OUTAGE, PROGRAM_OUTAGE, MAINTENANCE, PROGRAM_HALF_CUT, DIRECTORY_OUTAGE, OUTSIDE_FAULTS -> 0;
         };
     }
 

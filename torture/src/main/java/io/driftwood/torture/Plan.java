@@ -48,7 +48,13 @@ public record Plan(
     private static List<String> words() {
         return Stream.concat(
                         Stream.of(Fault.values()).map(Fault::word),
-                        Stream.of(Act.ONE_NODE_PAUSED, Act.SHARD_OUTAGE, Act.PROGRAM_OUTAGE, Act.MAINTENANCE)
+                        Stream.of(
+                                        Act.ONE_NODE_PAUSED,
+                                        Act.SHARD_OUTAGE,
+                                        Act.PROGRAM_OUTAGE,
+                                        Act.MAINTENANCE,
+                                        Act.PROGRAM_HALF_CUT,
+                                        Act.DIRECTORY_OUTAGE)
                                 .map(Act::word))
                 .toList();
     }
@@ -75,7 +81,9 @@ public record Plan(
                 Act.OVERLAPPING,
                 Act.ONE_NODE_PAUSED,
                 Act.OVERLAPPING,
-                Act.MAINTENANCE));
+                Act.MAINTENANCE,
+                Act.PROGRAM_HALF_CUT,
+                Act.DIRECTORY_OUTAGE));
         acts.removeIf(act -> act.lanes() > 0 && act != Act.ONE_NODE_PAUSED ? faults().isEmpty() : !wants(act.word()));
         if (!only.isEmpty()) acts.sort(null);
         return only.isEmpty() ? acts : acts.stream().distinct().toList();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.driftwood.torture.check.LeaseCheck;
 import io.driftwood.torture.check.Promise;
+import io.driftwood.torture.fault.HalfCut;
 import io.driftwood.torture.fault.Maintenance;
 import io.driftwood.torture.fault.Recovery;
 import io.driftwood.torture.fault.Scenes;
@@ -122,6 +123,10 @@ final class Round {
         if (act == Act.PROGRAM_OUTAGE) scenes.programOutage(rig.workers().getFirst(), live);
         if (act == Act.SHARD_OUTAGE && !scenes.shardOutage(live))
             skipped(act.word(), "every shard would take the directory's majority with it; use more nodes");
+        if (act == Act.PROGRAM_HALF_CUT)
+            new HalfCut(rig.lab(), watcher, recorder, rig.random())
+                    .perform(rig.workers().getFirst());
+        if (act == Act.DIRECTORY_OUTAGE) scenes.directoryOutage();
         if (act.lanes() > 0) rig.nemesis().run(recorder, act.lanes(), faultsMs);
     }
 

@@ -36,6 +36,7 @@ public final class Summary {
     private long counts;
     private long outages;
     private long longestRecoveryUs;
+    private long halfCutGapUs;
     private double storedOverLive;
 
     Summary(long clockErrorUs) {
@@ -85,6 +86,7 @@ public final class Summary {
             case "skipped" -> skip(seen.key(), seen.note());
             case "recover" -> operatorCommands.add("recover " + seen.key() + ": " + seen.note());
             case "recovery" -> longestRecoveryUs = Math.max(longestRecoveryUs, seen.waited());
+            case "half-cut" -> halfCutGapUs = Math.max(halfCutGapUs, seen.result());
             case "outage" -> {
                 outages++;
                 storedOverLive = Math.max(storedOverLive, GarbageCheck.storedOverLive(seen));
@@ -117,6 +119,7 @@ public final class Summary {
         all.putAll(checker.timing().report());
         all.put("outages", outages);
         all.put("outage_stored_over_live_max", outages == 0 ? null : Math.round(storedOverLive * 100) / 100.0);
+        all.put("half_cut_cycle_gap_max_ms", halfCutGapUs == 0 ? null : halfCutGapUs / 1000);
         all.put("member_counts_checked", counts);
         all.put("longest_recovery_s", Math.round(longestRecoveryUs / 1e5) / 10.0);
         all.putAll(figures);

@@ -11,6 +11,9 @@ public final class GarbageCheck {
     public static final int CYCLES = 3;
     public static final double MAX_STORED_OVER_LIVE = 2.5;
 
+    /** A cycle that is asked for takes under a second, and one that waits for a cut to heal takes 25. */
+    private static final long MAX_GAP_US = 10_000_000;
+
     private GarbageCheck() {}
 
     public static List<Violation> check(History history) {
@@ -33,6 +36,12 @@ public final class GarbageCheck {
                         Promise.OUTAGE,
                         "stored objects reached %.2f times the live ones".formatted(storedOverLive(outage)),
                         outage));
+        }
+        for (Call cut : history.of(Loads.WATCH, "half-cut")) {
+            String what =
+                    "no cycle was completed for %d ms while a program that reached the coordinator was cut off from shard %d"
+                            .formatted(cut.result() / 1000, cut.shard());
+            if (cut.result() > MAX_GAP_US) violations.add(new Violation(Promise.PROMPT, what, cut));
         }
         return violations;
     }

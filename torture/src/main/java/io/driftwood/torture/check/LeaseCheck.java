@@ -6,11 +6,14 @@ import io.driftwood.torture.record.History;
 import io.driftwood.torture.record.Loads;
 import io.driftwood.torture.record.Outcome;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * An expiry needs two independent excuses. Faults must have lasted nearly a lease, which only whoever made them can
  * say. And they must have struck this program: its own process must have been out of touch with the coordinator.
+ * Only a program that torture itself has evicted, by its id, needs neither.
  */
 public final class LeaseCheck {
     /** What torture's programs ask for: longer than a 10 s pause, and short enough for some of them to expire. */
@@ -33,19 +36,27 @@ public final class LeaseCheck {
         List<Call> expiries = history.of(Loads.LEASE, "life").stream()
                 .filter(life -> life.outcome() == Outcome.EXPIRED)
                 .toList();
+        List<Call> evictions = history.of(Loads.WATCH, "evict");
+        List<Call> evicted = expiries.stream()
+                .filter(life -> evictions.stream()
+                        .anyMatch(evict -> evict.key().equals(life.key()) && evict.start() < life.end()))
+                .toList();
         Hiccups hiccups = new Hiccups(history);
         for (Call call : history.calls()) {
             if (call.outcome() != Outcome.EXPIRED) continue;
+            Optional<Call> ending =
+                    expiries.stream().filter(life -> endedIn(call, life)).max(Comparator.comparingLong(Call::end));
+            if (ending.filter(evicted::contains).isPresent()) continue;
             if (disturbedUs(faults, hiccups, call.end()) < LEASE_US - TENURE_US - LAPSE_US)
                 violations.add(new Violation(
                         Promise.LEASES, "a program expired though no known fault had lasted for its lease", call));
-            else if (expiries.stream().noneMatch(life -> endedIn(call, life)))
+            else if (ending.isEmpty())
                 violations.add(new Violation(
                         Promise.LEASES, "a program expired, and its record does not show a silence", call));
         }
         for (List<Call> lines : history.byKey(Loads.LEASE)) {
             for (Call life : lines) {
-                if (life.outcome() != Outcome.EXPIRED) continue;
+                if (life.outcome() != Outcome.EXPIRED || evicted.contains(life)) continue;
                 long silenceUs = longestSilenceUs(life, lines);
                 if (silenceUs >= LEASE_US - LAPSE_US) continue;
                 String what = "a program expired though it was never out of the coordinator's reach for over "

@@ -15,6 +15,9 @@ public final class OutcomeCheck {
     /** For the program's own threads to be scheduled. */
     private static final long SLACK_US = 500_000;
 
+    /** For a shard that has lost a member to elect a leader, and for programs to find it. */
+    private static final long FAILOVER_US = 2_000_000;
+
     private final List<Call> faults;
     private final Hiccups hiccups;
     private final List<Violation> violations = new ArrayList<>();
@@ -27,12 +30,14 @@ public final class OutcomeCheck {
     public static List<Violation> check(History history) {
         OutcomeCheck check = new OutcomeCheck(history);
         List<Call> blackouts = history.of(Loads.WATCH, "unreachable");
+        List<Call> spared = history.of(Loads.WATCH, "spared");
         List<Call> maintenances = history.of(Loads.WATCH, "maintenance");
         for (Call call : history.calls()) {
             if (!Loads.callsCluster(call.load())) continue;
             check.outcome(call);
             check.deadline(call);
             for (Call blackout : blackouts) check.unreachable(call, blackout);
+            for (Call shard : spared) check.goesOn(call, shard);
             for (Call maintenance : maintenances) check.undisturbed(call, maintenance);
         }
         return check.violations;
@@ -71,12 +76,21 @@ public final class OutcomeCheck {
             add(Promise.REFUSAL, "a shard with no majority running answered", blackout, call);
     }
 
-    /** A lost race and a spent ticket are refusals that need no fault. */
+    private void goesOn(Call call, Call spared) {
+        boolean inside = call.start() > spared.start() + FAILOVER_US && call.start() < spared.end();
+        if (inside && call.shard() == spared.shard() && failed(call))
+            add(Promise.REFUSAL, "a call failed at a shard that had a majority within reach", spared, call);
+    }
+
     private void undisturbed(Call call, Call maintenance) {
-        if (!call.waitedDuring(maintenance.start(), maintenance.end())) return;
-        boolean refused = call.outcome() == Outcome.REFUSED && call.note().startsWith("RefusedException");
-        if (refused || call.outcome() == Outcome.UNKNOWN || call.waited() < call.end() - call.start())
+        if (call.waitedDuring(maintenance.start(), maintenance.end()) && failed(call))
             add(Promise.MAINTENANCE, "a call failed while nodes were being restarted in turn, or drained", call);
+    }
+
+    /** A lost race and a spent ticket are refusals that need no fault. */
+    private static boolean failed(Call call) {
+        boolean refused = call.outcome() == Outcome.REFUSED && call.note().startsWith("RefusedException");
+        return refused || call.outcome() == Outcome.UNKNOWN || call.waited() < call.end() - call.start();
     }
 
     private void add(Promise promise, String what, Call... witnesses) {

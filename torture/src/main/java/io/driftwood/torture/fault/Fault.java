@@ -18,10 +18,12 @@ public enum Fault {
     EMPTY_DISK(Target.DISK),
     OLD_DISK(Target.DISK),
     OLD_DISK_BEHIND_CUT(Target.DISK),
+    DAMAGED_DISK(Target.DISK),
     GONE_FOR_GOOD(Target.DISK),
     GONE_AND_RESTART(Target.DISK_AND_ALL_NODES),
     KILL_SHARD(Target.ALL_NODES),
     KILL_ALL(Target.ALL_NODES),
+    STOP_ALL(Target.ALL_NODES),
     POWER_CUT_ALL(Target.ALL_NODES),
     CUT(Target.NETWORK),
     CUT_FROM_NODES(Target.NETWORK),
@@ -33,6 +35,7 @@ public enum Fault {
     PAUSE_PROGRAM(Target.PROGRAM),
     PAUSE_PROGRAM_PAST_LEASE(Target.PROGRAM),
     KILL_PROGRAM(Target.PROGRAM),
+    EVICT_PROGRAM(Target.PROGRAM),
     CUT_PROGRAM(Target.PROGRAM);
 
     /** What a fault must have to itself while it lasts. */
@@ -66,10 +69,12 @@ public enum Fault {
             case EMPTY_DISK -> NodeFaults.emptyDisk(strike);
             case OLD_DISK -> NodeFaults.oldDisk(strike);
             case OLD_DISK_BEHIND_CUT -> NodeFaults.oldDiskBehindCut(strike);
+            case DAMAGED_DISK -> NodeFaults.damagedDisk(strike);
             case GONE_FOR_GOOD -> NodeFaults.goneForGood(strike);
             case GONE_AND_RESTART -> NodeFaults.goneAndRestart(strike);
             case KILL_SHARD -> NodeFaults.killShard(strike);
             case KILL_ALL -> NodeFaults.killAll(strike);
+            case STOP_ALL -> NodeFaults.stopAll(strike);
             case POWER_CUT_ALL -> NodeFaults.powerCutAll(strike);
             case CUT -> NetworkFaults.cut(strike);
             case CUT_FROM_NODES -> NetworkFaults.cutFromNodes(strike);
@@ -81,6 +86,7 @@ public enum Fault {
             case PAUSE_PROGRAM -> ProgramFaults.pause(strike);
             case PAUSE_PROGRAM_PAST_LEASE -> ProgramFaults.pausePastLease(strike);
             case KILL_PROGRAM -> ProgramFaults.kill(strike);
+            case EVICT_PROGRAM -> ProgramFaults.evict(strike);
             case CUT_PROGRAM -> ProgramFaults.cut(strike);
         }
     }

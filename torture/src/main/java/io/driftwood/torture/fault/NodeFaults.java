@@ -91,6 +91,12 @@ final class NodeFaults {
         strike.node().start();
     }
 
+    static void damagedDisk(Strike strike) {
+        strike.node().kill();
+        strike.details().addAll(strike.node().disk().damage(strike.random()));
+        strike.node().start();
+    }
+
     static void oldDisk(Strike strike) {
         copyDisk(strike);
         strike.lastFor(4_000, 7_000);
@@ -165,18 +171,25 @@ final class NodeFaults {
     }
 
     static void killAll(Strike strike) {
-        stopAll(strike);
+        killAtOnce(strike);
+        startAll(strike);
+    }
+
+    /** SIGTERM for all at once, so each tries to hand over to others that are going too. */
+    static void stopAll(Strike strike) {
+        strike.lab().nodes().forEach(NodeProcess::askToStop);
+        strike.lab().nodes().forEach(NodeProcess::stop);
         startAll(strike);
     }
 
     static void powerCutAll(Strike strike) {
-        stopAll(strike);
+        killAtOnce(strike);
         strike.lab().nodes().forEach(node -> node.disk().losePower());
         startAll(strike);
     }
 
     /** Signals are quicker than deaths, so pausing first makes it one instant for all. */
-    private static void stopAll(Strike strike) {
+    private static void killAtOnce(Strike strike) {
         strike.lab().nodes().forEach(NodeProcess::pause);
         strike.lab().nodes().forEach(NodeProcess::kill);
     }

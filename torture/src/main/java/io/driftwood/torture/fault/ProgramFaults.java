@@ -2,6 +2,7 @@ package io.driftwood.torture.fault;
 
 import io.driftwood.torture.check.LeaseCheck;
 import io.driftwood.torture.record.Clock;
+import io.driftwood.wire.Verb;
 import java.util.List;
 
 /** Faults of a program, which is in the middle of every kind of call when it is struck. */
@@ -27,6 +28,14 @@ final class ProgramFaults {
 
     static void kill(Strike strike) {
         strike.program().replace();
+    }
+
+    /** Unlike one whose lease runs out, it is connected and writing at the instant when it loses all that it holds. */
+    static void evict(Strike strike) {
+        strike.watcher().last().programs().stream()
+                .filter(listed -> listed.name().equals(strike.program().name()))
+                .forEach(listed -> Recovery.command(
+                        strike.watcher(), strike.recorder(), Verb.EVICT, Integer.toString(listed.id())));
     }
 
     static void cut(Strike strike) {

@@ -90,7 +90,7 @@ public final class Recovery {
         return shard.members().stream().anyMatch(member -> member.state() == ClusterStatus.MemberState.SILENT);
     }
 
-    private static void command(Watcher watcher, Recorder recorder, Verb verb, String arguments) {
+    static void command(Watcher watcher, Recorder recorder, Verb verb, String arguments) {
         Recorder.Entry entry = recorder.begin(Loads.WATCH, verb.word(), arguments);
         try {
             entry.note(new String(watcher.operator().ask(verb, arguments), StandardCharsets.UTF_8))

@@ -27,6 +27,8 @@ public record Scenes(Lab lab, Watcher watcher, Recorder recorder, SplittableRand
     private static final int SETTLE_MS = 100;
     private static final int OUTAGE_CYCLES = 20;
 
+    private static final int DIRECTORY_OUTAGE_MS = 9_000;
+
     private static final int LEAST_OUTAGE_MS = 30_000;
     private static final int MOST_OUTAGE_MS = 150_000;
 
@@ -92,6 +94,31 @@ public record Scenes(Lab lab, Watcher watcher, Recorder recorder, SplittableRand
     }
 
     private void cutOff(List<NodeProcess> down, int shard, long live, long lengthMs) {
+        isolate("shard-outage", down, () -> {
+            Recorder.Entry blackout =
+                    recorder.begin(Loads.WATCH, "unreachable", "").shard(shard);
+            watchStored("shard " + shard, live, lengthMs);
+            blackout.done(0);
+        });
+    }
+
+    /** Just enough of the directory's members are cut off that it has no majority, for less than a lease. */
+    public void directoryOutage() {
+        ClusterStatus status = watcher.last();
+        List<NodeProcess> members = new ArrayList<>(Strike.members(lab, status, status.directory()));
+        Collections.shuffle(members, random);
+        // They are cut off from each other too, or they would be a majority on their own side.
+        List<NodeProcess> down = members.subList(0, (members.size() + 1) / 2);
+        List<String> names = down.stream().map(NodeProcess::name).toList();
+        List<Rule> apart = NetworkFaults.between(names, names, new Trouble.Cut(true));
+        lab.switchboard().impose(apart);
+        isolate("directory-outage", down, () -> Clock.sleepMs(DIRECTORY_OUTAGE_MS));
+        lab.switchboard().lift(apart);
+    }
+
+    /** Cuts some nodes off from everybody else meanwhile, and writes down which shards keep a majority outside. */
+    private void isolate(String what, List<NodeProcess> down, Runnable meanwhile) {
+        ClusterStatus status = watcher.last();
         List<String> names = down.stream().map(NodeProcess::name).toList();
         List<String> everyone = Stream.concat(
                         Stream.of("torture"),
@@ -101,13 +128,20 @@ public record Scenes(Lab lab, Watcher watcher, Recorder recorder, SplittableRand
                 .filter(name -> !names.contains(name))
                 .toList();
         List<Rule> rules = NetworkFaults.between(names, everyone, new Trouble.Cut(random.nextBoolean()));
-        Recorder.Entry fault = recorder.begin(Loads.FAULT, "shard-outage", String.join(" ", names));
+        Recorder.Entry fault = recorder.begin(Loads.FAULT, what, String.join(" ", names));
         lab.switchboard().impose(rules);
-        Recorder.Entry blackout = recorder.begin(Loads.WATCH, "unreachable", "").shard(shard);
-        watchStored("shard " + shard, live, lengthMs);
-        blackout.done(0);
+        List<Recorder.Entry> spared = status.shards().stream()
+                .filter(shard -> keepsMajority(Strike.members(lab, status, shard), down))
+                .map(shard -> recorder.begin(Loads.WATCH, "spared", what).shard(shard.id()))
+                .toList();
+        meanwhile.run();
+        spared.forEach(entry -> entry.done(0));
         lab.switchboard().lift(rules);
         fault.done(0);
+    }
+
+    private static boolean keepsMajority(List<NodeProcess> members, List<NodeProcess> down) {
+        return 2 * members.stream().filter(down::contains).count() < members.size();
     }
 
     /** The program's lease must outlast this, or its expiry would end the outage. */

@@ -2,6 +2,8 @@ package io.driftwood.torture.machine;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
 
 /**
  * One node's disk. With the right to mount, it is a file system of its own on a loop device, which can be stalled,
@@ -35,7 +37,7 @@ public final class Disk implements AutoCloseable {
         return mountPoint.resolve("data");
     }
 
-    /** This and the next three are for a node that is not running. */
+    /** This and the next four are for a node that is not running. */
     public void erase() {
         Os.delete(data());
     }
@@ -50,6 +52,13 @@ public final class Disk implements AutoCloseable {
         Os.run("cp", "-a", oldCopy, data());
         Os.run("sync", "-f", data());
         Os.delete(oldCopy);
+    }
+
+    /** Says what it did. */
+    public List<String> damage(SplittableRandom random) {
+        List<String> done = Damage.inflict(Os.makeDirectory(data()), random);
+        Os.run("sync", "-f", data());
+        return done;
     }
 
     public void losePower() {

@@ -100,6 +100,11 @@ public final class NodeProcess implements AutoCloseable {
         }
     }
 
+    /** SIGTERM. It must be followed by {@link #stop}. */
+    public void askToStop() {
+        if (process != null) process.destroy();
+    }
+
     /** Asks it to stop, and kills it if it has not within ten seconds. */
     public void stop() {
         Process victim = process;

@@ -154,6 +154,17 @@ class CheckerTest {
         breaks(LEASES, "0-40000 lease life expired", contacts(0, 26_000, 1));
     }
 
+    @Test
+    void anEvictionExcusesOnlyTheProgramThatItNamed() {
+        String expired = "0-5000 lease life expired key=7\n4990-5001 step walk expired";
+        String evict = "4900-4950 watch evict done key=7";
+        passes(evict, expired);
+        assertEquals(List.of(LEASES, LEASES, LEASES), Script.broken("4900-4950 watch evict done key=8\n" + expired));
+        assertEquals(List.of(LEASES, LEASES, LEASES), Script.broken("5100-5150 watch evict done key=7\n" + expired));
+        // Nor its successor in the same process, however silent that was.
+        breaks(LEASES, evict, expired, "5100-25000 lease life expired key=9");
+    }
+
     private static String contacts(int fromMs, int toMs, int term) {
         return IntStream.iterate(fromMs, ms -> ms <= toMs, ms -> ms + 200)
                 .mapToObj(ms -> ms + "-" + (ms + 40) + " lease contact done result=" + term)
@@ -195,6 +206,20 @@ class CheckerTest {
         String down = "0-9000 watch unreachable done shard=3";
         breaks(REFUSAL, down, "5-6 register read done shard=3");
         passes(down, "5-6 register read refused shard=3", "5-6 register read done shard=2");
+    }
+
+    @Test
+    void anOutageThatSpreadsToAnotherShard() {
+        String spared = "0-9000 watch spared done shard=3";
+        breaks(REFUSAL, spared, "3000-5000 register read refused shard=3 note=RefusedException");
+        breaks(REFUSAL, spared, "3000-5000 counter add unknown shard=3");
+        passes(spared, "100-2100 counter add unknown shard=3", "3000-5000 counter add unknown shard=2");
+    }
+
+    @Test
+    void aCycleThatWaitsForAProgramToReachAShard() {
+        breaks(PROMPT, "0-25000 watch half_cut done result=10000001");
+        passes("0-25000 watch half_cut done result=10000000");
     }
 
     @Test
