@@ -3,12 +3,12 @@ package io.driftwood.collector;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.heap.Heap;
+import io.driftwood.heap.Pieces;
 import io.driftwood.wire.Horizon;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.ShardStats;
-import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,7 +160,7 @@ public final class Collector {
 
     private void paid(Reader record) {
         if (record.i64() != state.cycle || !state.phase.isMarking()) return;
-        state.owed.dropUpTo(record.i64());
+        state.owed.dropBefore(record.i64());
         if (leader != null) leader.marker.paid();
     }
 
@@ -229,8 +229,9 @@ public final class Collector {
                 counters.slowSlices);
     }
 
-    public void write(Writer out) {
-        state.write(out.i64(counters.freedBySweeps).i64(counters.freedLocally));
+    public void write(Pieces out) {
+        out.next().i64(counters.freedBySweeps).i64(counters.freedLocally);
+        state.write(out);
     }
 
     public void read(Reader in) {

@@ -2,10 +2,11 @@ package io.driftwood.collector;
 
 import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
+import io.driftwood.heap.Pieces;
 import io.driftwood.wire.Horizon;
+import io.driftwood.wire.LongQueue;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Writer;
 import java.util.BitSet;
 import java.util.List;
 
@@ -27,7 +28,8 @@ final class CycleState {
     /** This shard's objects that must be traced, unless they have been freed since or were born since TRACE. */
     final Bitmap seeds = new Bitmap();
 
-    Owed owed = new Owed();
+    /** The remote references that the barrier has caught. Those before its start have been acknowledged (G9). */
+    final LongQueue owed = new LongQueue();
 
     final Bitmap bornSinceArm = new Bitmap();
     final Bitmap bornSinceTrace = new Bitmap();
@@ -104,7 +106,7 @@ final class CycleState {
         seeds.clearAll();
         bornSinceArm.clearAll();
         bornSinceTrace.clearAll();
-        owed = new Owed();
+        owed.restartAt(0);
     }
 
     /**
@@ -131,11 +133,12 @@ final class CycleState {
                 + 8L * owed.size();
     }
 
-    void write(Writer out) {
-        out.i64(cycle).code(phase).bool(opening).longs(present.toLongArray());
-        owed.write(out);
-        fence.write(out);
-        kept.write(out);
+    void write(Pieces out) {
+        out.next().i64(cycle).code(phase).bool(opening).longs(present.toLongArray());
+        out.next().i64(owed.start()).i32((int) owed.size());
+        for (long at = owed.start(); at < owed.end(); at++) out.next().i64(owed.get(at));
+        fence.write(out.next());
+        kept.write(out.next());
         for (Bitmap bits : List.of(seeds, bornSinceArm, bornSinceTrace, fresh)) bits.write(out);
     }
 
@@ -144,7 +147,8 @@ final class CycleState {
         phase = Phase.read(in);
         opening = in.bool();
         present = BitSet.valueOf(in.longs());
-        owed.read(in);
+        owed.restartAt(in.i64());
+        for (int left = in.count(8); left > 0; left--) owed.add(in.i64());
         fence = Fence.read(in);
         kept = Horizon.read(in);
         for (Bitmap bits : List.of(seeds, bornSinceArm, bornSinceTrace, fresh)) bits.read(in);

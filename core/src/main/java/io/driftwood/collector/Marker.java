@@ -57,7 +57,7 @@ final class Marker {
         tracer.scansGarbage = !state.kept.isNone();
         // Q1: a cycle that opens a horizon frees nothing, so it has nothing to trace.
         tracer.begin(state.opening ? new Bitmap() : state.seeds, state.bornSinceTrace);
-        owedQueued = state.owed.paid();
+        owedQueued = state.owed.start();
         // G5. The last leader may have done work whose marks it never sent, so all of owed is due again.
         countWork();
     }
@@ -69,8 +69,8 @@ final class Marker {
 
     /** G9: what has left {@code owed} was acknowledged, which is all that G5 asks of it. */
     void paid() {
-        owedQueued = Math.max(owedQueued, state.owed.paid());
-        owedDue = Math.max(owedDue, state.owed.paid());
+        owedQueued = Math.max(owedQueued, state.owed.start());
+        owedDue = Math.max(owedDue, state.owed.start());
     }
 
     private boolean isTracing() {

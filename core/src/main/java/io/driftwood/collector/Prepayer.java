@@ -48,9 +48,9 @@ final class Prepayer {
     /** Returns whether it did any work. It needs no TRACE: a shard takes marks from its ARM on, and none before. */
     boolean slice(long nowNs, Alarm alarm) {
         if (!state.phase.isMarking()) return false;
-        if ((outbox == null || state.owed.paid() >= end) && isFilling()) beginInstalment(nowNs);
+        if ((outbox == null || state.owed.start() >= end) && isFilling()) beginInstalment(nowNs);
         Outbox marks = outbox;
-        if (marks == null || state.owed.paid() >= end || proposed == end) return false;
+        if (marks == null || state.owed.start() >= end || proposed == end) return false;
         boolean queues = queued < end && !marks.isFull();
         for (long stop = Math.min(end, queued + SLICE_REFS); queues && queued < stop; queued++) {
             long ref = state.owed.get(queued);
@@ -71,7 +71,7 @@ final class Prepayer {
             outbox = new Outbox(shard, state.cycle, around, counters, nowNs);
             filter.clear();
         }
-        queued = state.owed.paid();
+        queued = state.owed.start();
         proposed = queued;
         end = state.owed.end();
     }

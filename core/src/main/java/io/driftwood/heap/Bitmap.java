@@ -4,98 +4,155 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 
-/** One bit for each slot. Unlike {@link java.util.BitSet} it gives out whole words, which is how sweeps work. */
+/**
+ * One bit for each slot. Unlike {@link java.util.BitSet} it gives out whole words, which is how sweeps work. The words
+ * lie in chunks, because one large array would make the JVM find megabytes of fresh memory in the middle of a turn.
+ */
 public final class Bitmap {
-    private long[] words = {};
+    private static final int CHUNK_BITS = 9;
+    private static final int CHUNK_WORDS = 1 << CHUNK_BITS;
+    private static final int IN_CHUNK = CHUNK_WORDS - 1;
+
+    /** Stands for every chunk that has never had a bit set, and is never written. */
+    private static final long[] ZEROS = new long[CHUNK_WORDS];
+
+    private long[][] chunks = {};
+    private int ownChunks;
 
     public boolean get(int bit) {
-        int index = bit >>> 6;
-        return index < words.length && (words[index] & 1L << bit) != 0;
+        return (word(bit >>> 6) & 1L << bit) != 0;
     }
 
     public void set(int bit) {
-        int index = bit >>> 6;
-        if (index >= words.length) grow(index);
-        words[index] |= 1L << bit;
+        own(bit >>> 6 + CHUNK_BITS)[bit >>> 6 & IN_CHUNK] |= 1L << bit;
     }
 
     public void clear(int bit) {
-        int index = bit >>> 6;
-        if (index < words.length) words[index] &= ~(1L << bit);
+        long[] words = chunk(bit >>> 6 + CHUNK_BITS);
+        if (words != ZEROS) words[bit >>> 6 & IN_CHUNK] &= ~(1L << bit);
     }
 
     public long word(int index) {
-        return index < words.length ? words[index] : 0;
+        return chunk(index >>> CHUNK_BITS)[index & IN_CHUNK];
     }
 
-    private void grow(int index) {
-        words = Arrays.copyOf(words, index + index / 4 + 1);
+    private long[] chunk(int number) {
+        return number < chunks.length ? chunks[number] : ZEROS;
+    }
+
+    private long[] own(int number) {
+        long[] words = chunk(number);
+        return words != ZEROS ? words : addChunk(number);
+    }
+
+    private long[] addChunk(int number) {
+        int had = chunks.length;
+        if (number >= had) {
+            chunks = Arrays.copyOf(chunks, number + number / 4 + 1);
+            Arrays.fill(chunks, had, chunks.length, ZEROS);
+        }
+        ownChunks++;
+        chunks[number] = new long[CHUNK_WORDS];
+        return chunks[number];
     }
 
     public void clearAll() {
-        Arrays.fill(words, 0);
+        for (long[] words : chunks) if (words != ZEROS) System.arraycopy(ZEROS, 0, words, 0, CHUNK_WORDS);
     }
 
     public void copyFrom(Bitmap other) {
-        if (words.length < other.words.length) words = new long[other.words.length];
-        System.arraycopy(other.words, 0, words, 0, other.words.length);
-        Arrays.fill(words, other.words.length, words.length, 0);
+        for (int i = Math.max(chunks.length, other.chunks.length) - 1; i >= 0; i--)
+            if (chunk(i) != other.chunk(i)) System.arraycopy(other.chunk(i), 0, own(i), 0, CHUNK_WORDS);
     }
 
     // Whole-shard work is made of these small loops, which the JIT compiles once. A loop of its own in code that runs
     // once a cycle stays in the interpreter, and takes ten times as long.
 
     public void or(Bitmap other) {
-        if (words.length < other.words.length) words = Arrays.copyOf(words, other.words.length);
-        for (int i = 0; i < other.words.length; i++) words[i] |= other.words[i];
+        for (int i = other.chunks.length - 1; i >= 0; i--) if (other.chunks[i] != ZEROS) or(own(i), other.chunks[i]);
+    }
+
+    private static void or(long[] words, long[] other) {
+        for (int i = 0; i < CHUNK_WORDS; i++) words[i] |= other[i];
     }
 
     public void and(Bitmap other) {
-        int shared = Math.min(words.length, other.words.length);
-        for (int i = 0; i < shared; i++) words[i] &= other.words[i];
-        Arrays.fill(words, shared, words.length, 0);
+        for (int i = 0; i < chunks.length; i++) if (chunks[i] != ZEROS) and(chunks[i], other.chunk(i), 0);
     }
 
     public void andNot(Bitmap other) {
-        int shared = Math.min(words.length, other.words.length);
-        for (int i = 0; i < shared; i++) words[i] &= ~other.words[i];
+        for (int i = 0; i < chunks.length; i++) if (chunks[i] != ZEROS) and(chunks[i], other.chunk(i), -1);
+    }
+
+    private static void and(long[] words, long[] other, long flip) {
+        for (int i = 0; i < CHUNK_WORDS; i++) words[i] &= other[i] ^ flip;
     }
 
     /** Flips every bit of so many words. */
     public void invert(int count) {
-        if (count > words.length) grow(count - 1);
+        for (int at = 0; at < count; at += CHUNK_WORDS)
+            invert(own(at >>> CHUNK_BITS), Math.min(CHUNK_WORDS, count - at));
+    }
+
+    private static void invert(long[] words, int count) {
         for (int i = 0; i < count; i++) words[i] = ~words[i];
     }
 
     /** The first set bit at or after this one, or -1. */
     public int next(int from) {
         long mask = -1L << from;
-        for (int index = from >>> 6; index < words.length; index++, mask = -1) {
-            long word = words[index] & mask;
-            if (word != 0) return index * 64 + Long.numberOfTrailingZeros(word);
+        int first = from >>> 6 & IN_CHUNK;
+        for (int number = from >>> 6 + CHUNK_BITS; number < chunks.length; number++, first = 0, mask = -1) {
+            long[] words = chunks[number];
+            if (words == ZEROS) continue;
+            for (int i = first; i < CHUNK_WORDS; i++, mask = -1) {
+                long word = words[i] & mask;
+                if (word != 0) return (number * CHUNK_WORDS + i) * 64 + Long.numberOfTrailingZeros(word);
+            }
         }
         return -1;
     }
 
     public long sizeBytes() {
-        return 8L * words.length;
+        return 8L * CHUNK_WORDS * ownChunks;
     }
 
     /** Equal sets give equal bytes, however they grew. */
-    public void write(Writer out) {
-        int used = words.length;
-        while (used > 0 && words[used - 1] == 0) used--;
-        int at = out.i32(used).reserve(8 * used);
-        // In bulk, since this runs too seldom to be compiled.
-        ByteBuffer.wrap(out.array(), at, 8 * used)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .asLongBuffer()
-                .put(words, 0, used);
+    public void write(Pieces pieces) {
+        int used = usedWords();
+        pieces.next().i32(used);
+        for (int at = 0; at < used; at += CHUNK_WORDS) {
+            int count = Math.min(CHUNK_WORDS, used - at);
+            Writer out = pieces.next();
+            int offset = out.reserve(8 * count);
+            longs(out.array(), offset, count).put(chunk(at >>> CHUNK_BITS), 0, count);
+        }
+    }
+
+    private int usedWords() {
+        int number = chunks.length;
+        while (number > 0 && Arrays.equals(chunks[number - 1], ZEROS)) number--;
+        int used = number * CHUNK_WORDS;
+        while (used > 0 && word(used - 1) == 0) used--;
+        return used;
     }
 
     public void read(Reader in) {
-        words = in.longs();
+        clearAll();
+        int used = in.count(8);
+        for (int at = 0; at < used; at += CHUNK_WORDS) {
+            int count = Math.min(CHUNK_WORDS, used - at);
+            longs(in.array(), in.skip(8 * count), count).get(own(at >>> CHUNK_BITS), 0, count);
+        }
+    }
+
+    /** For copies in bulk, since those run too seldom to be compiled. */
+    private static LongBuffer longs(byte[] bytes, int offset, int count) {
+        return ByteBuffer.wrap(bytes, offset, 8 * count)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer();
     }
 }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what on this shard points to some objects, for an operator. It scans in slices, and changes nothing. */
@@ -20,7 +19,7 @@ final class Referrers {
     private final ShardState state;
 
     /** What each program marked here in the latest cycle. Nowhere else does a shard learn what programs hold. */
-    private final Map<Integer, LongArrayList> reports = new TreeMap<>();
+    private final Map<Integer, List<long[]>> reports = new TreeMap<>();
 
     private long reportsCycle;
     private int reportedCount;
@@ -43,8 +42,7 @@ final class Referrers {
         }
         if (cycle < reportsCycle || reportedCount > MAX_REPORTED) return;
         reportedCount += refs.length;
-        LongArrayList held = reports.computeIfAbsent(program, _ -> new LongArrayList());
-        for (long ref : refs) held.addLong(ref);
+        reports.computeIfAbsent(program, _ -> new ArrayList<>()).add(refs);
     }
 
     /** Replaces any other search, unless that is the same question again. */
@@ -61,8 +59,8 @@ final class Referrers {
         state.departures.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
         state.arrivals.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
         reports.forEach((program, held) -> {
-            if (!state.collector.isFenced(program))
-                held.forEachOrderedLong(ref -> offer(ref, Referrer.Kind.PROGRAM, program, ""));
+            if (state.collector.isFenced(program)) return;
+            for (long[] refs : held) for (long ref : refs) offer(ref, Referrer.Kind.PROGRAM, program, "");
         });
     }
 

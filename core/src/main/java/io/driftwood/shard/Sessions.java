@@ -1,8 +1,8 @@
 package io.driftwood.shard;
 
 import io.driftwood.collector.Fence;
+import io.driftwood.heap.Pieces;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Writer;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -55,9 +55,9 @@ final class Sessions {
         keptBytes = byProgram.values().stream().mapToLong(Session::bytes).sum();
     }
 
-    void write(Writer out) {
-        out.i32(byProgram.size());
-        byProgram.forEach((program, session) -> session.write(out.i32(program)));
+    void write(Pieces out) {
+        out.next().i32(byProgram.size());
+        byProgram.forEach((program, session) -> session.write(out.next().i32(program)));
     }
 
     void read(Reader in) {

@@ -223,7 +223,7 @@ public final class Shard implements StateMachine {
     /** The same on members that have applied the same entries. */
     public long digest() {
         Writer all = new Writer();
-        state.writeHead(all);
+        for (byte[] piece : state.head()) all.raw(piece, 0, piece.length);
         for (int slot = 0; slot < state.heap.slotCount(); slot++) state.heap.writeSlot(slot, all);
         return state.entries << 32 | Arrays.hashCode(all.toArray()) & 0xFFFFFFFFL;
     }

@@ -4,6 +4,7 @@ import io.driftwood.heap.Snapshot;
 import io.driftwood.replication.StateMachine;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
 
 /**
  * A shard at one instant. The head (sessions, pins, the cycle's state) is small and is copied at once. The objects are
@@ -16,13 +17,13 @@ final class ShardCheckpoint implements StateMachine.Checkpoint {
         SLOTS
     }
 
-    private final Reader head;
+    private final ArrayDeque<byte[]> pieces;
+    private Reader head;
     private final Snapshot slots;
 
     ShardCheckpoint(ShardState state) {
-        Writer bytes = new Writer(1024 + 32 * state.heap.words());
-        state.writeHead(bytes);
-        head = new Reader().wrap(bytes.array(), 0, bytes.length());
+        pieces = new ArrayDeque<>(state.head());
+        head = Reader.of(pieces.remove());
         slots = state.heap.beginSnapshot();
     }
 
@@ -33,7 +34,9 @@ final class ShardCheckpoint implements StateMachine.Checkpoint {
         if (!head.hasMore()) return slots.write(out.code(Chunk.SLOTS), target);
         int length = Math.min(target, head.remaining());
         int at = head.skip(length);
-        out.code(head.hasMore() ? Chunk.PART_OF_HEAD : Chunk.END_OF_HEAD).raw(head.array(), at, length);
+        byte[] piece = head.array();
+        if (!head.hasMore() && !pieces.isEmpty()) head = Reader.of(pieces.remove());
+        out.code(head.hasMore() ? Chunk.PART_OF_HEAD : Chunk.END_OF_HEAD).raw(piece, at, length);
         return true;
     }
 

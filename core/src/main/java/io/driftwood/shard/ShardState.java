@@ -5,9 +5,10 @@ import io.driftwood.collector.Fence;
 import io.driftwood.collector.Owner;
 import io.driftwood.collector.Surroundings;
 import io.driftwood.heap.Heap;
+import io.driftwood.heap.Pieces;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Writer;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /** All that a shard replicates. Only applying an entry changes it. */
@@ -89,14 +90,16 @@ final class ShardState implements Owner {
     }
 
     /** Everything but the heap's slots. */
-    void writeHead(Writer out) {
-        heap.writeHead(out.i64(entries).i64(clockMs));
+    List<byte[]> head() {
+        Pieces out = new Pieces();
+        heap.writeHead(out.next().i64(entries).i64(clockMs));
         collector.write(out);
-        pins.write(out);
-        departures.write(out);
-        arrivals.write(out);
+        pins.write(out.next());
+        departures.write(out.next());
+        arrivals.write(out.next());
         sessions.write(out);
-        out.longs(peers.toLongArray());
+        out.next().longs(peers.toLongArray());
+        return out.all();
     }
 
     void readHead(Reader in) {

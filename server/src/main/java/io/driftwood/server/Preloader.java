@@ -32,7 +32,9 @@ final class Preloader {
             for (String entry : jar.stream().map(ZipEntry::getName).toList()) {
                 if (!entry.endsWith(SUFFIX)) continue;
                 String name = entry.substring(0, entry.length() - SUFFIX.length());
-                Class.forName(name.replace('/', '.'), false, member.getClassLoader());
+                // Asking for its members has it verified too, and unlike initialising it cannot deadlock with the loop.
+                var _ = Class.forName(name.replace('/', '.'), false, member.getClassLoader())
+                        .getDeclaredConstructors();
             }
         } catch (IOException | URISyntaxException | ClassNotFoundException e) {
             LoggerFactory.getLogger(Preloader.class).debug("{} is not in a jar, and loads on demand", member, e);

@@ -19,12 +19,13 @@ final class ProcessMeter implements Host {
 
     private final EventLoop loop;
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    private final JavaHeap javaHeap = new JavaHeap();
+    private final Safepoints safepoints = new Safepoints();
     private long residentBytes = readResidentBytes();
     private long residentAtNs = System.nanoTime();
 
     ProcessMeter(EventLoop loop) {
         this.loop = loop;
+        loop.afterEachTurn(safepoints::look);
     }
 
     @Override
@@ -34,7 +35,7 @@ final class ProcessMeter implements Host {
             residentAtNs = System.nanoTime();
         }
         Traffic traffic = loop.traffic();
-        Longest pauses = javaHeap.pauses();
+        Longest pauses = safepoints.pauses;
         return new ProcessStats(
                 Math.max(0, system.getProcessCpuTime()),
                 residentBytes,

@@ -15,9 +15,17 @@ final class RightOfWay implements AutoCloseable {
     private static final long LOOK_EVERY_NS = 500_000_000;
     private static final long USUAL_SLICE_NS = 1_000_000;
 
-    /** A pause of the JVM lasts until its own thread, and every running Java thread, has had a core. */
+    private static final long LEAST_SLICE_NS = 100_000;
+
+    /**
+     * The JVM's threads that run for microseconds, and that the loop waits for in a pause or at ZGC's lock. They share the
+     * loop's core, which is free whenever it waits. On another, they would queue behind the JIT or ZGC's worker.
+     */
+    private static final Set<String> BRIEF = Set.of("VM Thread", "ZDirector", "ZDriverMinor", "ZDriverMajor");
+
+    /** A pause of the JVM lasts until every running Java thread has had a core. */
     private static final Map<String, Long> SLICES_NS =
-            Map.of("disk-log", 100_000L, "VM Thread", 100_000L, LOOP, 400_000L, "driftwood-aside", 700_000L);
+            Map.of("disk-log", LEAST_SLICE_NS, LOOP, 400_000L, "driftwood-aside", 700_000L);
 
     private final BitSet own = new BitSet();
     private final BitSet others = new BitSet();
@@ -59,8 +67,9 @@ final class RightOfWay implements AutoCloseable {
 
     private void place(Threads threads, int thread) {
         String name = threads.name(thread);
-        threads.setSlice(thread, SLICES_NS.getOrDefault(name, USUAL_SLICE_NS));
-        if (!own.isEmpty()) threads.confine(thread, name.equals(LOOP) ? own : others);
+        boolean isBrief = BRIEF.contains(name);
+        threads.setSlice(thread, isBrief ? LEAST_SLICE_NS : SLICES_NS.getOrDefault(name, USUAL_SLICE_NS));
+        if (!own.isEmpty()) threads.confine(thread, isBrief || name.equals(LOOP) ? own : others);
     }
 
     @Override

@@ -19,6 +19,7 @@ public final class Server implements AutoCloseable {
 
     private final EventLoop loop;
     private final FileDisk disk;
+    private final JavaHeap javaHeap = new JavaHeap();
     private @Nullable Node node;
     private @Nullable Endpoints endpoints;
     private @Nullable RightOfWay rightOfWay;
@@ -83,6 +84,7 @@ public final class Server implements AutoCloseable {
     private void release() {
         if (endpoints != null) endpoints.close();
         if (rightOfWay != null) rightOfWay.close();
+        javaHeap.close();
         loop.close();
         disk.close();
         if (node != null) node.close();

@@ -54,6 +54,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private final Runnable sweep = this::sweep;
     private BiConsumer<String, String> onRefused = (address, reason) -> {};
     private LongSupplier spacingNs = () -> 0;
+    private Runnable afterTurn = () -> {};
     private @Nullable Address listen;
     private @Nullable ChannelFuture listening;
     private @Nullable Supplier<? extends Actor> factory;
@@ -106,6 +107,12 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
      */
     public EventLoop spaceTurns(LongSupplier nanos) {
         spacingNs = nanos;
+        return this;
+    }
+
+    /** Before {@link #start}: something to do on the loop, which must take next to no time. */
+    public EventLoop afterEachTurn(Runnable task) {
+        afterTurn = task;
         return this;
     }
 
@@ -256,6 +263,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         hasSent = false;
         sockets.counters.turnTook(turnBeganNs, System.nanoTime());
         turnBegun = false;
+        afterTurn.run();
         return more;
     }
 

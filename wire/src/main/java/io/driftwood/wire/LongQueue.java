@@ -1,0 +1,80 @@
+package io.driftwood.wire;
+
+import static io.driftwood.wire.Invariants.check;
+
+import java.util.Arrays;
+
+/**
+ * Longs at positions that only grow, and that stay the same when earlier ones are dropped. They lie in small chunks:
+ * growing one large array would copy it all, and make the JVM find megabytes of fresh memory, in one turn.
+ */
+public final class LongQueue {
+    private static final int CHUNK_BITS = 9;
+    private static final int IN_CHUNK = (1 << CHUNK_BITS) - 1;
+    private static final long[] NO_CHUNK = {};
+
+    /** A ring, by the chunk's number. */
+    private long[][] chunks = {NO_CHUNK};
+
+    private long start;
+    private long end;
+
+    public long start() {
+        return start;
+    }
+
+    /** The position that the next one will have. */
+    public long end() {
+        return end;
+    }
+
+    public long size() {
+        return end - start;
+    }
+
+    public long get(long position) {
+        check(position >= start && position < end, "a position is in its queue");
+        return chunks[place(position)][(int) position & IN_CHUNK];
+    }
+
+    public void set(long position, long value) {
+        check(position >= start && position < end, "a position is in its queue");
+        chunks[place(position)][(int) position & IN_CHUNK] = value;
+    }
+
+    public void add(long value) {
+        if ((end >>> CHUNK_BITS) - (start >>> CHUNK_BITS) == chunks.length) grow();
+        if (chunks[place(end)] == NO_CHUNK) chunks[place(end)] = new long[IN_CHUNK + 1];
+        set(end++, value);
+    }
+
+    private void grow() {
+        long[][] old = chunks;
+        chunks = new long[2 * old.length][];
+        Arrays.fill(chunks, NO_CHUNK);
+        for (long number = start >>> CHUNK_BITS; number < end >>> CHUNK_BITS; number++)
+            chunks[(int) number & chunks.length - 1] = old[(int) number & old.length - 1];
+    }
+
+    private int place(long position) {
+        return (int) (position >>> CHUNK_BITS) & chunks.length - 1;
+    }
+
+    public void dropBefore(long position) {
+        check(position <= end, "only what is in a queue is dropped");
+        for (long at = start & ~IN_CHUNK; at + IN_CHUNK < position; at += IN_CHUNK + 1) chunks[place(at)] = NO_CHUNK;
+        start = Math.max(start, position);
+    }
+
+    public void dropFrom(long position) {
+        check(position >= start && position <= end, "only what is in a queue is dropped");
+        end = position;
+    }
+
+    /** Empties it. The next one will have this position. */
+    public void restartAt(long position) {
+        chunks = new long[][] {NO_CHUNK};
+        start = position;
+        end = position;
+    }
+}
