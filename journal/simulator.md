@@ -69,7 +69,7 @@ member that the leader did not name, has only `VouchersTest`.
 
 ## Cost
 
-A seed is about 8 virtual seconds and 40,000 events. The profile is flat and mostly production code: heartbeats, turns
+A seed is about 11 virtual seconds and 64,000 events. The profile is flat and mostly production code: heartbeats, turns
 and replication.
 
 ## Scale

@@ -40,4 +40,8 @@ p99 before it is by CPU. Our explanation is that a replan waits for a follower s
 every slow sync or long turn that is too short for the hedge. Lazy stays for slow networks, where packets are dear
 ([scale.md](scale.md)); eager was not measured there.
 
+**Are there enough probes to judge by?** Since programs confirm their own reads, we feared that a few slow samples might leave a leader lazy. Counted in
+one run at 90,000/s, on cores too few for it: each leader still made 45 to 90 probes a second, most of them presumably for the collector's polls. From a tenth to two thirds were
+under 0.4 ms, and one in a thousand is enough. Leaders were lazy only in their first 3 to 8 s, while the JVMs were cold. Nothing was changed.
+
 **The wrong guess** was to choose lazy from the CPU that it saved in [replication-engine.md](replication-engine.md).

@@ -1,0 +1,58 @@
+# A node's memory
+
+**The problem.** A node should be resident in at most 1.3 times the payload and references that it stores, plus 300 MB.
+It was 13 to 20% over, and we did not know where it all went.
+
+**How we knew.** We sampled one node during a run, with `--node-jvm=-XX:NativeMemoryTracking=summary` and `jcmd`'s `System.map`,
+`VM.native_memory`, `System.native_heap_info` and `GC.class_histogram`. Seven shared cores, data in memory, one run each.
+
+```
+./driftwood bench --plain --planners 2 --rate 50000 --seconds 60                             # small
+./driftwood bench --plain --planners 2 --orders-per-node 714000 --rate 8333 --seconds 90     # large
+```
+
+| MB, at `b56dfe0` | small | large |
+|---|---|---|
+| fields of the objects stored at the peak, three shards' worth | 457 | 1,029 |
+| their headers | 57 | 129 |
+| their slots | 57 | 129 |
+| holes in pages, spare slots, and `malloc`'s own | 37 | 89 |
+| the Java heap | 224 | 197 |
+| freed by the JIT and others, and kept by `malloc` | 48 | 60 |
+| the JVM's other `malloc`, less the tracking | 19 | 17 |
+| direct buffers: sockets, the log, checkpoints | 9 | 8 |
+| the JVM's code 19, classes 18, shared archive 14, compiled code 11, stacks and libraries 8 | 70 | 70 |
+| sum; and resident, by the kernel | 978; 956 | 1,728; 1,703 |
+
+The sums are over because not all that `malloc` holds has been touched. Only 62 MB of the Java heap was live in the large run: 33 of arrays of longs, which are
+bitmaps and indexes of logs, and 16 of the latest entries. Export tables are among those bitmaps, and what checkpoints
+copy aside did not show at these rates. A heap keeps the pages of its peak, since its garbage is about to come again.
+
+So an object of 64 bytes took 84 to 86, where 83 is allowed, and the rest of the process took more than its 300.
+
+## Options for the header
+
+| | |
+|---|---|
+| A page for each type, with the header beside it | Needs a rule for rare types, which would have a page each. Objects made together would no longer lie together. On paper only. |
+| A table of all types, indexed from the slot | The slot has not 8 bits to spare, unless a shard is limited to 2 GB of large objects. On paper only. |
+| **Four bits in the slot, and 15 headers for each size of cell** (`abd0dd4`) | Chosen. Pages stay as they were, and a sixteenth type of one size just keeps its header. |
+
+Which headers are shared is each member's own business, so nothing changed on the wire or the disk, and limits still count 80 bytes.
+Pages now begin on a cache line, so a cell of 64 bytes is one miss rather than two. With 3 million objects in one heap, in four
+alternating runs, for each object:
+
+| ns | before | after |
+|---|---|---|
+| fetch and copy out, at random | 70-91 | 46-54 |
+| write | 29-34 | 35-47 |
+| trace | 12-14 | 13-17 |
+| free | 10-11 | 12-13 |
+
+**Holes.** A full page was not used again until a sixteenth of it was free. With little garbage most pages lose a few cells and
+never get there. It is now a 64th. The two changes were measured together: 84 to 86 bytes became 75, and 77 in a run that was overloaded.
+
+## Left alone
+
+- **The slots' spare eighth.** Which slot comes next is replicated, so changing the rule would change the log's meaning, for one byte an object.
+- **Less garbage.** It is a quarter of the small heap's peak, but halving it would double the marking.
