@@ -10,91 +10,103 @@ import java.util.Arrays;
 /**
  * One bit for each slot. Unlike {@link java.util.BitSet} it gives out whole words, which is how sweeps work. The words
  * lie in chunks, because one large array would make the JVM find megabytes of fresh memory in the middle of a turn.
+ * Whatever is beyond the end of a chunk is 0.
  */
 public final class Bitmap {
-    private static final int CHUNK_BITS = 9;
+    private static final int CHUNK_BITS = 13;
     private static final int CHUNK_WORDS = 1 << CHUNK_BITS;
     private static final int IN_CHUNK = CHUNK_WORDS - 1;
-
-    /** Stands for every chunk that has never had a bit set, and is never written. */
+    private static final long[] NONE = {};
     private static final long[] ZEROS = new long[CHUNK_WORDS];
 
     private long[][] chunks = {};
-    private int ownChunks;
 
     public boolean get(int bit) {
         return (word(bit >>> 6) & 1L << bit) != 0;
     }
 
     public void set(int bit) {
-        own(bit >>> 6 + CHUNK_BITS)[bit >>> 6 & IN_CHUNK] |= 1L << bit;
+        int at = bit >>> 6 & IN_CHUNK;
+        chunkWith(bit >>> 6 + CHUNK_BITS, at + 1)[at] |= 1L << bit;
     }
 
     public void clear(int bit) {
         long[] words = chunk(bit >>> 6 + CHUNK_BITS);
-        if (words != ZEROS) words[bit >>> 6 & IN_CHUNK] &= ~(1L << bit);
+        int at = bit >>> 6 & IN_CHUNK;
+        if (at < words.length) words[at] &= ~(1L << bit);
     }
 
     public long word(int index) {
-        return chunk(index >>> CHUNK_BITS)[index & IN_CHUNK];
+        long[] words = chunk(index >>> CHUNK_BITS);
+        return (index & IN_CHUNK) < words.length ? words[index & IN_CHUNK] : 0;
     }
 
     private long[] chunk(int number) {
-        return number < chunks.length ? chunks[number] : ZEROS;
+        return number < chunks.length ? chunks[number] : NONE;
     }
 
-    private long[] own(int number) {
+    private long[] chunkWith(int number, int leastWords) {
         long[] words = chunk(number);
-        return words != ZEROS ? words : addChunk(number);
+        return words.length >= leastWords ? words : grow(number, leastWords);
     }
 
-    private long[] addChunk(int number) {
+    private long[] grow(int number, int leastWords) {
         int had = chunks.length;
         if (number >= had) {
-            chunks = Arrays.copyOf(chunks, number + number / 4 + 1);
-            Arrays.fill(chunks, had, chunks.length, ZEROS);
+            chunks = Arrays.copyOf(chunks, number + 1);
+            Arrays.fill(chunks, had, number + 1, NONE);
         }
-        ownChunks++;
-        chunks[number] = new long[CHUNK_WORDS];
+        int words = number > 0 ? CHUNK_WORDS : Integer.highestOneBit(2 * leastWords - 1);
+        chunks[number] = Arrays.copyOf(chunks[number], words);
         return chunks[number];
     }
 
     public void clearAll() {
-        for (long[] words : chunks) if (words != ZEROS) System.arraycopy(ZEROS, 0, words, 0, CHUNK_WORDS);
+        for (long[] words : chunks) Arrays.fill(words, 0);
     }
 
     public void copyFrom(Bitmap other) {
-        for (int i = Math.max(chunks.length, other.chunks.length) - 1; i >= 0; i--)
-            if (chunk(i) != other.chunk(i)) System.arraycopy(other.chunk(i), 0, own(i), 0, CHUNK_WORDS);
+        for (int i = 0; i < Math.max(chunks.length, other.chunks.length); i++) {
+            long[] from = other.chunk(i);
+            long[] to = chunkWith(i, from.length);
+            System.arraycopy(from, 0, to, 0, from.length);
+            Arrays.fill(to, from.length, to.length, 0);
+        }
     }
 
     // Whole-shard work is made of these small loops, which the JIT compiles once. A loop of its own in code that runs
     // once a cycle stays in the interpreter, and takes ten times as long.
 
     public void or(Bitmap other) {
-        for (int i = other.chunks.length - 1; i >= 0; i--) if (other.chunks[i] != ZEROS) or(own(i), other.chunks[i]);
+        for (int i = 0; i < other.chunks.length; i++) or(chunkWith(i, other.chunks[i].length), other.chunks[i]);
     }
 
     private static void or(long[] words, long[] other) {
-        for (int i = 0; i < CHUNK_WORDS; i++) words[i] |= other[i];
+        for (int i = 0; i < other.length; i++) words[i] |= other[i];
     }
 
     public void and(Bitmap other) {
-        for (int i = 0; i < chunks.length; i++) if (chunks[i] != ZEROS) and(chunks[i], other.chunk(i), 0);
+        for (int i = 0; i < chunks.length; i++)
+            Arrays.fill(chunks[i], and(chunks[i], other.chunk(i), 0), chunks[i].length, 0);
     }
 
     public void andNot(Bitmap other) {
-        for (int i = 0; i < chunks.length; i++) if (chunks[i] != ZEROS) and(chunks[i], other.chunk(i), -1);
+        for (int i = 0; i < chunks.length; i++) and(chunks[i], other.chunk(i), -1);
     }
 
-    private static void and(long[] words, long[] other, long flip) {
-        for (int i = 0; i < CHUNK_WORDS; i++) words[i] &= other[i] ^ flip;
+    /** Returns how many words the two have in common. */
+    private static int and(long[] words, long[] other, long flip) {
+        int shared = Math.min(words.length, other.length);
+        for (int i = 0; i < shared; i++) words[i] &= other[i] ^ flip;
+        return shared;
     }
 
     /** Flips every bit of so many words. */
     public void invert(int count) {
-        for (int at = 0; at < count; at += CHUNK_WORDS)
-            invert(own(at >>> CHUNK_BITS), Math.min(CHUNK_WORDS, count - at));
+        for (int at = 0; at < count; at += CHUNK_WORDS) {
+            int here = Math.min(CHUNK_WORDS, count - at);
+            invert(chunkWith(at >>> CHUNK_BITS, here), here);
+        }
     }
 
     private static void invert(long[] words, int count) {
@@ -107,8 +119,7 @@ public final class Bitmap {
         int first = from >>> 6 & IN_CHUNK;
         for (int number = from >>> 6 + CHUNK_BITS; number < chunks.length; number++, first = 0, mask = -1) {
             long[] words = chunks[number];
-            if (words == ZEROS) continue;
-            for (int i = first; i < CHUNK_WORDS; i++, mask = -1) {
+            for (int i = first; i < words.length; i++, mask = -1) {
                 long word = words[i] & mask;
                 if (word != 0) return (number * CHUNK_WORDS + i) * 64 + Long.numberOfTrailingZeros(word);
             }
@@ -117,7 +128,9 @@ public final class Bitmap {
     }
 
     public long sizeBytes() {
-        return 8L * CHUNK_WORDS * ownChunks;
+        long words = 0;
+        for (long[] chunk : chunks) words += chunk.length;
+        return 8 * words;
     }
 
     /** Equal sets give equal bytes, however they grew. */
@@ -128,16 +141,19 @@ public final class Bitmap {
             int count = Math.min(CHUNK_WORDS, used - at);
             Writer out = pieces.next();
             int offset = out.reserve(8 * count);
-            longs(out.array(), offset, count).put(chunk(at >>> CHUNK_BITS), 0, count);
+            longs(out.array(), offset, count).put(chunkWith(at >>> CHUNK_BITS, count), 0, count);
         }
     }
 
     private int usedWords() {
-        int number = chunks.length;
-        while (number > 0 && Arrays.equals(chunks[number - 1], ZEROS)) number--;
-        int used = number * CHUNK_WORDS;
-        while (used > 0 && word(used - 1) == 0) used--;
-        return used;
+        for (int number = chunks.length - 1; number >= 0; number--) {
+            long[] words = chunks[number];
+            if (Arrays.equals(words, 0, words.length, ZEROS, 0, words.length)) continue;
+            int used = words.length;
+            while (words[used - 1] == 0) used--;
+            return number * CHUNK_WORDS + used;
+        }
+        return 0;
     }
 
     public void read(Reader in) {
@@ -145,7 +161,7 @@ public final class Bitmap {
         int used = in.count(8);
         for (int at = 0; at < used; at += CHUNK_WORDS) {
             int count = Math.min(CHUNK_WORDS, used - at);
-            longs(in.array(), in.skip(8 * count), count).get(own(at >>> CHUNK_BITS), 0, count);
+            longs(in.array(), in.skip(8 * count), count).get(chunkWith(at >>> CHUNK_BITS, count), 0, count);
         }
     }
 

@@ -14,12 +14,12 @@ import org.junit.jupiter.api.Test;
 
 /** The simulator's shards fit in one chunk, so what lies across several is checked here, against the JDK's own. */
 class ChunksTest {
-    private static final int BITS = 200_000;
+    private static final int BITS = 2_000_000;
     private final Random random = new Random(1);
 
     @Test
     void aBitmapAgreesWithABitSet() {
-        for (int round = 0; round < 200; round++) {
+        for (int round = 0; round < 100; round++) {
             Bitmap[] maps = {new Bitmap(), new Bitmap()};
             BitSet[] sets = {new BitSet(), new BitSet()};
             for (int step = 0; step < 30; step++) {
@@ -35,7 +35,9 @@ class ChunksTest {
     }
 
     private void change(Bitmap map, BitSet set, Bitmap otherMap, BitSet otherSet) {
-        int bit = random.nextBoolean() ? random.nextInt(BITS) : 32768 * random.nextInt(1, 6) - random.nextInt(2);
+        int bit = random.nextBoolean()
+                ? random.nextInt(BITS) >> random.nextInt(2) * 8
+                : (1 << 19) * random.nextInt(1, 4) - random.nextInt(2);
         switch (random.nextInt(12)) {
             case 0 -> {
                 map.clear(bit);

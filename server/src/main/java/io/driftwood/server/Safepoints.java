@@ -15,17 +15,30 @@ final class Safepoints {
     private static final MethodHandle STOPPED_NS = counter("sun.rt.safepointTime");
 
     final Longest pauses = new Longest();
-    private long stoppedNs = read(STOPPED_NS);
     private long waitedNs = read(WAITED_NS);
+    private long stoppedNs = read(STOPPED_NS);
+    private long countedNs = waitedNs + stoppedNs;
+    private long lookedNs = System.nanoTime();
 
-    void look() {
-        // The JVM adds to this one last. Looking at the other by itself could count a pause as two halves.
-        long nowStoppedNs = read(STOPPED_NS);
-        if (nowStoppedNs == stoppedNs) return;
+    // The times between two looks, for the latest two pairs that had a pause between them.
+    private long gapNs;
+    private long earlierGapNs;
+
+    void look(long nowNs) {
+        // The JVM adds to the first counter while all is stopped, and to the second when the loop may be running again.
         long nowWaitedNs = read(WAITED_NS);
-        pauses.add(nowStoppedNs - stoppedNs + nowWaitedNs - waitedNs, System.nanoTime());
+        long nowStoppedNs = read(STOPPED_NS);
+        if (nowWaitedNs != waitedNs) {
+            earlierGapNs = gapNs;
+            gapNs = System.nanoTime() - lookedNs;
+            waitedNs = nowWaitedNs;
+        }
+        lookedNs = nowNs;
+        if (nowStoppedNs == stoppedNs) return;
         stoppedNs = nowStoppedNs;
-        waitedNs = nowWaitedNs;
+        // The wait begins with ZGC's own threads, while ours run on. What came before a look stopped nobody.
+        pauses.add(Math.min(waitedNs + stoppedNs - countedNs, Math.max(gapNs, earlierGapNs)), nowNs);
+        countedNs = waitedNs + stoppedNs;
     }
 
     /** It stays 0 unless node.options lets us see it. */

@@ -21,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -54,7 +55,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private final Runnable sweep = this::sweep;
     private BiConsumer<String, String> onRefused = (address, reason) -> {};
     private LongSupplier spacingNs = () -> 0;
-    private Runnable afterTurn = () -> {};
+    private LongConsumer afterTurn = nowNs -> {};
     private @Nullable Address listen;
     private @Nullable ChannelFuture listening;
     private @Nullable Supplier<? extends Actor> factory;
@@ -110,8 +111,8 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         return this;
     }
 
-    /** Before {@link #start}: something to do on the loop, which must take next to no time. */
-    public EventLoop afterEachTurn(Runnable task) {
+    /** Before {@link #start}: who to tell the time, on the loop. That must itself take next to none. */
+    public EventLoop afterEachTurn(LongConsumer task) {
         afterTurn = task;
         return this;
     }
@@ -261,9 +262,10 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         boolean more = Objects.requireNonNull(actor).endTurn();
         if (!hasSent) sockets.endTurn();
         hasSent = false;
-        sockets.counters.turnTook(turnBeganNs, System.nanoTime());
+        long endNs = System.nanoTime();
+        sockets.counters.turnTook(turnBeganNs, endNs);
         turnBegun = false;
-        afterTurn.run();
+        afterTurn.accept(endNs);
         return more;
     }
 
