@@ -74,6 +74,56 @@ class RequestsTest {
     }
 
     @Test
+    void aDeadlineIsKeptInTheMiddleOfALongTurn() {
+        var read = async.getLong(a, 0);
+        stage.turn();
+        stage.stall(4900);
+        for (int frames = 0; frames < 15; frames++) {
+            stage.receive(2, frame(Message.REPLY, 2).i64(0));
+            stage.stall(10);
+        }
+        failure(RefusedException.class, read);
+    }
+
+    @Test
+    void anAnswerThatCameDuringAPauseIsStillDelivered() {
+        var read = async.getLong(a, 0);
+        Sent sent = stage.one(Message.READ);
+        stage.stall(6000);
+        stage.reply(sent, outcome(Outcome.OK, 5));
+        assertEquals(5, result(read));
+    }
+
+    @Test
+    void linksThatBreakInOneTurnAreAllSentTheirFramesAgain() {
+        var adds = List.of(async.getAndAdd(a, 0, 1), async.getAndAdd(b, 0, 1));
+        assertEquals(2, stage.take(Message.WRITE).size());
+        stage.disconnect(1);
+        stage.disconnect(2);
+        stage.pass(15);
+        for (Sent again : stage.take(Message.WRITE)) stage.reply(again, outcome(Outcome.OK, 5));
+        assertEquals(List.of(5L, 5L), adds.stream().map(Stage::result).toList());
+    }
+
+    @Test
+    void amongManyShardsANewOneIsGivenAsLongAsTheOthersTake() {
+        stage.openShards(40);
+        for (int shard = 4; shard < 40; shard++) {
+            var made = async.allocate(Place.onShard(shard), Draft.of());
+            Sent write = stage.one(Message.WRITE);
+            stage.pass(40);
+            stage.reply(write, outcome(Outcome.OK, id(shard, 1)));
+            assertEquals(shard, result(made).homeShard());
+        }
+        for (int i = 0; i < 2; i++) {
+            // The second would be held back if the shard had been taken for silent.
+            assertFalse(async.allocate(Place.onShard(40), Draft.of()).isDone());
+            stage.one(Message.WRITE);
+            stage.pass(100);
+        }
+    }
+
+    @Test
     void atTheDeadlineASentWriteIsUnknownAndTheRestAreRefused() {
         stage.down.add(1);
         var sent = async.getAndAdd(a, 0, 1);

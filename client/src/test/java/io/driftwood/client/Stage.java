@@ -76,19 +76,25 @@ final class Stage implements Loop {
         actor = embedded.actor();
         turn();
         one(Message.GET_MAP);
-        List<ClusterMap.NodeEntry> entries = new ArrayList<>();
-        List<ClusterMap.ShardEntry> shards = new ArrayList<>();
-        for (int n = 1; n <= 3; n++) {
-            entries.add(new ClusterMap.NodeEntry(n, "n:" + n, "host" + n));
-            shards.add(new ClusterMap.ShardEntry(n, new int[] {n, n % 3 + 1, (n + 1) % 3 + 1}, true, 1 << 20));
-        }
-        Writer map = frame(Message.MAP, 0);
-        new ClusterMap(99, 1, entries, new int[] {1, 2, 3}, shards, 1).write(map);
-        deliver(1, map);
+        openShards(3);
         Writer joined = frame(Message.JOINED, 0).i64(one(Message.JOIN).number());
         Horizon.NONE.write(joined.i32(PROGRAM).i64(1234).i64(600_000));
         deliver(1, joined);
         heap = result(embedded.connected());
+    }
+
+    /** Those beyond the third are led by the nodes in turn, and answer no pings. */
+    void openShards(int count) {
+        List<ClusterMap.NodeEntry> entries = new ArrayList<>();
+        List<ClusterMap.ShardEntry> shards = new ArrayList<>();
+        for (int n = 1; n <= 3; n++) entries.add(new ClusterMap.NodeEntry(n, "n:" + n, "host" + n));
+        for (int n = 1; n <= count; n++) {
+            int[] members = {(n - 1) % 3 + 1, n % 3 + 1, (n + 1) % 3 + 1};
+            shards.add(new ClusterMap.ShardEntry(n, members, true, 1 << 20));
+        }
+        Writer map = frame(Message.MAP, 0);
+        new ClusterMap(99, count, entries, new int[] {1, 2, 3}, shards, 1).write(map);
+        deliver(1, map);
     }
 
     static long id(int shard, int slot) {
@@ -158,6 +164,10 @@ final class Stage implements Loop {
 
     void receive(int node, Writer frame) {
         actor.receive(nodes.get(node - 1), Reader.of(frame.toArray()));
+    }
+
+    void disconnect(int node) {
+        actor.disconnected(nodes.get(node - 1));
     }
 
     /** True if the client wants another. */
@@ -240,7 +250,7 @@ final class Stage implements Loop {
             Sent frame = new Sent(node, type, group, Arrays.copyOfRange(bytes, in.position(), offset + length));
             boolean isPing = type == Message.READ && frame.requests().isEmpty();
             if (!isPing && type != Message.RENEW) return sent.add(frame);
-            if (down.contains(node)) return true;
+            if (down.contains(node) || group >= leaders.length) return true;
             Writer answer = leaders[group] != node
                     ? frame(Message.REDIRECT, group)
                             .i64(leaders[group] == group ? 1 : 2)

@@ -50,6 +50,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
     private boolean owesAnswer;
     private boolean awaitsAnswer = true;
     private int silentSweeps;
+    private boolean condemned;
 
     Connection(Sockets sockets, Channel channel, @Nullable DialedLink dialer) {
         this.sockets = sockets;
@@ -204,10 +205,21 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
 
     void sweep() {
         inbox.trim();
-        if (awaitsAnswer && ++silentSweeps > patienceSweeps()) {
-            LOG.debug("{} is silent", channel.remoteAddress());
-            close();
-        }
+        if (awaitsAnswer) silentSweeps++;
+        if (condemned || !isSilent()) return;
+        condemned = true;
+        sockets.chores.add(this::closeIfSilent);
+    }
+
+    private boolean isSilent() {
+        return awaitsAnswer && silentSweeps > patienceSweeps();
+    }
+
+    private void closeIfSilent() {
+        condemned = false;
+        if (!isSilent()) return;
+        LOG.debug("{} is silent", channel.remoteAddress());
+        close();
     }
 
     private int patienceSweeps() {

@@ -56,6 +56,10 @@ final class DialedLink extends SocketLink {
         wanted = busy;
         if (busy) return;
         busy = true;
+        sockets.chores.add(this::resolve);
+    }
+
+    private void resolve() {
         Address parsed;
         try {
             parsed = Address.parse(address);
@@ -71,11 +75,13 @@ final class DialedLink extends SocketLink {
         }
         sockets.helpers.execute(() -> {
             InetSocketAddress resolved = parsed.resolve();
-            sockets.loop.execute(() -> {
-                if (resolved.isUnresolved()) closed();
-                else sockets.dial(this, resolved);
-            });
+            sockets.loop.execute(() -> sockets.chores.add(() -> dial(resolved)));
         });
+    }
+
+    private void dial(InetSocketAddress resolved) {
+        if (resolved.isUnresolved()) closed();
+        else sockets.dial(this, resolved);
     }
 
     @Override

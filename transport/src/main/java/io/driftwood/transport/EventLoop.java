@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One thread that drives one {@link Actor}. A turn is the input that is ready, the tasks from other threads and the
- * timers that are due, then {@link Actor#endTurn}, then one write for each link that has frames.
+ * timers that are due, then {@link Actor#endTurn}, one write for each link that has frames, and a slice of the
+ * {@link Chores}.
  *
  * <p>Once it has started, other threads may call only {@link #execute}, {@link #wake}, {@link #traffic}, {@link
  * #stopped} and {@link #close}.
@@ -262,6 +263,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         boolean more = Objects.requireNonNull(actor).endTurn();
         if (!hasSent) sockets.endTurn();
         hasSent = false;
+        sockets.chores.doSlice(turnBeganNs);
         long endNs = System.nanoTime();
         sockets.counters.turnTook(turnBeganNs, endNs);
         turnBegun = false;

@@ -53,6 +53,7 @@ final class Sockets {
     final Traffic.Counters counters = new Traffic.Counters();
     final Set<Connection> connections = new HashSet<>();
     final Pairs pairs;
+    final Chores chores = new Chores(System::nanoTime);
     final byte[] scratch = new byte[ReadBudget.READ_BYTES];
     final Reader reader = new Reader();
     /** For DNS and the arithmetic of TLS handshakes. A link has at most one task here. */
@@ -145,7 +146,7 @@ final class Sockets {
     }
 
     boolean needsAttention() {
-        return !attention.isEmpty();
+        return !attention.isEmpty() || !chores.isEmpty();
     }
 
     /** One write for each link. A link that asks again meanwhile waits for the next turn. */

@@ -111,6 +111,28 @@ class EventLoopTest {
     }
 
     @Test
+    void timersRunWhileHundredsOfAddressesAreDialled() throws Exception {
+        int port = echo(0).port();
+        int links = 256;
+        var dialledByNextTurn = new CompletableFuture<Traffic>();
+        client.execute(() -> {
+            for (int i = 0; i < links; i++)
+                client.link(spelling(i) + ":" + port).send(new byte[1], 0, 1);
+            client.schedule(0, () -> client.schedule(0, () -> dialledByNextTurn.complete(client.traffic())));
+        });
+        assertTrue(dialledByNextTurn.get().connections() < links, "one turn dialled them all");
+        for (int i = 0; i < links; i++) replies.take();
+    }
+
+    /** One of many ways to write 127.0.0.1, each of which gets a link of its own. */
+    private static String spelling(int number) {
+        var address = new StringBuilder("[");
+        for (int group = 0; group < 5; group++)
+            address.append("0".repeat(1 + (number >> 2 * group & 3))).append(':');
+        return address + "ffff:7f00:1]";
+    }
+
+    @Test
     void aLinkReconnectsToARestartedNode() throws Exception {
         EventLoop first = echo(0);
         int port = first.port();

@@ -20,6 +20,15 @@ public final class Routes {
         long limitBytes;
         int leader;
         long term;
+
+        /** Found on first use: a program asks for it at every turn and tick of every lane. */
+        @Nullable
+        Link toLeader;
+
+        void guess(int node) {
+            leader = node;
+            toLeader = null;
+        }
     }
 
     public Routes(Network network) {
@@ -35,6 +44,7 @@ public final class Routes {
         if (map.cluster() != 0 && (next.cluster() != map.cluster() || next.version() <= map.version())) return false;
         map = next;
         for (var node : next.nodes()) addresses.put(node.id(), node.address());
+        for (Route route : routes) if (route != null) route.toLeader = null; // its node may have a new address
         place(Refs.DIRECTORY, next.directory());
         for (var shard : next.shards()) place(shard.id(), shard.nodes()).limitBytes = shard.limitBytes();
         return true;
@@ -47,7 +57,7 @@ public final class Routes {
             route = new Route();
             routes[group] = route;
         }
-        if (route.leader == 0 && nodes.length > 0) route.leader = nodes[0];
+        if (route.leader == 0 && nodes.length > 0) route.guess(nodes[0]);
         route.nodes = nodes;
         return route;
     }
@@ -85,7 +95,10 @@ public final class Routes {
     }
 
     public @Nullable Link toLeader(int group) {
-        return toNode(leader(group));
+        Route route = route(group);
+        if (route == null) return null;
+        if (route.toLeader == null) route.toLeader = toNode(route.leader);
+        return route.toLeader;
     }
 
     /** Visits the links to the group's members other than the guess at its leader. */
@@ -102,7 +115,7 @@ public final class Routes {
         if (route == null || term < route.term || !addresses.containsKey(leader)) return false;
         boolean changed = route.leader != leader;
         route.term = term;
-        route.leader = leader;
+        route.guess(leader);
         return changed;
     }
 
@@ -112,6 +125,6 @@ public final class Routes {
         if (route == null || route.nodes.length == 0) return;
         int at = route.nodes.length - 1;
         while (at >= 0 && route.nodes[at] != route.leader) at--;
-        route.leader = route.nodes[(at + 1) % route.nodes.length];
+        route.guess(route.nodes[(at + 1) % route.nodes.length]);
     }
 }

@@ -19,6 +19,7 @@ final class Contact {
     private static final long SEARCH_NS = 20 * MS;
     private static final long MOST_CONGESTED_PATIENCE_NS = 2000 * MS;
     private static final int CONGESTED_ROUND_TRIPS = 10;
+    private static final int USUAL_ROUND_TRIPS = 4;
 
     /** With no more shards in use than this, a long round trip is not of the program's own making. */
     private static final int FEW_LANES = 32;
@@ -58,7 +59,9 @@ final class Contact {
     long patienceNs() {
         // The slowest machine is then several times slower than usual, and every program would repeat itself to it.
         if (isCongested()) return Math.min(MOST_CONGESTED_PATIENCE_NS, CONGESTED_ROUND_TRIPS * roundTripNs());
-        return Math.max(LEAST_PATIENCE_NS, Math.min(MOST_PATIENCE_NS, 3 * roundTripNs()));
+        long ownNs = Math.max(LEAST_PATIENCE_NS, Math.min(MOST_PATIENCE_NS, 3 * roundTripNs()));
+        // Among many lanes, most have few samples or none. A slow program would doubt them all, and search for each.
+        return hasManyLanes() ? Math.max(ownNs, USUAL_ROUND_TRIPS * program.lanes.roundTrip.usualNs()) : ownNs;
     }
 
     /** Whether something sent for the given time, at the given instant, has waited long enough to go again. */
@@ -73,7 +76,11 @@ final class Contact {
 
     /** Then the round trip is mostly queues of packets, and one packet at a time for each shard is quicker than several. */
     boolean isCongested() {
-        return roundTrip.isCongested() && program.lanes.all().size() > FEW_LANES;
+        return roundTrip.isCongested() && hasManyLanes();
+    }
+
+    private boolean hasManyLanes() {
+        return program.lanes.all().size() > FEW_LANES;
     }
 
     boolean isFar() {
@@ -87,6 +94,7 @@ final class Contact {
     void measured(long sampleNs) {
         program.tempo.measured(sampleNs);
         roundTrip.add(sampleNs, MOST_PATIENCE_NS);
+        program.lanes.roundTrip.add(sampleNs, MOST_PATIENCE_NS);
     }
 
     @Nullable

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -323,7 +324,7 @@ final class Lane {
     void redirected(Link from, long term, int leader) {
         if (leader != 0 && program.routes.toNode(leader) == null) program.atlas.refreshFrom(from);
         boolean wasLeader = from == contact.leader();
-        if (wasLeader) forget(from);
+        if (wasLeader) forget(link -> link == from);
         // While leadership changes hands, two members can point at each other. Then wait for the search.
         if (program.routes.redirect(shard, term, leader) && ++redirects <= 3) {
             resend();
@@ -334,14 +335,14 @@ final class Lane {
         }
     }
 
-    void disconnected(Link link) {
-        forget(link);
-        if (link == contact.leader() && (hasRequests() || contact.needsWatching())) contact.doubt();
+    void disconnected(Set<Link> broken) {
+        forget(broken::contains);
+        if (broken.contains(contact.leader()) && (hasRequests() || contact.needsWatching())) contact.doubt();
     }
 
-    private void forget(Link link) {
-        for (Frame frame : frames) if (frame.sentTo == link) frame.sentTo = null;
-        marks.forget(link);
+    private void forget(Predicate<Link> gone) {
+        for (Frame frame : frames) if (frame.sentTo != null && gone.test(frame.sentTo)) frame.sentTo = null;
+        marks.forget(gone);
     }
 
     /** Every few milliseconds, for as long as it returns true. */
@@ -359,8 +360,12 @@ final class Lane {
             marks.flush(program.detour);
             resend(program.detour);
         }
-        if (hasRequests() && program.now() - nextDeadlineNs >= 0) enforceDeadlines();
+        checkDeadlines();
         return hasRequests() || !marks.isEmpty() || contact.needsWatching();
+    }
+
+    void checkDeadlines() {
+        if (program.now() - nextDeadlineNs >= 0 && hasRequests()) enforceDeadlines();
     }
 
     private boolean holdsUpReport() {

@@ -6,6 +6,7 @@ import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a report that is bound for one shard: sent in batches, a few at a time, until acknowledged (G4). */
@@ -71,8 +72,8 @@ final class Marks {
             if (batch.sentTo != leader || lane.contact.isLost(batch.sentNs, batch.sendings)) send(batch, leader);
     }
 
-    void forget(Link link) {
-        for (Batch batch : inFlight) if (batch.sentTo == link) batch.sentTo = null;
+    void forget(Predicate<Link> gone) {
+        for (Batch batch : inFlight) if (batch.sentTo != null && gone.test(batch.sentTo)) batch.sentTo = null;
     }
 
     private void send(Batch batch, Link to) {

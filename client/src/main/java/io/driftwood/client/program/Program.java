@@ -96,7 +96,7 @@ public final class Program implements Actor {
         return ended;
     }
 
-    /** The time when the current frame, timer or end of turn began. */
+    /** The time when the current piece of the turn began. */
     public long now() {
         return nowNs;
     }
@@ -161,7 +161,8 @@ public final class Program implements Actor {
 
     @Override
     public void receive(Link from, Reader frame) {
-        readClock();
+        if (ended == null) lanes.midTurn();
+        else readClock();
         Message type = Message.read(frame);
         int group = frame.u16();
         if (type == Message.EXPIRED) {
@@ -228,13 +229,13 @@ public final class Program implements Actor {
 
     @Override
     public void disconnected(Link link) {
-        readClock();
-        if (ended == null) for (Lane lane : lanes.all()) lane.disconnected(link);
+        if (ended == null) lanes.disconnected(link);
     }
 
     @Override
     public boolean endTurn() {
         if (ended != null) return false;
+        lanes.midTurn();
         while (!beforeFlush.isEmpty()) beforeFlush.remove().run();
         channels.beforeFlush();
         boolean more = roots.step();
