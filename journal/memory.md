@@ -11,24 +11,29 @@ It was 13 to 20% over, and we did not know where it all went.
 ./driftwood bench --plain --planners 2 --orders-per-node 714000 --rate 8333 --seconds 90     # large
 ```
 
-| MB, at `b56dfe0` | small | large |
-|---|---|---|
-| fields of the objects stored at the peak, three shards' worth | 457 | 1,029 |
-| their headers | 57 | 129 |
-| their slots | 57 | 129 |
-| holes in pages, spare slots, and `malloc`'s own | 37 | 89 |
-| the Java heap | 224 | 197 |
-| freed by the JIT and others, and kept by `malloc` | 48 | 60 |
-| the JVM's other `malloc`, less the tracking | 19 | 17 |
-| direct buffers: sockets, the log, checkpoints | 9 | 8 |
-| the JVM's code 19, classes 18, shared archive 14, compiled code 11, stacks and libraries 8 | 70 | 70 |
-| sum; and resident, by the kernel | 978; 956 | 1,728; 1,703 |
+| MB | small: `b56dfe0` | `830e8a1` | large: `b56dfe0` | `830e8a1` |
+|---|---|---|---|---|
+| fields of the objects stored at the peak, three shards' worth | 457 | 457 | 1,029 | 996 |
+| their headers | 57 | 0 | 129 | 0 |
+| their slots | 57 | 57 | 129 | 125 |
+| holes in pages, spare slots, and `malloc`'s own | 37 | 26 | 89 | 47 |
+| the Java heap | 224 | 168 | 197 | 157 |
+| freed by the JIT and others, and kept by `malloc` | 48 | 54 | 60 | 51 |
+| the JVM's other `malloc`, less the tracking | 19 | 17 | 17 | 18 |
+| direct buffers: sockets, the log, checkpoints | 9 | 9 | 8 | 9 |
+| the JVM's code 19, classes 18, shared archive 14, compiled code 11, stacks and libraries 8 | 70 | 70 | 70 | 70 |
+| sum | 978 | 858 | 1,728 | 1,473 |
+| resident, by the kernel | 956 | 834 | 1,703 | 1,452 |
+| **the most that any node had in the run** | **961** | **852** | **1,765** | **1,475** |
+| allowed, for what was stored | 894 | 894 | 1,637 | 1,595 |
+| allowed, if only live objects count | 737 | 737 | 1,548 | 1,548 |
 
-The sums are over because not all that `malloc` holds has been touched. Only 62 MB of the Java heap was live in the large run: 33 of arrays of longs, which are
+The sums are over, probably because not all that `malloc` holds has been touched. The Java heap shrank for the sake of
+[pauses](stalls.md). Before that, only 62 MB of it was live in the large run: 33 of arrays of longs, which are
 bitmaps and indexes of logs, and 16 of the latest entries. Export tables are among those bitmaps, and what checkpoints
 copy aside did not show at these rates. A heap keeps the pages of its peak, since its garbage is about to come again.
 
-So an object of 64 bytes took 84 to 86, where 83 is allowed, and the rest of the process took more than its 300.
+So an object of 64 bytes took 84 to 86, where 83 is allowed, and the rest of the process took more than its 300. Now an object takes 75, and the rest about 300.
 
 ## Options for the header
 
@@ -54,5 +59,8 @@ never get there. It is now a 64th. The two changes were measured together: 84 to
 
 ## Left alone
 
+- **What `malloc` keeps.** `-XX:TrimNativeHeapInterval=15000` took the small case from 852 to 813 MB. But each trim took 2 to 15 ms, for some of which it holds
+  the lock that the loop needs for a new page. We did not measure what the loop felt, and did not think 40 MB worth the risk.
 - **The slots' spare eighth.** Which slot comes next is replicated, so changing the rule would change the log's meaning, for one byte an object.
-- **Less garbage.** It is a quarter of the small heap's peak, but halving it would double the marking.
+- **Less garbage.** It is a quarter of the small heap's peak, but halving it would double the marking. With a third as much garbage as live objects, a small heap
+  is within the target only if that garbage counts as stored.
