@@ -9,7 +9,10 @@ final class Sweeper {
     private static final int MAX_WORDS = 1024;
     private static final int STRETCHES_IN_FLIGHT = 16;
     private static final long NS_PER_OBJECT = 2000;
-    private static final long OBJECTS_PER_ALLOCATION = 3;
+    private static final long OBJECTS_PER_ALLOCATION = 4;
+
+    /** A busy loop takes few turns, so it may make up for several in one. */
+    private static final int MOST_BUDGETS_IN_A_STRETCH = 4;
 
     private final Heap heap;
     private final CycleState state;
@@ -42,7 +45,7 @@ final class Sweeper {
         nextWord = state.opening ? heap.words() : 0;
     }
 
-    /** Proposes the next stretch, of about so many objects. Returns whether it did. */
+    /** Proposes the next stretch, of about so many objects unless it is behind. Returns whether it did. */
     boolean slice(int budget, long nowNs, Alarm alarm) {
         if (nextWord < 0 || inFlight == STRETCHES_IN_FLIGHT) return false;
         // A new ARM cancels an unfinished sweep: the mark bits are about to mean something else.
@@ -53,8 +56,9 @@ final class Sweeper {
         // Every member frees these, and two of them share a core with a disk's thread. So they are not sent in a rush.
         long earned =
                 (nowNs - proposedNs) / NS_PER_OBJECT + OBJECTS_PER_ALLOCATION * (heap.allocated() - allocatedThen);
-        if (earned < proposed) {
-            alarm.ringWithin((proposed - earned) * NS_PER_OBJECT, nowNs);
+        long due = Math.min(proposed, budget);
+        if (earned < due) {
+            alarm.ringWithin((due - earned) * NS_PER_OBJECT, nowNs);
             return false;
         }
         int end = state.opening ? 0 : heap.words();
@@ -68,10 +72,11 @@ final class Sweeper {
         Writer record = Step.SWEEP.begin(log, 12 + 8 * MAX_WORDS);
         if (record == null) return false;
         record.i64(cycle).i32(nextWord);
+        int wanted = Math.clamp(earned, budget, MOST_BUDGETS_IN_A_STRETCH * budget);
         proposed = 0;
         proposedNs = nowNs;
         allocatedThen = heap.allocated();
-        for (int stop = Math.min(end, nextWord + MAX_WORDS); nextWord < stop && proposed < budget; nextWord++) {
+        for (int stop = Math.min(end, nextWord + MAX_WORDS); nextWord < stop && proposed < wanted; nextWord++) {
             long word = garbage(nextWord);
             record.i64(word);
             proposed += Long.bitCount(word);
