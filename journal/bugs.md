@@ -319,4 +319,10 @@ save packets, even full ones. Those now go at once ([scale.md](scale.md)).
 Found by torture at 1,000 nodes, once in 219,583 calls. The program was four seconds old, on a saturated machine, and its record
 shows gaps of up to 236 ms between answers, which I take for turns of its loop. A deadline began when the loop took the call, and is
 noticed only in a later turn. It now begins when the call is made (`RequestsTest`), which by my estimate saves a third of that delay.
-**Open:** long turns still delay a refusal, and that run has not been repeated.
+The rest was long turns: one could dial a thousand nodes, and read from as many, before it looked at a deadline. Sockets are now opened a few at a
+time, and deadlines looked at within a turn ([scale.md](scale.md#the-late-refusal-on-one-machine)). At 1,000 nodes the longest call then took 2.21 s.
+
+## Cycles spin while a program reaches shards but not the coordinator
+
+Found in an overloaded job at 1,000 nodes: 180 cycles were begun and abandoned in about 35 s. It costs work, and no safety. **Open:** see
+[scale.md](scale.md#1000-nodes-again-torture-passes-and-the-job-fails).

@@ -113,12 +113,61 @@ The busiest shard still receives four times the median's marks, and it is not th
 ## 1,000 nodes on 140 machines of 4 cores
 
 With over half a core for each node, and the changes above, it ran the job and ended its cycles. Torture found one late refusal:
-see [bugs.md](bugs.md).
+a call with a deadline of 2 s took 2.64.
+
+## The late refusal, on one machine
+
+Four real nodes led 1,000 shards, and a scratch build showed them to programs under 1,000 names, each with a connection of its own.
+Torture's four programs ran on two cores, or one, and logged their long turns. Other work shared those cores, so the load varied
+from run to run. A deadline was looked at once in a turn, and four things made a turn grow with the cluster:
+
+| | seen | now |
+|---|---|---|
+| All the sockets that a turn called for were opened in it, and all the silent ones closed. | 900 dials in 0.7 s; at worst 2.4 s | a slice in each turn (`Chores`) |
+| Each broken link cost a pass over every lane. | 0.2 s, with closing 425 links | one pass for all |
+| A turn reads from every shard that has answered. | up to 0.9 s | deadlines are looked at every 30 ms within it (`Lanes.midTurn`) |
+| A new lane gave its shard 50 ms, which is less than such a turn, and then searched all three members. | by reading | above 32 shards, four of the program's usual round trips |
+
+| the longest call of each run, in seconds | before, in turn with it | after |
+|---|---|---|
+| two cores, the first two changes | 2.54, 3.12, 5.07 | 2.64, 2.11, 2.61 |
+| two cores, three changes | 2.37, 2.16, 2.03 | 2.14, 2.08, 2.23 |
+| two cores, all four | the same three, and 2.44, 2.07, 2.15 | 2.09, 2.09, 2.09, 2.19, 2.11, 2.13 |
+| one core, all four | 3.48, 3.67, 3.20, 4.42 | 2.62, 2.96, 3.08 |
+
+I had taken the dialling for the whole cause, and the first row shows that it was not. The machine was quieter for the next two, where
+the old code passed too. **On one core the limit is still missed.** My guess is that single callbacks, loading their classes, then take that long.
+A fourth run on one core made only 71 calls, of which 29 were refused in time. A build was using the same cores; its logs were not kept.
+
+Two things were considered and not tried. A timeout in the caller's own thread would have to agree with the loop on whether a write has gone,
+and that thread is as starved. A bound on the sockets read in a turn would split a busy planner's batches, and so add packets.
+
+## What a planner spends on 400 shards
+
+The same way, one planner's loop was profiled at 5,000 replans a second against 400 connections. **Half was in the kernel,** sending and receiving.
+All that grows with the number of shards came to about 7%: finding each leader's link 3%, the tick 2 to 3%, notices up to 3%. The link is now
+kept (0.1%). In two pairs of runs that was lost in the noise: 113 and 99 µs a replan before, 98 and 109 after. So the client has no hidden
+scan to remove. A planner slows with size because fewer requests share a packet.
+
+Killing the coordinator costs the cycle under way by design (G7), and that was left.
+
+## 1,000 nodes again: torture passes, and the job fails
+
+At `4c2cb32` the longest call took 2.21 s, again in the programs' first seconds, and there was no violation. But the job before it managed
+15,051 of 50,000 replans a second. To save machines I had put five planners on each of two large ones, forgetting that the tunnel
+has one thread. It used 242 and 256 s of CPU in about 270 s of load, against 85 on the median machine, and each planner 165 to 185.
+That is the likely cause, but no run tells it from a regression. The script's time limit then stopped the audit at 51%.
+
+The overload showed two weaknesses, **neither of them mended**:
+
+- **Cycles can spin.** Up to three planners were silent to the coordinator for over 12 s. It opened 180 horizons in about 35 s, each with an ARM on
+  every shard. By reading, those planners still reached shards, which breaks a horizon (Q3), and the pause after a failed cycle is short and fixed. It should double.
+- **Overload wastes work.** 3.2 million replans were missed and 1.4 million done, at 27 packets for each that was done. Nothing sheds load before its deadline.
 
 ## Still to do
 
 - Run 400 nodes of two cores on an ordinary network, for ten cycles at their own pace, and with the heap loaded scattered.
-- Repeat torture at 1,000 nodes, for longer, with partitions and a machine lost for good.
+- Pass the job and torture at 1,000 nodes in one run, with two planners to a machine. Then torture for longer, with partitions and a machine lost for good.
 - Send fewer packets from a program to hundreds of shards, for instance through one node of each machine or rack. That is
   what the rate for each node depends on, and it was not tried.
 - Keep a mark through a change of coordinator. At 30 s a cycle, two faults in a minute cost two minutes of collection.
