@@ -324,5 +324,6 @@ time, and deadlines looked at within a turn ([scale.md](scale.md#the-late-refusa
 
 ## Cycles spin while a program reaches shards but not the coordinator
 
-Found in an overloaded job at 1,000 nodes: 180 cycles were begun and abandoned in about 35 s. It costs work, and no safety. **Open:** see
-[scale.md](scale.md#1000-nodes-again-torture-passes-and-the-job-fails).
+Found in an overloaded job at 1,000 nodes: 180 cycles were begun and abandoned in about 35 s. It costs work, and no safety
+([scale.md](scale.md#1000-nodes-again-torture-passes-and-the-job-fails)). The pause after an abandoned cycle was always 50 ms. It is now 2 ms for each
+shard, if that is more. That has run only in the simulator, and such a program still keeps any cycle from ending.

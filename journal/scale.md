@@ -161,7 +161,7 @@ That is the likely cause, but no run tells it from a regression. The script's ti
 The overload showed two weaknesses, **neither of them mended**:
 
 - **Cycles can spin.** Up to three planners were silent to the coordinator for over 12 s. It opened 180 horizons in about 35 s, each with an ARM on
-  every shard. By reading, those planners still reached shards, which breaks a horizon (Q3), and the pause after a failed cycle is short and fixed. It should double.
+  every shard. By reading, those planners still reached shards, which breaks a horizon (Q3), and the pause after a failed cycle was short and fixed. It now grows with the number of shards, which is untried at size.
 - **Overload wastes work.** 3.2 million replans were missed and 1.4 million done, at 27 packets for each that was done. Nothing sheds load before its deadline.
 
 ## Still to do

@@ -186,7 +186,7 @@ public final class Coordinator {
         cycle = null;
         horizon = Horizon.NONE;
         idleSinceNs = loop.nanoTime();
-        nextCycleNs = idleSinceNs + settings.resendNs() / 4;
+        nextCycleNs = idleSinceNs + pacer.retryNs(registry.openShards().length);
         pacer.hurry();
     }
 

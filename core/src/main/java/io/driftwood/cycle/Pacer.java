@@ -13,6 +13,9 @@ import java.util.Map;
 final class Pacer {
     private static final long LONGEST_REST_NS = 60_000_000_000L;
 
+    /** Rounds that may repeat for ever are spaced so that the cluster gets at most one question in this time. */
+    private static final long GAP_NS_PER_SHARD = 2_000_000;
+
     /** Nothing shows that a program has let go of a reference, so cycles never stop. They only grow this much rarer. */
     private static final int MOST_IDLE_BACKOFF = 4;
 
@@ -71,7 +74,12 @@ final class Pacer {
     /** How often to look at the shards between cycles. It grows with the cluster, so that no node's share does. */
     long censusPeriodNs(Collection<Answer> shards) {
         boolean isBusy = lastCycleWasBusy || allocatedSinceArm(shards) > 0;
-        return Math.max(settings.idleCycleNs() / (isBusy ? 40 : 2), 2_000_000L * shards.size());
+        return Math.max(settings.idleCycleNs() / (isBusy ? 40 : 2), GAP_NS_PER_SHARD * shards.size());
+    }
+
+    /** After an abandoned cycle. Its cause may last, and each try costs every shard a commit. */
+    long retryNs(int shards) {
+        return Math.max(settings.resendNs() / 4, GAP_NS_PER_SHARD * shards);
     }
 
     boolean isDue(Collection<Answer> shards, long nowNs) {
