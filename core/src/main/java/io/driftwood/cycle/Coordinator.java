@@ -12,6 +12,7 @@ import io.driftwood.wire.Reader;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -173,9 +174,9 @@ public final class Coordinator {
     }
 
     private void completed(Collection<Answer> answers, long rootsNs) {
-        cycle = null;
         idleSinceNs = loop.nanoTime();
-        pacer.ended(answers, rootsNs, idleSinceNs);
+        pacer.ended(answers, rootsNs, idleSinceNs - Objects.requireNonNull(cycle).stageSinceNs, idleSinceNs);
+        cycle = null;
         if (horizon.id() != latestCycle)
             registry.completeCycle(latestCycle, horizon.isNone(), pacer.lastCycleNs() / 1_000_000);
         rest();

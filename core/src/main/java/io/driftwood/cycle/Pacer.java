@@ -32,6 +32,9 @@ final class Pacer {
     private long endedAtNs;
     private long cycleNs;
 
+    /** The part of that before the sweep, which frees faster than programs allocate. */
+    private long markedAfterNs;
+
     /** About how much of that was work. Waiting for a program that is slow to report costs nothing, and earns no rest. */
     private long workNs;
 
@@ -58,9 +61,10 @@ final class Pacer {
         armedAtNs = begunAtNs;
     }
 
-    void ended(Collection<Answer> shards, long rootsNs, long nowNs) {
+    void ended(Collection<Answer> shards, long rootsNs, long sweepNs, long nowNs) {
         endedAtNs = nowNs;
         cycleNs = nowNs - armedAtNs;
+        markedAfterNs = cycleNs - sweepNs;
         workNs = Math.min(cycleNs, 2 * (cycleNs - rootsNs));
         liveObjects = objects(shards) - allocatedSinceArm(shards);
         lastCycleWasBusy |= liveObjects != objects(atArm.values());
@@ -87,12 +91,17 @@ final class Pacer {
         long allocated = allocatedSinceArm(shards);
         long restNs = Math.clamp(5 * workNs, settings.idleCycleNs(), Math.max(settings.idleCycleNs(), LONGEST_REST_NS));
         if (nowNs - endedAtNs >= restNs * (allocated > 0 ? 1 : idleBackoff)) return true;
-        // Allocation goes on until the next sweep is over, at about the rate seen since the last ARM.
-        double growth = 1 + (1.25 * cycleNs + censusPeriodNs(shards)) / Math.max(1, nowNs - armedAtNs);
-        double garbage = objects(shards) - liveObjects + allocated * (growth - 1);
+
+        double garbage = objects(shards) - liveObjects + allocated * toCome(markedAfterNs, shards, nowNs);
         if (allocated >= settings.leastGarbage() && garbage >= liveObjects * settings.garbagePercent() / 100.0)
             return true;
+        double growth = 1 + toCome(cycleNs, shards, nowNs);
         return shards.stream().anyMatch(shard -> isPressed(shard, growth, nowNs));
+    }
+
+    /** What will be allocated during something that last took so long, as a multiple of all since the last ARM. */
+    private double toCome(long tookNs, Collection<Answer> shards, long nowNs) {
+        return (1.25 * tookNs + censusPeriodNs(shards)) / Math.max(1, nowNs - armedAtNs);
     }
 
     private boolean isPressed(Answer shard, double growth, long nowNs) {

@@ -18,7 +18,7 @@ class PacerTest {
         }));
         pacer.begun();
         pacer.armed(Map.of(), 0);
-        pacer.ended(List.of(), rootsMs * MS, cycleMs * MS);
+        pacer.ended(List.of(), rootsMs * MS, 0, cycleMs * MS);
         return pacer.isDue(List.of(), (cycleMs + restMs) * MS);
     }
 
