@@ -156,18 +156,42 @@ Killing the coordinator costs the cycle under way by design (G7), and that was l
 At `4c2cb32` the longest call took 2.21 s, again in the programs' first seconds, and there was no violation. But the job before it managed
 15,051 of 50,000 replans a second. To save machines I had put five planners on each of two large ones, forgetting that the tunnel
 has one thread. It used 242 and 256 s of CPU in about 270 s of load, against 85 on the median machine, and each planner 165 to 185.
-That is the likely cause, but no run tells it from a regression. The script's time limit then stopped the audit at 51%.
+That was the likely cause, but this run could not tell it from a regression. The script's time limit then stopped the audit at 51%.
 
-The overload showed two weaknesses, **neither of them mended**:
+The overload showed two weaknesses:
 
 - **Cycles can spin.** Up to three planners were silent to the coordinator for over 12 s. It opened 180 horizons in about 35 s, each with an ARM on
   every shard. By reading, those planners still reached shards, which breaks a horizon (Q3), and the pause after a failed cycle was short and fixed. It now grows with the number of shards, which is untried at size.
 - **Overload wastes work.** 3.2 million replans were missed and 1.4 million done, at 27 packets for each that was done. Nothing sheds load before its deadline.
 
+## 1,000 nodes, with one planner on each machine: the job passes
+
+One run at `27a0008` was to tell the layout from a regression in `4c2cb32`. It had the same commands, and each planner had a machine of 3 cores.
+To afford it, the nodes went eleven or twelve to a machine, on 88.
+
+| at 50,000 replans a second | five planners to a machine | one |
+|---|---|---|
+| done, each second | 15,051 | 49,942 |
+| missed | 3,223,593 | 0 |
+| cycles ended | 0 in 92 s | 2 in 42 s |
+| the tunnel of a planner's machine, in cores | about 0.9 | 0.54 to 0.57 |
+| packets for each replan | 27 | 19 |
+
+So the changes to dialling and patience don't keep the job from its rate. Five planners like these would ask more than two cores of a
+tunnel that has one. The audit was right and the drain exact. Forming took 40 s, loading 110 s, the audit 39 s and the drain 18 s.
+
+Three cautions:
+
+- **The layout was not the only change.** The nodes also had the longer pause after an abandoned cycle, a change to the sweep's pace, and a Java heap of 144 MB from the start.
+- **Latency was 239 / 761 ms, against the first run's 75 / 207.** The nodes' machines had 3.1 of their 4 cores busy, and their hosts took another 0.4. It followed
+  the mark: about 400 ms at the median early in one, and 93 / 207 ms near the end of the last. The longest slice of collection was 216 ms by the clock.
+- **A third of a core for each node may be too little.** Early in the loading, with no fault, the directory and two shards each changed leader twice.
+  Nobody was elected after that.
+
 ## Still to do
 
 - Run 400 nodes of two cores on an ordinary network, for ten cycles at their own pace, and with the heap loaded scattered.
-- Pass the job and torture at 1,000 nodes in one run, with two planners to a machine. Then torture for longer, with partitions and a machine lost for good.
+- Pass the job and torture at 1,000 nodes in one run, with one planner to a machine. Then torture for longer, with partitions and a machine lost for good.
 - Send fewer packets from a program to hundreds of shards, for instance through one node of each machine or rack. That is
   what the rate for each node depends on, and it was not tried.
 - Keep a mark through a change of coordinator. At 30 s a cycle, two faults in a minute cost two minutes of collection.
