@@ -12,7 +12,9 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -29,6 +31,10 @@ public final class Ghosts implements AutoCloseable {
     private final World world;
     private final ShardContext context;
     private final Map<Integer, Ghost> ghosts = new TreeMap<>();
+
+    /** Freed, but so far only by followers, whose state no program can see. A leader may be slower to apply. */
+    private final Set<Long> freedUnseen = new HashSet<>();
+
     private int digestEvery = 16;
     private long entries;
     private Witness watcher = Witness.NONE;
@@ -50,6 +56,7 @@ public final class Ghosts implements AutoCloseable {
         Witness relay = new Witness() {
             @Override
             public void freeing(long ref, boolean locally) {
+                freedUnseen.add(ref);
                 watcher.freeing(ref, locally);
             }
         };
@@ -114,6 +121,24 @@ public final class Ghosts implements AutoCloseable {
     public boolean contains(long ref) {
         Shard shard = shard(Refs.shard(ref));
         return shard != null && shard.contains(ref);
+    }
+
+    /** Whether a read that begins now may find the object: it is there, or nobody can have seen it go. */
+    public boolean mayBeFound(long ref) {
+        return contains(ref) || freedUnseen.contains(ref);
+    }
+
+    /** A program has been told that the object is gone. */
+    public void seenGone(long ref) {
+        freedUnseen.remove(ref);
+    }
+
+    /** After each of a node's turns, which is when its replies leave. The function gives the shards that it leads. */
+    public void seenAtLeaders(IntFunction<@Nullable Shard> led) {
+        freedUnseen.removeIf(ref -> {
+            Shard leader = led.apply(Refs.shard(ref));
+            return leader != null && !leader.contains(ref);
+        });
     }
 
     public long[] edges(long ref) {

@@ -53,7 +53,10 @@ public final class Machine {
                 io.driftwood.node.Host.NONE,
                 cluster.ghosts.witnessOf(toString(), this::shard));
         node = started;
-        loop.begin(started, () -> cluster.observe(started));
+        loop.begin(started, () -> {
+            cluster.ghosts.seenAtLeaders(id -> termLeading(id) < 0 ? null : shard(id));
+            cluster.observe(started);
+        });
         started.start();
     }
 

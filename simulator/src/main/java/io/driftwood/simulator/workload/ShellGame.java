@@ -262,10 +262,11 @@ final class ShellGame {
     private void probe(Program program, Ref target) {
         long id = lastSeen == 0 ? target.id() : lastSeen;
         lastSeen = target.id();
-        boolean existed = workload.ghosts.contains(id);
+        boolean existed = workload.ghosts.mayBeFound(id);
         program.start(new Call<>("probe", scope -> scope.async().exists(id)).whenDone(exists -> {
             if (exists ? !existed : workload.ghosts.contains(id))
                 workload.world.fail("a probe was wrong", Refs.format(id) + " exists: " + exists);
+            if (!exists) workload.ghosts.seenGone(id);
         }));
     }
 
