@@ -95,7 +95,7 @@ final class Tracer {
         heap.fetchSlots(addresses, count);
         int work = count;
         for (int i = 0; i < count; i++) {
-            int refs = Image.refs(heap.header(batch[i]));
+            int refs = Image.refs(Memory.getLong(addresses[i]));
             if (refs <= PIECE) {
                 scanFields(addresses[i], 0, refs);
                 work += refs;
@@ -126,7 +126,7 @@ final class Tracer {
     /** The object may have moved or changed shape since the last piece. What it lost has been through the barrier. */
     private int scanWide(int budget) {
         long address = heap.address(wideSlot);
-        int refs = Image.refs(heap.header(wideSlot));
+        int refs = Image.refs(Memory.getLong(address));
         int from = wideField;
         wideField = Math.min(refs, from + Math.min(PIECE, budget));
         scanFields(address, from, wideField);

@@ -2,6 +2,7 @@ package io.driftwood.heap;
 
 import static io.driftwood.wire.Invariants.check;
 
+import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
@@ -59,7 +60,7 @@ public final class Heap {
         return (slots.end() + 63) / 64;
     }
 
-    /** What the offsets of the object's fields count from, until the heap next changes. The header may not be there. */
+    /** Where the object's image is until the heap next changes. A free slot looks like a blank object. */
     public long address(int slot) {
         return pages.address(place(slot));
     }
@@ -86,15 +87,13 @@ public final class Heap {
         for (int i = 0; i < count; i++) each[i] = place((int) each[i]);
         for (int i = 0; i < count; i++) each[i] = pages.address(each[i]);
         long sum = 0;
-        // The first fields may lie across two cache lines.
-        for (int i = 0; i < count; i++)
-            sum += Memory.getLong(each[i] + Image.HEADER_BYTES) + Memory.getLong(each[i] + Pages.SLACK_BYTES);
+        // A small object usually lies across two cache lines.
+        for (int i = 0; i < count; i++) sum += Memory.getLong(each[i]) + Memory.getLong(each[i] + Pages.SLACK_BYTES);
         fetched = sum;
     }
 
-    /** A free slot looks like a blank object. */
     public long header(int slot) {
-        return pages.header(place(slot));
+        return Memory.getLong(address(slot));
     }
 
     public long get(int slot, int offset) {
@@ -103,7 +102,8 @@ public final class Heap {
 
     /** As {@link Image#blobOffset}. */
     public int blobOffset(int slot, int blob) {
-        return blobOffset(address(slot), header(slot), blob);
+        long address = address(slot);
+        return blobOffset(address, Memory.getLong(address), blob);
     }
 
     private static int blobOffset(long address, long header, int blob) {
@@ -111,12 +111,11 @@ public final class Heap {
     }
 
     public void copyImage(int slot, Writer out) {
-        long place = place(slot);
-        long address = pages.address(place);
-        long header = pages.header(place);
-        int fieldBytes = blobOffset(address, header, Image.blobs(header)) - Image.HEADER_BYTES;
-        int at = out.i64(header).reserve(fieldBytes);
-        Memory.copyOut(address + Image.HEADER_BYTES, out.array(), at, fieldBytes);
+        long address = address(slot);
+        long header = Memory.getLong(address);
+        int size = blobOffset(address, header, Image.blobs(header));
+        int at = out.reserve(size);
+        Memory.copyOut(address, out.array(), at, size);
     }
 
     public void copy(int slot, int offset, int bytes, Writer out) {
@@ -144,11 +143,15 @@ public final class Heap {
     /** Gives the object a new image, which must be valid. */
     public void replace(int slot, byte[] image, int at, int size) {
         beforeChange(slot);
-        setPlace(slot, pages.replace(place(slot), image, at, size));
-    }
-
-    private void setPlace(int slot, long place) {
-        slots.put(slot, slots.get(slot) & Slots.REPLICATED | place << Slots.PLACE_SHIFT);
+        long entry = slots.get(slot);
+        long place = entry >>> Slots.PLACE_SHIFT;
+        int cellBytes = Image.type(Bytes.i64(image, at)) == Image.BLANK ? 0 : Pages.cellBytes(size);
+        if (cellBytes != pages.cellBytesAt(place)) {
+            pages.free(place);
+            place = cellBytes == 0 ? Pages.BLANK : pages.allocate(cellBytes);
+            slots.put(slot, entry & Slots.REPLICATED | place << Slots.PLACE_SHIFT);
+        }
+        if (cellBytes != 0) Memory.copyIn(image, at, pages.address(place), size);
     }
 
     public void setFrozen(int slot, boolean frozen) {
@@ -189,9 +192,9 @@ public final class Heap {
         return allocated;
     }
 
-    /** What the objects count for. It is the same on every member, so a limit on it refuses the same requests on each. */
+    /** What the objects take. It is the same on every member, so a limit on it refuses the same requests on each. */
     public long bytes() {
-        return pages.chargedBytes() + (long) Slots.BYTES * slots.liveCount();
+        return pages.usedBytes() + (long) Slots.BYTES * slots.liveCount();
     }
 
     public boolean hasRoomToCreate(long limitBytes) {
@@ -200,7 +203,7 @@ public final class Heap {
 
     /** An object that does not grow always has room. */
     public boolean hasRoomToReplace(int slot, int size, long limitBytes) {
-        int growth = Pages.charge(size) - pages.chargeAt(place(slot));
+        int growth = Pages.cellBytes(size) - pages.cellBytesAt(place(slot));
         return growth <= 0 || bytes() + growth <= limitBytes;
     }
 
@@ -222,8 +225,12 @@ public final class Heap {
             long from = place(compactionCursor);
             cost += 32;
             if (!pages.isEvacuating(from)) continue;
-            cost += pages.chargeAt(from);
-            setPlace(compactionCursor, pages.move(from));
+            int cellBytes = pages.cellBytesAt(from);
+            long to = pages.allocate(cellBytes);
+            Memory.copy(pages.address(from), pages.address(to), cellBytes);
+            slots.put(compactionCursor, slots.get(compactionCursor) & Slots.REPLICATED | to << Slots.PLACE_SHIFT);
+            pages.free(from);
+            cost += cellBytes;
         }
         if (compactionCursor == slots.end()) {
             compactionCursor = -1;

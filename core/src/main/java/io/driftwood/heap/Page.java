@@ -6,14 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A block of memory cut into cells of one size. Which are taken is kept here, so freeing never touches the cell. */
 final class Page {
-    private static final int CACHE_LINE_BYTES = 64;
-
     final int number;
-    private final long block;
-
-    /** On a cache line, so that a cell of 64 bytes is one miss. */
     final long address;
-
     final int cellBytes;
     final int capacity;
     private final long[] taken;
@@ -37,12 +31,7 @@ final class Page {
         this.cellBytes = cellBytes;
         this.capacity = capacity;
         this.taken = new long[(capacity + 63) / 64];
-        this.block = Memory.allocate(CACHE_LINE_BYTES + sizeBytes() + Pages.SLACK_BYTES);
-        this.address = block + CACHE_LINE_BYTES - 1 & -CACHE_LINE_BYTES;
-    }
-
-    void close() {
-        Memory.free(block);
+        this.address = Memory.allocate(sizeBytes() + Pages.SLACK_BYTES);
     }
 
     long sizeBytes() {

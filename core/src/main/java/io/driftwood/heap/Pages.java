@@ -2,7 +2,6 @@ package io.driftwood.heap;
 
 import static io.driftwood.wire.Invariants.check;
 
-import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Image;
 import java.util.Arrays;
 import java.util.Objects;
@@ -13,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Where the bodies of objects lie: pages of equal cells for small ones, and a page each for large ones. None of this is
  * replicated, so each member lays out and compacts its copy as it likes.
  *
- * <p>A <em>place</em> is {@code | page: 24 | cell: 10 | shape: 4 |}. With a shape ({@link Shapes}), the cell holds all
- * of the image but its header. Place 0 is one shared image of a blank object.
+ * <p>A <em>place</em> is {@code page << 12 | cell}. Place 0 is one shared image of a blank object.
  */
 final class Pages {
     static final long BLANK = 0;
@@ -22,9 +20,7 @@ final class Pages {
     /** A long can always be read this far into an object, however small, though it may not be the object's. */
     static final int SLACK_BYTES = 64;
 
-    private static final int CELL_BITS = 10;
-    private static final int PAGE_SHIFT = CELL_BITS + Shapes.BITS;
-    private static final int MAX_PAGES = 1 << 24;
+    private static final int CELL_BITS = 12;
     private static final int PAGE_BYTES = 64 << 10;
     private static final int LARGEST_SMALL_BYTES = 8 << 10;
     private static final long BLANK_ADDRESS = Memory.allocate(Image.HEADER_BYTES + SLACK_BYTES);
@@ -44,8 +40,6 @@ final class Pages {
     /** For each cell size in words, the head of a list of pages with room. */
     private final @Nullable Page[] withRoom = new Page[LARGEST_SMALL_BYTES / 8 + 1];
 
-    private final Shapes shapes = new Shapes();
-    private long chargedBytes;
     private long residentBytes;
     private long peakBytes;
     private long usedBytes;
@@ -56,96 +50,40 @@ final class Pages {
         geometry[0] = BLANK_ADDRESS << 14;
     }
 
-    /**
-     * What an image of this size counts for: a multiple of 8 up to 256 bytes, and at most a sixteenth more beyond. It
-     * includes the header, because members may differ in which headers they share.
-     */
-    static int charge(int size) {
+    /** What an image of this size takes: a multiple of 8 up to 256 bytes, and at most a sixteenth more beyond. */
+    static int cellBytes(int size) {
         int step = size <= 256 || size > LARGEST_SMALL_BYTES ? 8 : Integer.highestOneBit(size - 1) / 16;
         return Math.max(16, size + step - 1 & -step);
     }
 
-    int chargeAt(long place) {
-        return place == BLANK ? 0 : page(place).cellBytes + omittedBytes(place);
-    }
-
-    /** What the offsets of fields count from. The header need not be there. */
     long address(long place) {
-        long page = geometry[(int) (place >>> PAGE_SHIFT)];
-        return (page >>> 14) + (long) cellBytes(page) * cell(place) - omittedBytes(place);
+        long page = geometry[(int) (place >>> CELL_BITS)];
+        return (page >>> 14) + (page & (1 << 14) - 1) * cell(place);
     }
 
-    long header(long place) {
-        return shape(place) == Shapes.NONE
-                ? Memory.getLong(address(place))
-                : shapes.header(cellBytes(geometry[(int) (place >>> PAGE_SHIFT)]), shape(place));
-    }
-
-    private static int cellBytes(long geometry) {
-        return (int) geometry & (1 << 14) - 1;
+    int cellBytesAt(long place) {
+        return place == BLANK ? 0 : page(place).cellBytes;
     }
 
     private Page page(long place) {
-        return Objects.requireNonNull(pages[(int) (place >>> PAGE_SHIFT)]);
+        return Objects.requireNonNull(pages[(int) (place >>> CELL_BITS)]);
     }
 
     private static int cell(long place) {
-        return (int) place >>> Shapes.BITS & (1 << CELL_BITS) - 1;
+        return (int) place & (1 << CELL_BITS) - 1;
     }
 
-    private static int shape(long place) {
-        return (int) place & (1 << Shapes.BITS) - 1;
-    }
-
-    private static int omittedBytes(long place) {
-        return shape(place) == Shapes.NONE ? 0 : Image.HEADER_BYTES;
-    }
-
-    /** Puts an image in place of what is there, and returns where it now is. */
-    long replace(long place, byte[] image, int at, int size) {
-        long header = Bytes.i64(image, at);
-        int charge = Image.type(header) == Image.BLANK ? 0 : charge(size);
-        if (charge != chargeAt(place) || header != header(place)) {
-            free(place);
-            place = charge == 0 ? BLANK : allocate(header, charge);
-        }
-        int skipped = omittedBytes(place);
-        if (place != BLANK) Memory.copyIn(image, at + skipped, address(place) + skipped, size - skipped);
-        return place;
-    }
-
-    private long allocate(long header, int charge) {
-        chargedBytes += charge;
-        int shape = shapes.take(charge - Image.HEADER_BYTES, header);
-        return takeCell(charge - omittedBytes(shape)) | shape;
-    }
-
-    void free(long place) {
-        if (place == BLANK) return;
-        chargedBytes -= chargeAt(place);
-        shapes.give(page(place).cellBytes, shape(place));
-        giveCell(place);
-    }
-
-    /** Moves an object to a page that is not being emptied. */
-    long move(long from) {
-        int cellBytes = page(from).cellBytes;
-        long to = takeCell(cellBytes) | shape(from);
-        Memory.copy(address(from) + omittedBytes(from), address(to) + omittedBytes(to), cellBytes);
-        giveCell(from);
-        return to;
-    }
-
-    private long takeCell(int cellBytes) {
+    long allocate(int cellBytes) {
         Page page = cellBytes > LARGEST_SMALL_BYTES ? null : withRoom[cellBytes / 8];
         if (page == null) page = addPage(cellBytes);
         int cell = page.take();
         if (page.used == page.capacity) unlist(page);
         usedBytes += cellBytes;
-        return (long) page.number << PAGE_SHIFT | cell << Shapes.BITS;
+        return (long) page.number << CELL_BITS | cell;
     }
 
-    private void giveCell(long place) {
+    void free(long place) {
+        if (place == BLANK) return;
         Page page = page(place);
         page.give(cell(place));
         usedBytes -= page.cellBytes;
@@ -158,12 +96,11 @@ final class Pages {
     private Page addPage(int cellBytes) {
         boolean small = cellBytes <= LARGEST_SMALL_BYTES;
         int number = spareNumbers.isEmpty() ? pageCount++ : spareNumbers.removeAt(spareNumbers.size() - 1);
-        check(number < MAX_PAGES, "a page's number fits in a place");
         if (number == pages.length) {
             pages = Arrays.copyOf(pages, 2 * number);
             geometry = Arrays.copyOf(geometry, 2 * number);
         }
-        Page page = new Page(number, cellBytes, small ? Math.min(PAGE_BYTES / cellBytes, 1 << CELL_BITS) : 1);
+        Page page = new Page(number, cellBytes, small ? PAGE_BYTES / cellBytes : 1);
         check(page.address >>> 50 == 0, "addresses fit in 50 bits");
         pages[number] = page;
         geometry[number] = page.address << 14 | (small ? cellBytes : 0);
@@ -179,7 +116,7 @@ final class Pages {
         pages[page.number] = null;
         spareNumbers.addInt(page.number);
         residentBytes -= page.sizeBytes();
-        page.close();
+        Memory.free(page.address);
     }
 
     private void list(Page page) {
@@ -230,8 +167,8 @@ final class Pages {
         return place != BLANK && page(place).evacuating;
     }
 
-    long chargedBytes() {
-        return chargedBytes;
+    long usedBytes() {
+        return usedBytes;
     }
 
     long residentBytes() {

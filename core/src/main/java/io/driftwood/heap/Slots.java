@@ -9,7 +9,7 @@ import java.util.Arrays;
  * The table that a reference indexes. Because of it an object can move or change size while its reference stays.
  *
  * <pre>
- * | place: 38 | frozen: 1 | live: 1 | generation: 24 |       generation = | epoch: 4 | count: 20 |
+ * | place: 36 | frozen: 1 | live: 1 | generation: 24 |       generation = | epoch: 4 | count: 20 |
  * </pre>
  *
  * Which slot is given out next depends only on replicated state, so every member makes the same references.

@@ -1,6 +1,7 @@
 package io.driftwood.shard;
 
 import io.driftwood.heap.Heap;
+import io.driftwood.heap.Memory;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.MalformedException;
@@ -123,7 +124,9 @@ final class Lookahead {
 
     private long edge(long parent, int field) {
         if (!heap.contains(parent)) return Refs.NULL;
-        int slot = Refs.slot(parent);
-        return field < Image.refs(heap.header(slot)) ? heap.get(slot, Image.refOffset(field)) : Refs.NULL;
+        long address = heap.address(Refs.slot(parent));
+        return field < Image.refs(Memory.getLong(address))
+                ? Memory.getLong(address + Image.refOffset(field))
+                : Refs.NULL;
     }
 }
