@@ -49,15 +49,32 @@ A review then showed that **a pause could excuse itself**: a thread that spins f
 times in 40. Sentries now run under `SCHED_FIFO`. The share of time that they call stalled fell from 8% to under 0.1%, and a planted spin of 8 ms is caught.
 A run from before that change, with nothing unexplained over 3.7 ms, does not count.
 
-With `--nodes 3 --programs 1 --intensity 0.4 --only one-node-paused --seed 12` on 8 cores, **both runs failed**, each on one spell:
+With `--nodes 3 --programs 1 --intensity 0.4 --only one-node-paused --seed 12` on 8 cores, **six runs of seven failed**. From 830e8a1 on they had `--keep-going`.
+The traced runs were made to find causes, and a tracer adds waits of its own.
 
 | commit | probes; uncrowded; over 5 ms | p50, p99.9, max | unexplained max | spells within 5 ms, explained, broken | what the record shows |
 |---|---|---|---|---|---|
-| 6992519 | 20,000; 16,943; 1 | 0.37, 2.7, 5.7 ms | 5.1 ms | 3, 0, 1 | All shards' probes ended together: the probe's client, it seems |
-| f50593a | 34,998; 29,188; 6 | 0.37, 2.9, 8.1 ms | 7.7 ms | 5, 1, 1 | Two shards of three waited together: one node or one proxy thread |
+| 6992519 | 20,000; 16,943; 1 | 0.37, 2.7, 5.7 ms | 5.1 ms | 3, 0, 1 | All shards' probes ended together |
+| f50593a | 34,998; 29,188; 6 | 0.37, 2.9, 8.1 ms | 7.7 ms | 5, 1, 1 | Two shards of three waited together |
+| 830e8a1 | 75,000; 69,995; 3 | 0.36, 1.5, 7.4 ms | 7.0 ms | 14, 0, 1 | All ended together; a compiler was at work |
+| the same, scheduler traced | 50,001; 47,778; 0 | 0.35, 1.6, 5.2 ms | 4.7 ms | 10, 0, 0 | |
+| 0d6713e, nodes' loops profiled | 35,001; 28,454; 5 | 0.39, 1.7, 8.2 ms | 7.6 ms | 5, 0, 2 | One of each cause below |
+| 27a0008, probe profiled for a part, after the failure | 74,980; 65,651; 7 | 0.35, 1.7, 12.1 ms | 8.0 ms | 13, 1, 1 | The probe sent nothing for 8 ms, while another program was answered in 0.7 |
+| the same, probe's `fallocate` traced | 34,995; 31,197; 6 | 0.45, 2.3, 6.7 ms | 6.2 ms | 5, 0, 2 | All shards, on cores 53% busy; then one shard, with a compiler at work |
 
-Neither cause is known. From outside, collection looks the same as the JVM, a checkpoint, or a thread that is queued behind another while other cores idle.
-A fault that came with every cycle would show several times in every spell. The test suite's short torture shares its machine, so it
+When all shards' probes ended together, the first guess was the probe's own client. **That was probably wrong.** With three nodes, every read
+involves two, and `perf` showed that in six of seven waits over 3.3 ms one node's loop was on a core for 3.1 to 4.8 ms. In the seventh it was queued behind its own JVM's
+collector. Sampling the loops then found 13 turns of over 2 ms, and **the JVM's own collector, ZGC, was a large part of each**:
+
+- In three, among them the worst, the loop had to commit a fresh 2 MB page of Java heap with `fallocate`. Since 27a0008 a node has its heap from the start.
+- In ten, 40 to 80% of the samples were in the barrier that ZGC runs at the first call of each compiled method after it changes phase. Most of these turns
+  were the coordinator's, writing a status or planning placements through many small methods. Torture asks for a status about 75 times a second. This is not mended.
+
+From outside, 27a0008 made no difference that these few spells can show, and its three failures have no known cause. The first was a stall of the probe's own process,
+whose heap had grown; that it too was committing a page is a guess, so its options were left alone.
+
+At least three of these failures, and that of [the six-node hour](#results-4-january-2027) at b56dfe0, came in a crowded tenth of a second, and are violations only because the control was steady all through the spell.
+That clause is what keeps the third rule as strict as the first, so it stays. The test suite's short torture shares its machine, so it
 judges this promise only in a steady spell, as it always did.
 
 ## What it found
@@ -73,7 +90,7 @@ judges this promise only in a steady spell, as it always did.
 - **A receive that had gone unknown could end as "empty"** though the channel was full, if its take had been refused. It took a paused program just after a power cut,
   and came in the 58th minute of an hour.
 
-Seven planted bugs, with `tools/plant-bugs --torture`:
+Eight planted bugs, with `tools/plant-bugs --torture`:
 
 | bug | caught as |
 |---|---|
@@ -84,6 +101,7 @@ Seven planted bugs, with `tools/plant-bugs --torture`:
 | a failed batch is not undone | a batch was seen in part |
 | a lease ends at half time | a program expired though it was never out of reach for over 12.3 s |
 | a sweep begins with a spin of 8 ms | a probe waited 9.7 ms more than anything explains |
+| a report takes no detour (G10) | no cycle was completed for 25 s |
 
 The stale read is several bugs in one patch, since a leader that has lost its majority normally steps down at about the time
 that another is elected. Whether torture would catch a missing confirmation alone, in that short gap, was not tried.
@@ -116,44 +134,56 @@ that another is elected. Whether torture would catch a missing confirmation alon
   With two runs on one machine and one of them stopped for 10 s, the joint check passed, and failed with 3 late calls once the pulse's lines were removed.
   A machine's own check is unchanged. The old record has no pulse, and stays a failure.
 
+## A second reading of the documents
+
+Five things that they promise had no outside check under load. Each now has, and none has found a bug.
+
+- **G10:** a program that is cut off from one shard holds up no cycle. `partial-cut` could make such a cut by chance, but nothing looked at the cycles meanwhile.
+  The limit of 10 s between cycles was set before the first run, which had 297 in 50 s, at most 734 ms apart.
+- **Calls to other shards go on,** while a shard or the directory is out.
+- **Damaged files**, **a clean stop of every node**, and **eviction** of a busy program. For the last, the lease check had to excuse the one id that torture evicts. That was reviewed.
+
 ## Results, 4 January 2027
 
-Six nodes on 8 cores of a shared virtual machine, with each node's file system in memory. Each was run once. The last two reached every kind of fault.
+Six nodes on a shared virtual machine, with each node's file system in memory. Each was run once.
 
-| | an hour | an hour | 21 minutes |
-|---|---|---|---|
-| commit, seed | cc4c8be, 7 | 6992519, 21 | f50593a, 21 |
-| **violations** | **1** | **2** | 0 |
-| calls checked | 13,980,305 | 19,755,444 | 7,207,988 |
-| faults; complete cycles | 297; 2,852 | 365; 5,420 | 131; 1,686 |
-| forced recoveries | 23 | 24 | 6 |
-| one node paused: longest wait | 908 ms | 341 ms | 330 ms |
-| the same: bystanders' p99 over their usual | 0.77 | 0.52 | 0.28 |
-| outages: most stored over live | 2.08 | 1.89 | 1.90 |
-| probe: p50, p99.9, max, in ms | 2.2, 72, 120 | 0.9, 11, 32 | 0.9, 20, 39 |
-| calm spells inconclusive | 36 of 36 | 39 of 39 | 15 of 15 |
+| | an hour | an hour | 21 minutes | an hour, ended at 37 minutes |
+|---|---|---|---|---|
+| commit, seed, cores | cc4c8be, 7, 8 | 6992519, 21, 8 | f50593a, 21, 8 | b56dfe0, 21, 8 |
+| **violations** | **1** | **2** | 0 | **1** |
+| calls checked | 13,980,305 | 19,755,444 | 7,207,988 | 12,346,990 |
+| faults; complete cycles | 297; 2,852 | 365; 5,420 | 131; 1,686 | 202; 2,896 |
+| forced recoveries | 23 | 24 | 6 | 15 |
+| one node paused: longest wait | 908 ms | 341 ms | 330 ms | 341 ms |
+| the same: bystanders' p99 over their usual | 0.77 | 0.52 | 0.28 | 0.70 |
+| outages: most stored over live | 2.08 | 1.89 | 1.90 | 1.88 |
+| probe: p50, p99.9, max, in ms | 2.2, 72, 120 | 0.9, 11, 32 | 0.9, 20, 39 | 0.8, 14, 30 |
+| calm spells inconclusive | 36 of 36 | 39 of 39 | 15 of 15 | 22 of 23 |
 
-- **Both hours failed, and no hour has been run on the final code.** The first had the late receive, which 0268d47 fixed. The second had
-  the empty receive, which ec80717 fixed. That came once in an hour, so 21 minutes without it prove little; `ChannelsTest` is the evidence.
-- One change to the client came later (79ebe05). With it, runs of 3.8 and 6.3 minutes (seeds 21 and 22) had 44 faults and 2,963,514 calls, and no violation.
-- Six nodes crowd 8 cores, so these runs say nothing of promise 5. The smaller runs above do, and failed.
-- The bystanders' ratio is flattered here: the "usual" p99 is taken just after the loads start, on crowded cores. On the small cluster it was 1.08.
-- Two short runs at d7b1a7c found nothing in 4.0 million calls. An hour at 1513e13 was stopped after four clean rounds, to take in a change to reads.
+- **The first three hours failed.** The first had the late receive, which 0268d47 fixed. The second had the empty receive, which ec80717 fixed.
+  The third repeated the second unchanged, and broke promise 5 in its 23rd round: four shards' probes ended together, 6.3 ms unexplained, on cores that were 81% busy. It had no wrong answer,
+  but it stopped there, well before the minute in which the empty receive had come.
+- Six nodes crowd 8 cores, so those runs say little of promise 5, and the bystanders' ratio is flattered: the "usual" p99 is taken just after the loads start. On the small cluster it was 1.1 to 1.2.
+- Two runs of the new faults, 8 and 11 minutes on cores that other work kept 100% busy, had 102 faults and 2,730,167 calls. No answer was wrong, but **both failed promise 5**, in three spells,
+  by 101 to 231 ms. That is more than crowding may excuse.
+- Shorter runs found nothing: 4.0 million calls at d7b1a7c, and 3.0 million at 79ebe05. Three were stopped, with no violation so far, to make way for other work: at 1513e13 after four rounds, and at 0d6713e after none and after five.
 
 On separate machines, with 8 nodes and 3 machines of programs ([the faults](../docs/scaling.md#faults-on-separate-machines)):
 
-| | just before 1513e13 | f50593a |
-|---|---|---|
-| faults; of them, power cuts of all eight | 19; 4 | 17; 4 |
-| each machine's own check | 0 violations in 4,431,298 calls | 0 in 3,475,885 |
-| the joint check | 0 in 159,399 | **453** in 126,105 |
+| | just before 1513e13 | f50593a | 8a6a34f |
+|---|---|---|---|
+| faults; of them, power cuts of all eight | 19; 4 | 17; 4 | 22; 4 |
+| each machine's own check | 0 violations in 4,431,298 calls | 0 in 3,475,885 | 0 in 5,286,978 |
+| the joint check | 0 in 159,399 | **453** in 126,105 | 0 in 175,035 |
 
-The second run also froze two machines of programs, for 10 s each. All 453 are late calls (promise 6) of those two machines that span their own freeze, which
-the promise excludes. Each machine's own check knew that from its control. The shared record has no control, and a fault from outside
-excuses no late call. That was [a gap in the joint check](#mistakes-in-torture-itself).
+The second run also froze two machines of programs, for 10 s each, and all 453 are late calls of those two that span their own freeze. That was
+[a gap in the joint check](#mistakes-in-torture-itself), whose new rule was reviewed by someone who did not write it. The third run had the faults of the first, and froze each
+of the three machines once. The earlier timetables had not been kept, so its own was new. One freeze fell between loads. Without the pulse's lines its record fails, with 3 late calls.
 
 ## Not covered
 
-A full heap, damaged files, two lost disks of one shard, eviction, and TLS and tokens are left to other tests. A replan
+Other tests, with real processes but no storm of faults, cover a full heap, two lost disks of one shard, TLS and tokens, typed declarations, `why`, and the HTTP port.
+Nothing in torture checks a restore from backup, a change of tokens or certificates, that a ticket lasts its stated life, or the times in
+[replication.md](../docs/replication.md#what-happens-when) other than a paused leader's. A replan
 that loses its race is not checked to have deserved it. An object that migrates back to its birthplace can't be counted
 from outside, so the audit first moves it away again.
