@@ -64,9 +64,10 @@ With the half cut's rule for open reads, the same run passes, and the object is 
 That rule came in fcf995d. A leak planted in partial cycles failed 26 of 300 seeds, with it and without.
 
 In seed 40540 at 8a6a34f, `exists` found an object 130 ms after a follower had freed it. The leader had committed that sweep, but was waiting for its disk to
-read the entry back, having 1 KB of log in memory. No program can see a follower's state, and the sweep had been acknowledged to nobody, so the answer was
+read the entry back, having 1 KB of log in memory. No program can read an object from a follower, and the sweep had been acknowledged to nobody, so the answer was
 linearizable. The check had dated a free from the first member to apply it. It now does so from the first turn that a leader ends without the object, or the first
 answer that it is gone. A planted `exists` that overlooks frees failed 92 of 300 seeds under either rule, and the planted stale read 139.
+The review found one gap: a leader that frees an object and steps down in the same turn does not count until its successor's first turn.
 
 Faults at random seldom make a stale read: the planted one survived to seed 1,364, and three planted in vouching were not
 caught in 2,000 seeds. With the scene `deposed-leader`, it and two of those fall within 33 seeds. The third, a vouch from a

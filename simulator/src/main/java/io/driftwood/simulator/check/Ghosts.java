@@ -32,7 +32,7 @@ public final class Ghosts implements AutoCloseable {
     private final ShardContext context;
     private final Map<Integer, Ghost> ghosts = new TreeMap<>();
 
-    /** Freed, but so far only by followers, whose state no program can see. A leader may be slower to apply. */
+    /** Freed, but so far only by followers, from which no program can read. A leader may be slower to apply. */
     private final Set<Long> freedUnseen = new HashSet<>();
 
     private int digestEvery = 16;
