@@ -33,7 +33,7 @@ The sums are over, probably because not all that `malloc` holds has been touched
 bitmaps and indexes of logs, and 16 of the latest entries. Export tables are among those bitmaps, and what checkpoints
 copy aside did not show at these rates. A heap keeps the pages of its peak, since its garbage is about to come again.
 
-So an object of 64 bytes took 84 to 86, where 83 is allowed, and the rest of the process took more than its 300. Now an object takes 75, and the rest about 300.
+So an object of 64 bytes took 84 to 86, where 83 is allowed, and the rest of the process took more than its 300. With shared headers an object took 75, and the rest about 300.
 
 Later the Java heap was given 144 MB from the start, again for the sake of pauses (`27a0008`). The two runs then had 879 MB against 899 allowed, and 1,461
 against 1,586. An idle node went to 264 MB; with the old, small heap it takes 182 to 197.
@@ -44,7 +44,7 @@ against 1,586. An idle node went to 264 MB; with the old, small heap it takes 18
 |---|---|
 | A page for each type, with the header beside it | Needs a rule for rare types, which would have a page each. Objects made together would no longer lie together. On paper only. |
 | A table of all types, indexed from the slot | The slot has not 8 bits to spare, unless a shard is limited to 2 GB of large objects. On paper only. |
-| **Four bits in the slot, and 15 headers for each size of cell** (`abd0dd4`) | Chosen. Pages stay as they were, and a sixteenth type of one size just keeps its header. |
+| Four bits in the slot, and 15 headers for each size of cell (`abd0dd4`) | Built, and [taken out again](#what-it-cost). Pages stay as they were, and a sixteenth type of one size just keeps its header. |
 
 Which headers are shared is each member's own business, so nothing changed on the wire or the disk, and limits still count 80 bytes.
 Pages now begin on a cache line, so a cell of 64 bytes is one miss rather than two. With 3 million objects in one heap, in four
@@ -59,6 +59,23 @@ alternating runs, for each object:
 
 **Holes.** A full page was not used again until a sixteenth of it was free. With little garbage most pages lose a few cells and
 never get there. It is now a 64th. The two changes were measured together: 84 to 86 bytes became 75, and 77 in a run that was overloaded.
+
+## What it cost
+
+The figures above said that sharing headers was nearly free. A whole replan said otherwise. At 165,000/s the median was 5.6 to 6.2 ms, against 4.7 to 5.3
+before it, in five alternating pairs. Six changes could have done that, so each was undone by itself, in turn, at 150,000/s:
+
+| | p50 ms | p99 ms | cores of collection, a node |
+|---|---|---|---|
+| all of them (`8a6a34f`) | 4.8; 3.7; 4.5 | 11.2; 8.0; 10.5 | 0.20; 0.15; 0.17 |
+| **without `abd0dd4`** | **4.2; 3.3; 3.9** | 8.4; 6.2; 8.5 | 0.17; 0.13; 0.14 |
+| holes at a sixteenth | 4.6; 4.4; 4.8 | 8.9; 9.9; 9.4 | 0.17; 0.18; 0.19 |
+| bitmaps in one array | 4.3; 3.9; 4.8 | 8.7; 8.3; 9.9 | 0.17; 0.14; 0.18 |
+| the old pace of sweeps | 4.1; 4.2; 4.4 | 16.5; 9.2; 9.0 | 0.18; 0.17; 0.17 |
+| a Java heap of 300 MB | 3.6; 4.0; 3.9 | 7.4; 7.8; 9.5 | 0.16; 0.16; 0.16 |
+
+We did not find out why. Replans a second is the number, so `ae5b104` put the headers back, and kept the smaller holes. **The target for memory
+is missed again:** the large case takes 1,639 MB where 1,593 is allowed.
 
 ## Left alone
 

@@ -32,9 +32,46 @@ Together with [reads.md](reads.md), this took the highest rate that qualifies fr
 - *Huge pages*, again. A dependent miss fell from 430 to 260 ns, but batched ones only from 16 to 13, and each first touch
   stalled for 4 ms.
 
+## Second look: ask the scheduler
+
+After all that, ten minutes still had a slice of 5.25 ms and a JVM pause of 11. We blamed the machine's page faults, and an
+unknown lock. Stacks taken by another Java thread could not settle it, so we traced the nodes' cores from outside, and matched
+each slow turn with what ran on both cores meanwhile:
+
+```
+perf record -k mono -C 0-7 -g -e cpu-clock/period=500000/ -e sched:sched_switch    # nodes with -XX:+PreserveFramePointer
+```
+
+| stall | cause | what was done |
+|---|---|---|
+| 7 and 22 ms | Any array of over 256 KB makes ZGC commit a page of 16 MB, on the loop or under a lock that it needs. Ours were the log's index, bitmaps and a checkpoint's head. | `LongQueue`, `Bitmap` and `Pieces` hold them in chunks (`151aaae`). |
+| 3-5 ms after a pause | The loop waited at ZGC's lock behind `ZDirector`, which had been woken, and was queued on the other core until the next tick. | The JVM's brief threads share the loop's core. |
+| 1 ms around each pause | The JVM's notifications, which we had asked for to measure pauses. | `Safepoints` reads two counters after each turn. |
+| 3-6 ms | The loop committed a small page as the heap grew. Found by [torture](torture.md). | The heap starts at 144 MB, touched (`27a0008`). An idle node takes 264 MB for it. |
+
+Where the brief threads should run was tried on four nodes at once, one way on each, with a collection every 0.3 s. Of about 465
+pauses each, the longest was 2.3 ms with them on the other core, 4.2 on either, 4.0 with only ZGC's on the loop's, and
+**1.1 with all on the loop's**. A second run gave that 1.0 and 3.4, against 4.1 and 4.4 with ZGC's drivers left out.
+
+Ten minutes at 130,000/s then had a longest slice of 2.5 ms and a longest JVM pause of 2.9. **Part of that is the measure.**
+The old one added up to three pauses, rounded each, and counted a wait for ZGC's worker in which the loop ran on: once 37 ms,
+while no turn took over 7. The longest turn, which is measured as before, went from 16 to 8.3 ms.
+
+More wrong guesses:
+
+- *Slow turns with no pause near are the host's page faults.* The guest's timer never missed 1.5 ms in 108,000 samples of one core.
+  They are cold code: the interpreter, and a lambda's first use, which takes 3 ms. For a while a bug in our script showed gaps that were not there.
+- *The JIT and ZGC's worker should be niced.* Waits for pauses became waits for the JIT's queue, as long and about as many.
+- *Without branch profiles (`-XX:-C1ProfileBranches`) a first repair throws away no code.* It still had 75 deoptimisations in a second, against about as many.
+
 ## What is left
 
-- Up to 8 ms as ZGC begins to mark, with a safepoint of 0.2 ms. The suspect is a lock held by its thread, which shares a core
-  with three others. Turns of 3 to 5 ms with no safepoint near are probably the machine's page faults. Neither is proved.
+- **From outside, promise 5 still fails now and then** ([torture.md](torture.md)), with waits of 5 to 10 ms. After each phase of ZGC, the first call of each
+  compiled method patches it. A turn that calls hundreds, as building a status does, takes 2 to 4.5 ms. The touched heap made no difference that could be measured there.
+- **At 5 million objects a shard, one slice took 7.7 ms**, and one took 6.1 after a failover. They were not traced. Beginning a mark or a local collection
+  passes over whole bitmaps in one slice, which is the first thing to split.
+- A thread on the second core can still hold up the loop until the scheduler's next tick, 4 ms here: in a pause, or at the lock of `unpark`.
+- **A node's first repair** has some 60 deoptimisations and 20 first uses of lambdas within a second, and so a dozen turns of 3 to 7 ms.
+  Only running that code beforehand would prevent it.
 - Without `--loop-core`, on two cores, one run at 150,000/s had a p99 of 21 ms, against 10 to 15 for its neighbours.
-- The trade with memory: room for 20 s, up to 256 MB, held JVM pauses to 2 and 5 ms in two runs, and cost about 80 MB more.
+- A Java heap of 300 MB had a lower median latency in three comparisons of three with 144, by 8% or so, within the hosts' drift. We kept the memory.

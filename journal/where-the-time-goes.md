@@ -58,10 +58,18 @@ Hosts drift by a third within minutes, which hid everything under 20%. So a scra
 | spinning before sleeping, in nodes or in planners | -2%, -3% | -1%, -2% | no: both together gave 7%, for a core that never rests |
 | spinning in the log's thread; starting a sync earlier in the turn; larger errands | within 2% | | no |
 
+## Garbage at the top
+
+At 240,000/s stored objects reached 1.5 times the live ones. Doubling the sweep's pace changed nothing: it proposed one stretch a turn, and a busy loop
+takes few turns. Now a stretch may be four times as long (`0d6713e`), and a sweep takes 0.3 s rather than 0.6.
+
+That alone made things worse. Cycles were timed for their end, so they just followed each other more closely, and marks took a larger share of the loop.
+Garbage peaks when the sweep *begins*, and they are now timed for that (`8a6a34f`). At 150,000/s there are 9 cycles in 20 s where there were 10 to 12, and
+stored peaks at 1.41 to 1.42 rather than 1.33 to 1.40. In the same three alternating pairs p50 was 6.0, 3.5 and 3.1 ms against 5.4, 3.2 and 4.0: no gain that we can show.
+
 ## What is in sight
 
-- **Garbage is the next limit.** At 228,000/s one probe had a p99 of 11.5 ms, but stored 1.52 times the live objects. Marks and
-  sweeps are paced for less, and collection is a fifth of the loop. Marking in the order of slots might save a third of that.
+- **The profile is flat.** At 200,000/s the loop gives a quarter to applying, and a sixth each to reads, collection and sending. Marking in the order of slots might save 3%.
+- MicroRaft makes two thirds of a node's Java garbage, in a follower's appends. Going round it would make ZGC run a third as often, and put a piece of Raft in our hands.
 - **Planners.** One does 45,000 to 120,000 a second, as the host varies, and allocates 12 KB for each, with no large item.
   Six planners were slower than four, because each lengthens every node's turn.
-- Sockets are still 40% of the loop.
