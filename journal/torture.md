@@ -147,22 +147,25 @@ Five things that they promise had no outside check under load. Each now has, and
 
 Six nodes on a shared virtual machine, with each node's file system in memory. Each was run once.
 
-| | an hour | an hour | 21 minutes | an hour, ended at 37 minutes |
-|---|---|---|---|---|
-| commit, seed, cores | cc4c8be, 7, 8 | 6992519, 21, 8 | f50593a, 21, 8 | b56dfe0, 21, 8 |
-| **violations** | **1** | **2** | 0 | **1** |
-| calls checked | 13,980,305 | 19,755,444 | 7,207,988 | 12,346,990 |
-| faults; complete cycles | 297; 2,852 | 365; 5,420 | 131; 1,686 | 202; 2,896 |
-| forced recoveries | 23 | 24 | 6 | 15 |
-| one node paused: longest wait | 908 ms | 341 ms | 330 ms | 341 ms |
-| the same: bystanders' p99 over their usual | 0.77 | 0.52 | 0.28 | 0.70 |
-| outages: most stored over live | 2.08 | 1.89 | 1.90 | 1.88 |
-| probe: p50, p99.9, max, in ms | 2.2, 72, 120 | 0.9, 11, 32 | 0.9, 20, 39 | 0.8, 14, 30 |
-| calm spells inconclusive | 36 of 36 | 39 of 39 | 15 of 15 | 22 of 23 |
+| | an hour | an hour | 21 minutes | an hour, ended at 37 minutes | an hour |
+|---|---|---|---|---|---|
+| commit, seed, cores | cc4c8be, 7, 8 | 6992519, 21, 8 | f50593a, 21, 8 | b56dfe0, 21, 8 | 8a6a34f, 21, 24 |
+| **violations** | **1** | **2** | 0 | **1** | **2** |
+| calls checked | 13,980,305 | 19,755,444 | 7,207,988 | 12,346,990 | 28,704,940 |
+| faults; complete cycles | 297; 2,852 | 365; 5,420 | 131; 1,686 | 202; 2,896 | 349; 7,158 |
+| forced recoveries | 23 | 24 | 6 | 15 | 17 |
+| one node paused: longest wait | 908 ms | 341 ms | 330 ms | 341 ms | 376 ms |
+| the same: bystanders' p99 over their usual | 0.77 | 0.52 | 0.28 | 0.70 | 0.82 |
+| outages: most stored over live | 2.08 | 1.89 | 1.90 | 1.88 | 1.90 |
+| probe: p50, p99.9, max, in ms | 2.2, 72, 120 | 0.9, 11, 32 | 0.9, 20, 39 | 0.8, 14, 30 | 0.8, 6.1, 30 |
+| calm spells inconclusive | 36 of 36 | 39 of 39 | 15 of 15 | 22 of 23 | 29 of 42 |
 
-- **The first three hours failed.** The first had the late receive, which 0268d47 fixed. The second had the empty receive, which ec80717 fixed.
+- **All four hours failed, the last two only by promise 5.** The first had the late receive, which 0268d47 fixed. The second had the empty receive, which ec80717 fixed.
   The third repeated the second unchanged, and broke promise 5 in its 23rd round: four shards' probes ended together, 6.3 ms unexplained, on cores that were 81% busy. It had no wrong answer,
   but it stopped there, well before the minute in which the empty receive had come.
+- The fourth had the new faults, so the same seed dealt another order. It also had more cores, and so the full intensity, and `--keep-going`. It reached every kind of fault, and **no answer was wrong**.
+  Two spells broke promise 5, by 9.9 ms (three shards together) and 5.7 ms (one), on cores 53% and 67% busy with a steady control. Their causes are not known.
+  Through six half cuts, cycles were at most 647 ms apart.
 - Six nodes crowd 8 cores, so those runs say little of promise 5, and the bystanders' ratio is flattered: the "usual" p99 is taken just after the loads start. On the small cluster it was 1.1 to 1.2.
 - Two runs of the new faults, 8 and 11 minutes on cores that other work kept 100% busy, had 102 faults and 2,730,167 calls. No answer was wrong, but **both failed promise 5**, in three spells,
   by 101 to 231 ms. That is more than crowding may excuse.
