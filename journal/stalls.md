@@ -74,4 +74,4 @@ More wrong guesses:
 - **A node's first repair** has some 60 deoptimisations and 20 first uses of lambdas within a second, and so a dozen turns of 3 to 7 ms.
   Only running that code beforehand would prevent it.
 - Without `--loop-core`, on two cores, one run at 150,000/s had a p99 of 21 ms, against 10 to 15 for its neighbours.
-- A Java heap of 300 MB had a lower median latency in three comparisons of three with 144, by 8% or so, within the hosts' drift. We kept the memory.
+- A Java heap of 300 MB had median latencies of 3.6 to 4.0 ms, against 3.7 to 4.8 with 144, which is within the hosts' drift. We kept the memory.
