@@ -14,7 +14,7 @@ must be reusable when the mix of sizes changes. Every member must hand out the s
 
 **Chosen: the last.** A slot is 8 bytes (place, generation, two flags) and a header 8 (type and the three counts), with
 4 more for each byte field and about ten bits of bitmaps. Measured (`HeapTest`): under 81 resident bytes for 64 bytes
-of fields, and under 74 since objects [share their headers](memory.md). The second miss is hidden where it matters by fetching 32 objects at a time (`Tracer`).
+of fields ([sharing headers](memory.md) made it 74, and was taken out). The second miss is hidden where it matters by fetching 32 objects at a time (`Tracer`).
 
 Smaller decisions:
 

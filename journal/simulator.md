@@ -57,6 +57,9 @@ Any change to the code deals every seed afresh, so each run is new evidence. Som
 | b5f14ce | 100,000, from 100,000 on | none |
 | f50593a | 100,001, from 0 on | 90773: the check's mistake |
 | 79ebe05 | 100,000, from 0 on | none |
+| 4c2cb32 | 40,000, from 200,000 on | none |
+| 8a6a34f | 100,000, from 1 on | 40540: the check's mistake |
+| ae5b104 | the same | none |
 
 The run for f50593a was built from ec80717, which differs in one test of torture. In seed 90773 a read of a path waited
 1.8 s for the absent shard, and held an object whose last edge was cut meanwhile. The workload's books don't show that.
@@ -68,6 +71,12 @@ read the entry back, having 1 KB of log in memory. No program can read an object
 linearizable. The check had dated a free from the first member to apply it. It now does so from the first turn that a leader ends without the object, or the first
 answer that it is gone. A planted `exists` that overlooks frees failed 92 of 300 seeds under either rule, and the planted stale read 139.
 The review found one gap: a leader that frees an object and steps down in the same turn does not count until its successor's first turn.
+
+That rule came in eecc663. Between 8a6a34f and ae5b104 only it and the heap's layout changed, which no schedule depends on, so the last run repeats the one before and is not new evidence.
+
+At ae5b104 `tools/plant-bugs` caught 24 of 24, and `.ci/run` passed. With `--torture` it caught 7 of 8. All these shared seven cores with the seeds. The spin of 8 ms needs
+eight idle ones: its calm spell was inconclusive, and the run ended on a violation of promise 7 instead. On the same full cores the short torture in `.ci/run` reported a probe that
+waited 106 ms too long, which that test allows on an unsteady machine.
 
 Faults at random seldom make a stale read: the planted one survived to seed 1,364, and three planted in vouching were not
 caught in 2,000 seeds. With the scene `deposed-leader`, it and two of those fall within 33 seeds. The third, a vouch from a
