@@ -166,6 +166,8 @@ Six nodes on a shared virtual machine, with each node's file system in memory. E
 - The fourth had the new faults, so the same seed dealt another order. It also had more cores, and so the full intensity, and `--keep-going`. It reached every kind of fault, and **no answer was wrong**.
   Two spells broke promise 5, by 9.9 ms (three shards together) and 5.7 ms (one), on cores 53% and 67% busy with a steady control. Their causes are not known.
   Through six half cuts, cycles were at most 647 ms apart.
+- The heap's layout then changed again. On that final code, ae5b104, 14 minutes (seed 23, 24 cores) had 6,775,126 calls and 89 faults, and no wrong answer. **It too failed promise 5,** in two spells
+  of ten, by 7.9 and 5.8 ms. It was too short for the half cut and the directory's outage. Neither an hour nor the run on separate machines was repeated on it.
 - Six nodes crowd 8 cores, so those runs say little of promise 5, and the bystanders' ratio is flattered: the "usual" p99 is taken just after the loads start. On the small cluster it was 1.1 to 1.2.
 - Two runs of the new faults, 8 and 11 minutes on cores that other work kept 100% busy, had 102 faults and 2,730,167 calls. No answer was wrong, but **both failed promise 5**, in three spells,
   by 101 to 231 ms. That is more than crowding may excuse.
