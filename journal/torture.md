@@ -103,6 +103,8 @@ Eight planted bugs, with `tools/plant-bugs --torture`:
 | a sweep begins with a spin of 8 ms | a probe waited 9.7 ms more than anything explains |
 | a report takes no detour (G10) | no cycle was completed for 25 s |
 
+At ae5b104 the spin was missed on saturated cores, and then caught on 8 idle ones, at 6.4 ms. That is weak evidence while one spell in eight fails without it.
+
 The stale read is several bugs in one patch, since a leader that has lost its majority normally steps down at about the time
 that another is elected. Whether torture would catch a missing confirmation alone, in that short gap, was not tried.
 
