@@ -84,7 +84,7 @@ final class NodeCommand implements Runnable {
     @Option(
             names = "--loop-core",
             paramLabel = "N",
-            description = "Keeps this core for the node's loop, and its other threads off it. Linux only.")
+            description = "Keeps this core for the node's loop, and its other busy threads off it. Linux only.")
     private @Nullable Integer loopCore;
 
     @Option(

@@ -8,7 +8,9 @@ import io.netty.channel.RecvByteBufAllocator;
 
 /** Bounds the input of a turn: one read from each socket, and only small ones once the turn has had its fill. */
 final class ReadBudget {
+    /** An array of this size, with its header, still fits in one of ZGC's small pages. */
     static final int READ_BYTES = 255 << 10;
+
     private static final int LATE_READ_BYTES = 16 << 10;
     private static final int TURN_BYTES = 512 << 10;
 
