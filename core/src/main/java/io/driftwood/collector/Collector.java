@@ -9,6 +9,7 @@ import io.driftwood.wire.Image;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.ShardStats;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public final class Collector {
     private final Surroundings around;
     private final CycleState state;
     private final Counters counters = new Counters();
+    private final LongConsumer keep = this::keep;
     private @Nullable Leader leader;
 
     public Collector(Heap heap, Owner owner, Surroundings around) {
@@ -134,7 +136,7 @@ public final class Collector {
                 if (trace.cycle() != state.cycle || state.phase != Phase.ARMED) return;
                 // G3. An expired program made no report, so from here on it must not store what it holds.
                 fence(trace.fence());
-                owner.forEachPin(this::keep);
+                owner.forEachPin(keep);
                 if (state.phase == Phase.GAVE_UP) return;
                 state.phase = Phase.TRACING;
                 if (leader != null) leader.marker.begin();

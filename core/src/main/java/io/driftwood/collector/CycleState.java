@@ -7,6 +7,7 @@ import io.driftwood.wire.Horizon;
 import io.driftwood.wire.LongQueue;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import java.nio.LongBuffer;
 import java.util.BitSet;
 import java.util.List;
 
@@ -39,6 +40,9 @@ final class CycleState {
 
     /** Whether this cycle opens a horizon, and so frees nothing. */
     boolean opening;
+
+    /** Whether it goes on under a horizon that an earlier one opened. */
+    private boolean partial;
 
     /** Q1: the objects born since the SWEEP of the cycle that opened the kept horizon. All others are old. */
     private final Bitmap fresh = new Bitmap();
@@ -94,10 +98,12 @@ final class CycleState {
             kept = opening ? horizon : Horizon.NONE;
             fresh.clearAll();
         }
-        if (horizon.isNone() || opening) return;
-        // Q2: an absent party may hold any old object, and so anything that an old object leads to.
-        seeds.copyFrom(heap.live());
-        seeds.andNot(fresh);
+        partial = !horizon.isNone() && !opening;
+    }
+
+    /** Q2: more seeds, of a word. An absent party may hold any old object, and so anything that one leads to. */
+    long old(int word) {
+        return partial ? heap.live().word(word) & ~fresh.word(word) : 0;
     }
 
     /** Leaves the current cycle, for this phase. */
@@ -134,9 +140,10 @@ final class CycleState {
     }
 
     void write(Pieces out) {
-        out.next().i64(cycle).code(phase).bool(opening).longs(present.toLongArray());
+        out.next().i64(cycle).code(phase).u8(partial ? 2 : opening ? 1 : 0).longs(present.toLongArray());
         out.next().i64(owed.start()).i32((int) owed.size());
-        for (long at = owed.start(); at < owed.end(); at++) out.next().i64(owed.get(at));
+        // It is only ever added to at its end, so these stay as they are.
+        for (LongBuffer chunk : owed.chunks()) out.share(chunk);
         fence.write(out.next());
         kept.write(out.next());
         for (Bitmap bits : List.of(seeds, bornSinceArm, bornSinceTrace, fresh)) bits.write(out);
@@ -145,7 +152,9 @@ final class CycleState {
     void read(Reader in) {
         cycle = in.i64();
         phase = Phase.read(in);
-        opening = in.bool();
+        int kind = in.u8();
+        opening = kind == 1;
+        partial = kind == 2;
         present = BitSet.valueOf(in.longs());
         owed.restartAt(in.i64());
         for (int left = in.count(8); left > 0; left--) owed.add(in.i64());

@@ -3,7 +3,6 @@ package io.driftwood.collector;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * Every program that has ever expired (G3), in space that grows only with the live ones: ids are given out in order,
@@ -20,12 +19,12 @@ public record Fence(int highest, int[] live) {
 
     /** Excludes whoever either does, so that a late fence never lets a program back in. */
     public Fence and(Fence other) {
-        int[] both = IntStream.concat(IntStream.of(live), IntStream.of(other.live))
-                .filter(program -> !excludes(program) && !other.excludes(program))
-                .distinct()
-                .sorted()
-                .toArray();
-        return new Fence(Math.max(highest, other.highest), both);
+        // Whoever neither excludes is on the list of the one that has seen more.
+        Fence later = other.highest > highest ? other : this;
+        int[] both = new int[later.live.length];
+        int count = 0;
+        for (int program : later.live) if (!excludes(program) && !other.excludes(program)) both[count++] = program;
+        return new Fence(later.highest, Arrays.copyOf(both, count));
     }
 
     public void write(Writer out) {

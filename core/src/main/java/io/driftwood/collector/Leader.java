@@ -15,6 +15,11 @@ public final class Leader implements Participant {
     /** However little is allocated, a busy loop gives collection about a tenth of its time. */
     private static final long NS_PER_LEAST_WORK = 400;
 
+    /** Tracing looks at the clock after each step. Code that is not compiled yet takes ten times as long. */
+    private static final int STEP_WORK = 512;
+
+    private static final long SLICE_NS = 300_000;
+
     private final Heap heap;
     private final CycleState state;
     private final Proposer log;
@@ -126,11 +131,21 @@ public final class Leader implements Participant {
                 (startNs - sliceEndNs) / NS_PER_LEAST_WORK);
         int budget = Math.clamp(due, Math.ceilDiv(sliceWork, 32), sliceWork);
         allocatedAtSlice = heap.allocated();
-        boolean worked = marker.slice(budget, startNs, alarm)
-                || sweeper.slice(sliceWork / 16 + 1, startNs, alarm)
-                || local.slice(budget, startNs, alarm);
+        boolean worked = step(budget, startNs);
+        for (int left = budget - STEP_WORK; left > 0 && worked && goesOn(startNs); left -= STEP_WORK)
+            step(left, startNs);
         sliceEndNs = worked ? loop.nanoTime() : startNs;
         if (worked) counters.slice(startNs, sliceEndNs);
         return worked;
+    }
+
+    private boolean step(int budget, long nowNs) {
+        return marker.slice(Math.min(budget, STEP_WORK), nowNs, alarm)
+                || sweeper.slice(sliceWork / 16 + 1, nowNs, alarm)
+                || local.slice(Math.min(budget, STEP_WORK), nowNs, alarm);
+    }
+
+    private boolean goesOn(long startNs) {
+        return (marker.canScan() || local.isTracing()) && loop.nanoTime() - startNs < SLICE_NS;
     }
 }

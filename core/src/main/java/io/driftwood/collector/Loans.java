@@ -16,7 +16,8 @@ public final class Loans {
     private static final int SLOT_BITS = 26;
 
     private final Heap heap;
-    private final Bitmap exported;
+    private final Bitmap unexported;
+    private final Tracer tracer;
 
     /** {@code number << 26 | slot}, where the number is that of the frame whose reply made the loan. */
     private long[] lent = new long[16];
@@ -28,14 +29,18 @@ public final class Loans {
 
     private long latestNotice = Long.MIN_VALUE;
 
-    Loans(Heap heap, Bitmap exported) {
+    /** How many of them, counting {@link #held} first, a local collection has yet to take as roots. */
+    private int unshaded;
+
+    Loans(Heap heap, Bitmap unexported, Tracer tracer) {
         this.heap = heap;
-        this.exported = exported;
+        this.unexported = unexported;
+        this.tracer = tracer;
     }
 
     public void lend(long ref, long number) {
         int slot = Refs.slot(ref);
-        if (!heap.isLocal(ref) || exported.get(slot)) return;
+        if (!heap.isLocal(ref) || !unexported.get(slot)) return;
         if (count == MAX_LOANS) exportAll();
         if (count == lent.length) lent = Arrays.copyOf(lent, 2 * count);
         lent[count++] = number << SLOT_BITS | slot;
@@ -50,8 +55,10 @@ public final class Loans {
         if (stillHeld.length > Message.MAX_REFS) throw new MalformedException("a notice holds too much");
         // Exports first. Once the loan ends, nothing else here knows that another shard points to the object.
         if (exportAll) exportAll();
-        for (long ref : sent) if (heap.contains(ref)) exported.set(Refs.slot(ref));
+        for (long ref : sent) export(ref);
         if (sequence > latestNotice) {
+            // The program may have stored an object in a newborn, which is never scanned, and then let go of it.
+            shade(unshaded);
             latestNotice = sequence;
             held = stillHeld;
             // A later reply may have lent the object again, after the program wrote this notice.
@@ -64,14 +71,35 @@ public final class Loans {
         return exportAll || sent.length > 0;
     }
 
-    void exportAll() {
-        addTo(exported);
-        count = 0;
-        held = new long[0];
+    private void export(long ref) {
+        if (heap.contains(ref)) unexported.clear(Refs.slot(ref));
     }
 
-    void addTo(Bitmap roots) {
-        for (int i = 0; i < count; i++) roots.set((int) lent[i] & Refs.MAX_SLOTS - 1);
-        for (long ref : held) if (heap.contains(ref)) roots.set(Refs.slot(ref));
+    void exportAll() {
+        for (int i = 0; i < count; i++) unexported.clear(lentSlot(i));
+        for (long ref : held) export(ref);
+        count = 0;
+        held = new long[0];
+        unshaded = 0;
+    }
+
+    private int lentSlot(int index) {
+        return (int) lent[index] & Refs.MAX_SLOTS - 1;
+    }
+
+    /** A local collection begins. Returns whether there is anything here for it. */
+    boolean beginShading() {
+        unshaded = held.length + count;
+        return unshaded > 0;
+    }
+
+    /** Gives it so many roots at most, and returns what is left of that budget. */
+    int shade(int budget) {
+        for (; budget > 0 && unshaded > 0; budget--) {
+            unshaded--;
+            if (unshaded >= held.length) tracer.shade(lentSlot(unshaded - held.length));
+            else if (heap.contains(held[unshaded])) tracer.shade(Refs.slot(held[unshaded]));
+        }
+        return budget;
     }
 }

@@ -5,18 +5,21 @@ import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 
 /**
  * A leader collects its shard alone, with no message to anyone (L1 to L5). Like the global mark it traces a snapshot,
  * in slices, behind a barrier of its own.
  */
-final class LocalCollector {
+final class LocalCollector implements Tracer.Kind {
     /** A pass that finds little comes round again only after so long for each object: under 1% of a core. */
     private static final long REST_NS_PER_OBJECT = 4_000;
 
-    private static final int MAX_FREES = 4096;
+    private static final int MAX_FREES = 256;
+    private static final int STRETCHES_IN_FLIGHT = 8;
 
     private final Heap heap;
     private final CycleState state;
@@ -24,12 +27,16 @@ final class LocalCollector {
     private final Proposer log;
     private final CollectorSettings settings;
     private final Tracer tracer;
+    private final Stretches stretches;
+    private final LongConsumer shade = this::removed;
 
-    /** L1. Another shard may point to these. */
-    private final Bitmap exported = new Bitmap();
+    /** L1. No other shard can point to these. They were all born under this leader, which is L4. */
+    private final Bitmap unexported = new Bitmap();
 
     private final Map<Integer, Loans> loans = new TreeMap<>();
-    private final Bitmap roots = new Bitmap();
+
+    /** Those that this pass has yet to take as roots. */
+    private final ArrayDeque<Loans> unshaded = new ArrayDeque<>();
 
     private enum Stage {
         RESTING,
@@ -38,10 +45,7 @@ final class LocalCollector {
     }
 
     private Stage stage = Stage.RESTING;
-    private int nextWord;
-    private int wordsAtStart;
     private int found;
-    private boolean awaitsLog;
     private boolean paidOff = true;
     private boolean changed;
     private long restingSinceNs;
@@ -53,32 +57,33 @@ final class LocalCollector {
         this.owner = owner;
         this.log = log;
         this.settings = settings;
-        this.tracer = new Tracer(heap, _ -> {});
+        this.tracer = new Tracer(heap, this);
+        this.stretches = new Stretches(heap, log, this::garbage, STRETCHES_IN_FLIGHT);
         this.restingSinceNs = nowNs;
         this.allocatedAtStart = heap.allocated();
-        // L4. The last leader's loans and exports went with it.
-        exported.copyFrom(heap.live());
     }
 
     Loans loansTo(int program) {
         Loans lent = loans.get(program);
-        return lent != null ? lent : loans.computeIfAbsent(program, _ -> new Loans(heap, exported));
+        return lent != null ? lent : loans.computeIfAbsent(program, _ -> new Loans(heap, unexported, tracer));
     }
 
     /** L2. An expired program will never say what it sent to other shards. */
     void fenced(Fence fence) {
-        loans.forEach((program, lent) -> {
-            if (fence.excludes(program)) lent.exportAll();
-        });
-        loans.keySet().removeIf(fence::excludes);
+        for (var all = loans.entrySet().iterator(); all.hasNext(); ) {
+            Map.Entry<Integer, Loans> lent = all.next();
+            if (!fence.excludes(lent.getKey())) continue;
+            lent.getValue().exportAll();
+            all.remove();
+        }
     }
 
     void export(long ref) {
-        if (heap.contains(ref)) exported.set(Refs.slot(ref));
+        if (heap.contains(ref)) unexported.clear(Refs.slot(ref));
     }
 
     void born(int slot) {
-        exported.clear(slot);
+        unexported.set(slot);
         if (stage != Stage.RESTING) tracer.marked.set(slot);
     }
 
@@ -91,16 +96,19 @@ final class LocalCollector {
         changed = true;
     }
 
+    boolean isTracing() {
+        return stage == Stage.TRACING;
+    }
+
     /** Returns whether it did a slice. */
     boolean slice(int budget, long nowNs, Alarm alarm) {
         return switch (stage) {
-            case RESTING -> isDue(nowNs, alarm) && begin(nowNs);
+            case RESTING -> isDue(nowNs, alarm) && begin();
             case TRACING -> {
-                tracer.scan(budget);
-                if (!tracer.hasGrey()) stage = Stage.FREEING;
+                trace(budget, nowNs);
                 yield true;
             }
-            case FREEING -> !awaitsLog && proposeFrees(Math.min(budget, MAX_FREES), nowNs);
+            case FREEING -> !stretches.isAhead() && proposeFrees(Math.min(budget, MAX_FREES), nowNs);
         };
     }
 
@@ -114,49 +122,65 @@ final class LocalCollector {
         return leftNs <= 0;
     }
 
-    private boolean begin(long nowNs) {
+    /** The snapshot is of this instant. Only the pins are taken at once: nothing else stops being a root unseen. */
+    private boolean begin() {
         changed = false;
         allocatedAtStart = heap.allocated();
-        wordsAtStart = heap.words();
-        nextWord = 0;
         found = 0;
-        roots.copyFrom(exported);
-        for (Loans lent : loans.values()) lent.addTo(roots);
-        owner.forEachPin(pin -> {
-            if (heap.contains(pin)) roots.set(Refs.slot(pin));
-        });
-        // L3, L5. What may not be freed is a root, and that covers all that is grey in the global mark.
-        roots.invert(wordsAtStart);
-        roots.and(heap.live());
-        roots.and(state.freeableLocally());
-        boolean hasCandidates = roots.next(0) >= 0;
-        roots.invert(wordsAtStart);
-        if (!hasCandidates) {
-            rest(nowNs);
-        } else {
-            tracer.begin(roots, new Bitmap());
-            stage = Stage.TRACING;
-        }
+        stage = Stage.TRACING;
+        tracer.begin();
+        stretches.begin(heap.words());
+        for (Loans lent : loans.values()) if (lent.beginShading()) unshaded.add(lent);
+        owner.forEachPin(shade);
         return true;
     }
 
+    private void trace(int budget, long nowNs) {
+        // These come first, so that a loan which is exported before it is shaded is still in time to be a root.
+        while (budget > 0 && !unshaded.isEmpty()) {
+            budget = unshaded.getFirst().shade(budget);
+            if (budget > 0) unshaded.remove();
+        }
+        if (!unshaded.isEmpty()) return;
+        tracer.scan(budget);
+        if (tracer.hasOnlyRoots()) rest(nowNs);
+        else if (!tracer.hasGrey()) stage = Stage.FREEING;
+    }
+
+    /**
+     * L1, L5. What may not be freed is a root, and that covers all that is grey in the global mark. If the cycle
+     * moves on between two words, either all that this pass can find is too old to be freed, or none of it is.
+     */
+    @Override
+    public long grey(int word) {
+        return ~(unexported.word(word) & state.freeableLocally().word(word));
+    }
+
+    @Override
+    public long black(int word) {
+        return 0;
+    }
+
+    @Override
+    public void remote(long ref) {}
+
     private boolean proposeFrees(int budget, long nowNs) {
-        while (nextWord < wordsAtStart && garbage(nextWord) == 0) nextWord++;
-        if (nextWord == wordsAtStart) {
+        if (!stretches.seek()) {
+            if (!stretches.isDone()) return true;
+            if (!stretches.isApplied()) return false;
             rest(nowNs);
             return true;
         }
         Writer record = Step.FREE.begin(log, 8 * (budget + 64));
         if (record == null) return false;
-        for (int stop = found + budget; nextWord < wordsAtStart && found < stop; nextWord++) {
-            for (long word = garbage(nextWord); word != 0; word &= word - 1, found++) {
+        for (int stop = found + budget; found < stop && stretches.hasRoom(); ) {
+            int first = 64 * stretches.nextWord();
+            for (long word = stretches.take(); word != 0; word &= word - 1, found++) {
                 // With its generation: a sweep may free the slot, and a request fill it, before this is applied.
-                record.i64(heap.refAt(64 * nextWord + Long.numberOfTrailingZeros(word)));
+                record.i64(heap.refAt(first + Long.numberOfTrailingZeros(word)));
             }
         }
-        log.endRecord();
-        awaitsLog = true;
-        log.afterApply(() -> awaitsLog = false);
+        stretches.propose();
         return true;
     }
 
@@ -171,6 +195,6 @@ final class LocalCollector {
     }
 
     long residentBytes() {
-        return exported.sizeBytes() + roots.sizeBytes() + tracer.residentBytes();
+        return unexported.sizeBytes() + tracer.residentBytes();
     }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * proposed, along local edges that still exist: the barrier seeds the target of every edge that goes. So a new leader
  * finds it all again, and a mark for an object that is marked already needs no place in the log.
  */
-final class Marker {
+final class Marker implements Tracer.Kind {
     private final Heap heap;
     private final CycleState state;
     private final Proposer log;
@@ -44,7 +44,7 @@ final class Marker {
         this.log = log;
         this.around = around;
         this.counters = counters;
-        this.tracer = new Tracer(heap, this::queue);
+        this.tracer = new Tracer(heap, this);
         this.filter = new MarkFilter(around.settings().filterSize());
         this.prepayer = new Prepayer(heap.shard(), state, log, around, counters);
     }
@@ -55,11 +55,22 @@ final class Marker {
                 heap.shard(), state.cycle, around, counters, around.loop().nanoTime());
         filter.clear();
         tracer.scansGarbage = !state.kept.isNone();
-        // Q1: a cycle that opens a horizon frees nothing, so it has nothing to trace.
-        tracer.begin(state.opening ? new Bitmap() : state.seeds, state.bornSinceTrace);
+        tracer.begin();
         owedQueued = state.owed.start();
         // G5. The last leader may have done work whose marks it never sent, so all of owed is due again.
         countWork();
+    }
+
+    /** G8 lets a leader start from the replicated state at any time, and so take each word of it at a different one. */
+    @Override
+    public long grey(int word) {
+        // Q1: a cycle that opens a horizon frees nothing, so it has nothing to trace.
+        return state.opening ? 0 : state.seeds.word(word) | state.old(word);
+    }
+
+    @Override
+    public long black(int word) {
+        return state.bornSinceTrace.word(word);
     }
 
     void end() {
@@ -108,7 +119,8 @@ final class Marker {
     }
 
     /** The filter and the outbox are this leader's alone, so a repeat that is dropped still waits for the first (G4). */
-    private void queue(long ref) {
+    @Override
+    public void remote(long ref) {
         if (outbox != null && state.present.get(Refs.shard(ref)) && !filter.isRepeat(ref)) outbox.add(ref);
     }
 
@@ -121,20 +133,20 @@ final class Marker {
     private boolean mark(int budget, long nowNs, Alarm alarm) {
         Outbox marks = outbox;
         if (marks == null || !isTracing()) return false;
-        boolean scans = canScan(marks);
+        boolean scans = canScan();
         if (scans && tracer.hasGrey()) {
             tracer.scan(budget);
             countWork();
         }
         for (long stop = Math.min(owedDue, owedQueued + budget); scans && owedQueued < stop; owedQueued++) {
-            queue(state.owed.get(owedQueued));
+            remote(state.owed.get(owedQueued));
         }
-        if (!marks.isEmpty()) alarm.ringWithin(marks.send(!canScan(marks), nowNs), nowNs);
+        if (!marks.isEmpty()) alarm.ringWithin(marks.send(!canScan(), nowNs), nowNs);
         return scans;
     }
 
-    private boolean canScan(Outbox marks) {
-        return !marks.isFull() && (tracer.hasGrey() || owedQueued < owedDue);
+    boolean canScan() {
+        return outbox != null && isTracing() && !outbox.isFull() && (tracer.hasGrey() || owedQueued < owedDue);
     }
 
     /**

@@ -228,7 +228,7 @@ final class Outbox {
             to.lastProgressNs = nowNs;
             for (Batch batch : to.inFlight) transmit(to, batch);
             // In case the guess is dead: any other member will answer with a redirect, or as the new leader.
-            routes.toOthers(to.shard, link -> link.send(to.inFlight.getFirst().frame));
+            routes.sendToOthers(to.shard, to.inFlight.getFirst().frame);
         }
     }
 

@@ -14,7 +14,7 @@ final class Prepayer {
     /** An instalment begins at this fraction of the bound. The rest is for what comes while it is under way. */
     private static final int INSTALMENTS_IN_BOUND = 16;
 
-    private static final int SLICE_REFS = 8192;
+    private static final int SLICE_REFS = 2048;
 
     private final int shard;
     private final CycleState state;

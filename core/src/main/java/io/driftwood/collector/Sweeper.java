@@ -6,7 +6,6 @@ import io.driftwood.wire.Writer;
 
 /** G6: a leader puts what it left unmarked into the log, a stretch at a time, and every member frees the same. */
 final class Sweeper {
-    private static final int MAX_WORDS = 1024;
     private static final int STRETCHES_IN_FLIGHT = 16;
     private static final long NS_PER_OBJECT = 2000;
     private static final long OBJECTS_PER_ALLOCATION = 4;
@@ -18,12 +17,12 @@ final class Sweeper {
     private final CycleState state;
     private final Marker marker;
     private final Proposer log;
+    private final Stretches stretches;
 
     /** The cycle that this leader has been told to sweep. */
     private long cycle;
 
-    private int nextWord = -1;
-    private int inFlight;
+    private boolean isSweeping;
 
     // Of the latest stretch.
     private int proposed;
@@ -35,6 +34,7 @@ final class Sweeper {
         this.state = state;
         this.marker = marker;
         this.log = log;
+        this.stretches = new Stretches(heap, log, this::garbage, STRETCHES_IN_FLIGHT);
     }
 
     void begin(long nowNs) {
@@ -42,15 +42,16 @@ final class Sweeper {
         cycle = state.cycle;
         proposed = 0;
         proposedNs = nowNs;
-        nextWord = state.opening ? heap.words() : 0;
+        isSweeping = true;
+        stretches.begin(state.opening ? 0 : heap.words());
     }
 
-    /** Proposes the next stretch, of about so many objects unless it is behind. Returns whether it did. */
+    /** Proposes the next stretch, of about so many objects unless it is behind. Returns whether it did any work. */
     boolean slice(int budget, long nowNs, Alarm alarm) {
-        if (nextWord < 0 || inFlight == STRETCHES_IN_FLIGHT) return false;
+        if (!isSweeping || stretches.isAhead()) return false;
         // A new ARM cancels an unfinished sweep: the mark bits are about to mean something else.
         if (cycle != state.cycle || state.phase.isOver()) {
-            nextWord = -1;
+            isSweeping = false;
             return false;
         }
         // Every member frees these, and two of them share a core with a disk's thread. So they are not sent in a rush.
@@ -61,29 +62,24 @@ final class Sweeper {
             alarm.ringWithin((due - earned) * NS_PER_OBJECT, nowNs);
             return false;
         }
-        int end = state.opening ? 0 : heap.words();
-        int scanLimit = Math.min(end, nextWord + 16 * MAX_WORDS);
-        while (nextWord < scanLimit && garbage(nextWord) == 0) nextWord++;
-        if (nextWord >= end) {
-            if (!proposeEnd(Phase.SWEPT)) return false;
-            nextWord = -1;
-            return true;
+        if (!stretches.seek()) {
+            if (!stretches.isDone()) return true;
+            isSweeping = !proposeEnd(Phase.SWEPT);
+            return !isSweeping;
         }
-        Writer record = Step.SWEEP.begin(log, 12 + 8 * MAX_WORDS);
+        Writer record = Step.SWEEP.begin(log, 12 + 8 * Stretches.MAX_WORDS);
         if (record == null) return false;
-        record.i64(cycle).i32(nextWord);
+        record.i64(cycle).i32(stretches.nextWord());
         int wanted = Math.clamp(earned, budget, MOST_BUDGETS_IN_A_STRETCH * budget);
         proposed = 0;
         proposedNs = nowNs;
         allocatedThen = heap.allocated();
-        for (int stop = Math.min(end, nextWord + MAX_WORDS); nextWord < stop && proposed < wanted; nextWord++) {
-            long word = garbage(nextWord);
+        while (proposed < wanted && stretches.hasRoom()) {
+            long word = stretches.take();
             record.i64(word);
             proposed += Long.bitCount(word);
         }
-        log.endRecord();
-        inFlight++;
-        log.afterApply(() -> inFlight--);
+        stretches.propose();
         return true;
     }
 

@@ -6,7 +6,6 @@ import io.driftwood.heap.Memory;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Refs;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
 
 /** Follows local edges in slices, without recursion, and hands remote ones on. Both kinds of collection use one. */
 final class Tracer {
@@ -18,14 +17,40 @@ final class Tracer {
     /** An object with more references than this is scanned a piece at a time. */
     private static final int PIECE = 256;
 
+    /** What it counts as, in objects and references, to take one word of roots. */
+    private static final int WORK_PER_WORD = 4;
+
+    /** The search for a batch in the backlog passes over so many slots at most, and counts as a batch's work. */
+    private static final int SEARCH_SLOTS = 1 << 14;
+
+    private static final int ALL_TAKEN = Integer.MAX_VALUE;
+
+    /** A kind of collection. Its roots are asked for a word at a time, in slices, before anything is scanned. */
+    interface Kind {
+        /** The slots to scan. */
+        long grey(int word);
+
+        /** The slots that are taken as live without a scan. */
+        long black(int word);
+
+        void remote(long ref);
+    }
+
     private final Heap heap;
-    private final LongConsumer remote;
+    private final Kind kind;
     final Bitmap marked = new Bitmap();
 
     /** Grey objects that are not on the stack: the roots at first, and whatever overflows. None is below the cursor. */
     private final Bitmap backlog = new Bitmap();
 
     private int backlogCursor = -1;
+
+    /** The words whose roots have been taken, and how many there were to take. Any later one has only newborns. */
+    private int takenWords = ALL_TAKEN;
+
+    private int wordsAtStart;
+    private boolean sawWhite;
+
     private int[] stack = new int[BATCH];
     private int depth;
     private final int[] batch = new int[BATCH];
@@ -37,21 +62,18 @@ final class Tracer {
     private int wideSlot = -1;
     private int wideField;
 
-    Tracer(Heap heap, LongConsumer remote) {
+    Tracer(Heap heap, Kind kind) {
         this.heap = heap;
-        this.remote = remote;
+        this.kind = kind;
     }
 
-    /** Starts afresh, given the slots to scan, and those taken as live without a scan. */
-    void begin(Bitmap grey, Bitmap black) {
-        // A free slot counts as marked, as whatever is born in it will be.
-        marked.copyFrom(heap.live());
-        marked.invert(heap.words());
-        marked.or(black);
-        backlog.copyFrom(grey);
-        backlog.and(heap.live());
-        backlog.andNot(black);
-        marked.or(backlog);
+    /** Starts afresh. From now on, whatever is born must be marked. */
+    void begin() {
+        marked.clearAll();
+        backlog.clearAll();
+        takenWords = 0;
+        wordsAtStart = heap.words();
+        sawWhite = false;
         backlogCursor = 0;
         depth = 0;
         wideSlot = -1;
@@ -61,8 +83,19 @@ final class Tracer {
         return depth > 0 || wideSlot >= 0 || backlogCursor >= 0;
     }
 
+    /** Whether it has turned out that every object is a root. */
+    boolean hasOnlyRoots() {
+        return takenWords == ALL_TAKEN && !sawWhite;
+    }
+
     /** Turns an object grey, unless it is marked already. */
     void shade(int slot) {
+        if (slot >>> 6 < takenWords) reach(slot);
+        // Not on the stack yet, for it may turn out to be black, or a free slot.
+        else if (!marked.get(slot)) backlog.set(slot);
+    }
+
+    private void reach(int slot) {
         if (marked.get(slot)) return;
         marked.set(slot);
         push(slot);
@@ -86,14 +119,29 @@ final class Tracer {
 
     /** Scans until about so many objects and references have been visited, or nothing is grey. */
     void scan(int budget) {
+        for (; budget > 0 && takenWords < wordsAtStart; budget -= WORK_PER_WORD) takeRoots(takenWords++);
+        if (takenWords < wordsAtStart) return;
+        takenWords = ALL_TAKEN;
         while (budget > 0 && hasGrey()) budget -= wideSlot >= 0 ? scanWide(budget) : scanBatch(budget);
     }
 
+    private void takeRoots(int word) {
+        // A free slot counts as marked, as whatever is born in it will be.
+        long black = marked.word(word) | kind.black(word) | ~heap.live().word(word);
+        long grey = (backlog.word(word) | kind.grey(word)) & ~black;
+        marked.setWord(word, black | grey);
+        backlog.setWord(word, grey);
+        sawWhite |= (black | grey) != -1;
+    }
+
     private int scanBatch(int budget) {
-        int count = fillBatch(Math.min(BATCH, budget));
+        int most = Math.min(BATCH, budget);
+        // The backlog waits for an empty stack, or a wide object that was put back would be fetched again and again.
+        boolean searches = depth == 0;
+        int count = searches ? fillFromBacklog(most) : fillFromStack(most);
         for (int i = 0; i < count; i++) addresses[i] = batch[i];
         heap.fetchSlots(addresses, count);
-        int work = count;
+        int work = searches ? most : count;
         for (int i = 0; i < count; i++) {
             int refs = Image.refs(Memory.getLong(addresses[i]));
             if (refs <= PIECE) {
@@ -109,17 +157,22 @@ final class Tracer {
         return work;
     }
 
-    private int fillBatch(int most) {
+    private int fillFromStack(int most) {
         int count = 0;
         while (count < most && depth > 0) batch[count++] = stack[--depth];
-        // The backlog waits for an empty stack, or a wide object that was put back would be fetched again and again.
-        if (count > 0) return count;
-        while (count < most && backlogCursor >= 0) {
-            backlogCursor = backlog.next(backlogCursor);
-            if (backlogCursor < 0) break;
+        return count;
+    }
+
+    private int fillFromBacklog(int most) {
+        int count = 0;
+        int limit = Math.min(heap.slotCount(), backlogCursor + SEARCH_SLOTS);
+        while (count < most) {
+            backlogCursor = backlog.next(backlogCursor, limit);
+            if (backlogCursor == limit) break;
             backlog.clear(backlogCursor);
             batch[count++] = backlogCursor;
         }
+        if (backlogCursor == heap.slotCount()) backlogCursor = -1;
         return count;
     }
 
@@ -138,10 +191,10 @@ final class Tracer {
         for (int field = from; field < to; field++) {
             long ref = Memory.getLong(address + Image.refOffset(field));
             if (!heap.isLocal(ref)) {
-                if (ref != Refs.NULL) remote.accept(ref);
+                if (ref != Refs.NULL) kind.remote(ref);
             } else if (Refs.slot(ref) < heap.slotCount()) {
                 // Its generation costs a cache miss. Only garbage has stale local edges, and keeping is safe.
-                if (!scansGarbage || !marked.get(Refs.slot(ref)) && heap.contains(ref)) shade(Refs.slot(ref));
+                if (!scansGarbage || !marked.get(Refs.slot(ref)) && heap.contains(ref)) reach(Refs.slot(ref));
             }
         }
     }

@@ -1,9 +1,6 @@
 package io.driftwood.heap;
 
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Writer;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 
@@ -11,6 +8,9 @@ import java.util.Arrays;
  * One bit for each slot. Unlike {@link java.util.BitSet} it gives out whole words, which is how sweeps work. The words
  * lie in chunks, because one large array would make the JVM find megabytes of fresh memory in the middle of a turn.
  * Whatever is beyond the end of a chunk is 0.
+ *
+ * <p>Nothing here passes over all the words at once. Clearing the bitmap, or writing it out, only lets go of its
+ * chunks, and each is zeroed or copied when it next changes.
  */
 public final class Bitmap {
     private static final int CHUNK_BITS = 13;
@@ -21,19 +21,19 @@ public final class Bitmap {
 
     private long[][] chunks = {};
 
+    /** The array that each chunk may be changed in. If the chunk is another, it has to be copied here first. */
+    private long[][] owned = {};
+
     public boolean get(int bit) {
         return (word(bit >>> 6) & 1L << bit) != 0;
     }
 
     public void set(int bit) {
-        int at = bit >>> 6 & IN_CHUNK;
-        chunkWith(bit >>> 6 + CHUNK_BITS, at + 1)[at] |= 1L << bit;
+        toChange(bit >>> 6)[bit >>> 6 & IN_CHUNK] |= 1L << bit;
     }
 
     public void clear(int bit) {
-        long[] words = chunk(bit >>> 6 + CHUNK_BITS);
-        int at = bit >>> 6 & IN_CHUNK;
-        if (at < words.length) words[at] &= ~(1L << bit);
+        if (get(bit)) toChange(bit >>> 6)[bit >>> 6 & IN_CHUNK] &= ~(1L << bit);
     }
 
     public long word(int index) {
@@ -41,117 +41,81 @@ public final class Bitmap {
         return (index & IN_CHUNK) < words.length ? words[index & IN_CHUNK] : 0;
     }
 
+    public void setWord(int index, long word) {
+        toChange(index)[index & IN_CHUNK] = word;
+    }
+
     private long[] chunk(int number) {
         return number < chunks.length ? chunks[number] : NONE;
     }
 
-    private long[] chunkWith(int number, int leastWords) {
+    /** The chunk that has this word. */
+    private long[] toChange(int index) {
+        int number = index >>> CHUNK_BITS;
         long[] words = chunk(number);
-        return words.length >= leastWords ? words : grow(number, leastWords);
+        return (index & IN_CHUNK) < words.length && words == owned[number] ? words : own(number, index & IN_CHUNK);
     }
 
-    private long[] grow(int number, int leastWords) {
-        int had = chunks.length;
-        if (number >= had) {
-            chunks = Arrays.copyOf(chunks, number + 1);
-            Arrays.fill(chunks, had, number + 1, NONE);
+    private long[] own(int number, int at) {
+        if (number >= chunks.length) {
+            chunks = extended(chunks, number + 1);
+            owned = extended(owned, number + 1);
         }
-        int words = number > 0 ? CHUNK_WORDS : Integer.highestOneBit(2 * leastWords - 1);
-        chunks[number] = Arrays.copyOf(chunks[number], words);
-        return chunks[number];
+        long[] from = chunks[number];
+        int length = number > 0 ? CHUNK_WORDS : Math.max(from.length, Integer.highestOneBit(2 * at + 1));
+        if (owned[number].length < length) owned[number] = new long[length];
+        long[] words = owned[number];
+        // Not Arrays.fill, which is ten times as slow until it has been compiled.
+        System.arraycopy(from, 0, words, 0, from.length);
+        System.arraycopy(ZEROS, 0, words, from.length, words.length - from.length);
+        chunks[number] = words;
+        return words;
+    }
+
+    private static long[][] extended(long[][] all, int length) {
+        long[][] more = Arrays.copyOf(all, length);
+        Arrays.fill(more, all.length, length, NONE);
+        return more;
     }
 
     public void clearAll() {
-        for (long[] words : chunks) Arrays.fill(words, 0);
+        Arrays.fill(chunks, NONE);
     }
 
-    public void copyFrom(Bitmap other) {
-        for (int i = 0; i < Math.max(chunks.length, other.chunks.length); i++) {
-            long[] from = other.chunk(i);
-            long[] to = chunkWith(i, from.length);
-            System.arraycopy(from, 0, to, 0, from.length);
-            Arrays.fill(to, from.length, to.length, 0);
-        }
-    }
-
-    // Whole-shard work is made of these small loops, which the JIT compiles once. A loop of its own in code that runs
-    // once a cycle stays in the interpreter, and takes ten times as long.
-
-    public void or(Bitmap other) {
-        for (int i = 0; i < other.chunks.length; i++) or(chunkWith(i, other.chunks[i].length), other.chunks[i]);
-    }
-
-    private static void or(long[] words, long[] other) {
-        for (int i = 0; i < other.length; i++) words[i] |= other[i];
-    }
-
-    public void and(Bitmap other) {
-        for (int i = 0; i < chunks.length; i++)
-            Arrays.fill(chunks[i], and(chunks[i], other.chunk(i), 0), chunks[i].length, 0);
-    }
-
-    public void andNot(Bitmap other) {
-        for (int i = 0; i < chunks.length; i++) and(chunks[i], other.chunk(i), -1);
-    }
-
-    /** Returns how many words the two have in common. */
-    private static int and(long[] words, long[] other, long flip) {
-        int shared = Math.min(words.length, other.length);
-        for (int i = 0; i < shared; i++) words[i] &= other[i] ^ flip;
-        return shared;
-    }
-
-    /** Flips every bit of so many words. */
-    public void invert(int count) {
-        for (int at = 0; at < count; at += CHUNK_WORDS) {
-            int here = Math.min(CHUNK_WORDS, count - at);
-            invert(chunkWith(at >>> CHUNK_BITS, here), here);
-        }
-    }
-
-    private static void invert(long[] words, int count) {
-        for (int i = 0; i < count; i++) words[i] = ~words[i];
-    }
-
-    /** The first set bit at or after this one, or -1. */
-    public int next(int from) {
+    /** The first set bit at or after this one, or the limit if there is none before that. */
+    public int next(int from, int limit) {
         long mask = -1L << from;
-        int first = from >>> 6 & IN_CHUNK;
-        for (int number = from >>> 6 + CHUNK_BITS; number < chunks.length; number++, first = 0, mask = -1) {
-            long[] words = chunks[number];
-            for (int i = first; i < words.length; i++, mask = -1) {
-                long word = words[i] & mask;
-                if (word != 0) return (number * CHUNK_WORDS + i) * 64 + Long.numberOfTrailingZeros(word);
-            }
+        for (int index = from >>> 6; index << 6 < limit; index++, mask = -1) {
+            long word = word(index) & mask;
+            if (word != 0) return Math.min(limit, 64 * index + Long.numberOfTrailingZeros(word));
         }
-        return -1;
+        return limit;
     }
 
     public long sizeBytes() {
         long words = 0;
-        for (long[] chunk : chunks) words += chunk.length;
+        for (long[] chunk : owned) words += chunk.length;
         return 8 * words;
     }
 
-    /** Equal sets give equal bytes, however they grew. */
+    /** Equal sets give equal bytes, however they grew. Later changes do not show in them. */
     public void write(Pieces pieces) {
         int used = usedWords();
         pieces.next().i32(used);
         for (int at = 0; at < used; at += CHUNK_WORDS) {
             int count = Math.min(CHUNK_WORDS, used - at);
-            Writer out = pieces.next();
-            int offset = out.reserve(8 * count);
-            longs(out.array(), offset, count).put(chunkWith(at >>> CHUNK_BITS, count), 0, count);
+            long[] words = chunks[at >>> CHUNK_BITS];
+            pieces.share(LongBuffer.wrap(words, 0, Math.min(count, words.length)));
+            if (count > words.length) pieces.share(LongBuffer.wrap(ZEROS, 0, count - words.length));
+            if (words == owned[at >>> CHUNK_BITS]) owned[at >>> CHUNK_BITS] = NONE;
         }
     }
 
     private int usedWords() {
         for (int number = chunks.length - 1; number >= 0; number--) {
             long[] words = chunks[number];
-            if (Arrays.equals(words, 0, words.length, ZEROS, 0, words.length)) continue;
-            int used = words.length;
-            while (words[used - 1] == 0) used--;
-            return number * CHUNK_WORDS + used;
+            for (int used = words.length; used > 0; used--)
+                if (words[used - 1] != 0) return number * CHUNK_WORDS + used;
         }
         return 0;
     }
@@ -161,14 +125,7 @@ public final class Bitmap {
         int used = in.count(8);
         for (int at = 0; at < used; at += CHUNK_WORDS) {
             int count = Math.min(CHUNK_WORDS, used - at);
-            longs(in.array(), in.skip(8 * count), count).get(chunkWith(at >>> CHUNK_BITS, count), 0, count);
+            Pieces.longs(in.array(), in.skip(8 * count), count).get(toChange(at + count - 1), 0, count);
         }
-    }
-
-    /** For copies in bulk, since those run too seldom to be compiled. */
-    private static LongBuffer longs(byte[] bytes, int offset, int count) {
-        return ByteBuffer.wrap(bytes, offset, 8 * count)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .asLongBuffer();
     }
 }

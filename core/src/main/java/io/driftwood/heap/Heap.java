@@ -13,10 +13,15 @@ import org.jspecify.annotations.Nullable;
 /** A shard's objects. Callers turn a reference into a slot once, with {@link #contains}, and then work by slot. */
 public final class Heap {
     private static final int COMPACTION_SLICE_BYTES = 48 << 10;
+    private static final int LARGE_BYTES = 256;
 
     private final int shard;
     private final Slots slots = new Slots();
     private final Pages pages = new Pages();
+
+    /** Lets a sweep weigh its garbage without looking at each small object. */
+    private final Bitmap large = new Bitmap();
+
     private int epoch;
     private long allocated;
     private @Nullable Snapshot snapshot;
@@ -58,6 +63,15 @@ public final class Heap {
     /** How many words of a {@link Bitmap} cover every slot. */
     public int words() {
         return (slots.end() + 63) / 64;
+    }
+
+    /** The slots of a word whose objects take more than a few hundred bytes, and perhaps some free ones. */
+    public long largeIn(int word) {
+        return large.word(word);
+    }
+
+    public int cellBytes(int slot) {
+        return pages.cellBytesAt(place(slot));
     }
 
     /** Where the object's image is until the heap next changes. A free slot looks like a blank object. */
@@ -150,6 +164,8 @@ public final class Heap {
             pages.free(place);
             place = cellBytes == 0 ? Pages.BLANK : pages.allocate(cellBytes);
             slots.put(slot, entry & Slots.REPLICATED | place << Slots.PLACE_SHIFT);
+            if (cellBytes > LARGE_BYTES) large.set(slot);
+            else large.clear(slot);
         }
         if (cellBytes != 0) Memory.copyIn(image, at, pages.address(place), size);
     }
@@ -203,12 +219,12 @@ public final class Heap {
 
     /** An object that does not grow always has room. */
     public boolean hasRoomToReplace(int slot, int size, long limitBytes) {
-        int growth = Pages.cellBytes(size) - pages.cellBytesAt(place(slot));
+        int growth = Pages.cellBytes(size) - cellBytes(slot);
         return growth <= 0 || bytes() + growth <= limitBytes;
     }
 
     public long residentBytes() {
-        return pages.residentBytes() + slots.residentBytes();
+        return pages.residentBytes() + slots.residentBytes() + large.sizeBytes();
     }
 
     public boolean wantsCompaction() {
@@ -221,6 +237,7 @@ public final class Heap {
             pages.beginCompaction();
             compactionCursor = 0;
         }
+        if (!pages.chooseSparse()) return;
         for (int cost = 0; cost < COMPACTION_SLICE_BYTES && compactionCursor < slots.end(); compactionCursor++) {
             long from = place(compactionCursor);
             cost += 32;

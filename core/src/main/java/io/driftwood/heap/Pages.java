@@ -23,6 +23,7 @@ final class Pages {
     private static final int CELL_BITS = 12;
     private static final int PAGE_BYTES = 64 << 10;
     private static final int LARGEST_SMALL_BYTES = 8 << 10;
+    private static final int PAGES_PER_SLICE = 1024;
     private static final long BLANK_ADDRESS = Memory.allocate(Image.HEADER_BYTES + SLACK_BYTES);
 
     static {
@@ -45,6 +46,9 @@ final class Pages {
     private long usedBytes;
     private long freedSinceCompactionBytes;
     private boolean grewWhileWasteful;
+
+    /** Compaction has yet to consider the pages below this. */
+    private int unconsidered;
 
     Pages() {
         geometry[0] = BLANK_ADDRESS << 14;
@@ -150,11 +154,18 @@ final class Pages {
     }
 
     void beginCompaction() {
-        for (Page page : pages) {
+        unconsidered = pageCount;
+    }
+
+    /** Considers a slice of the pages for emptying. Returns whether it has been through them all. */
+    boolean chooseSparse() {
+        for (int stop = Math.max(0, unconsidered - PAGES_PER_SLICE); unconsidered > stop; ) {
+            Page page = pages[--unconsidered];
             if (page == null || page.used > page.capacity * 7 / 8 || page.capacity == 1) continue;
             unlist(page);
             page.evacuating = true;
         }
+        return unconsidered == 0;
     }
 
     void endCompaction() {

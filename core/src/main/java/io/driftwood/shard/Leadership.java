@@ -139,7 +139,7 @@ final class Leadership {
             gapNs = Math.min(gapNs, lateNs / 32);
             if (lateNs < 2 * checkNs || !searched.add(move.peer())) continue;
             out.begin(Message.WHO_LEADS, move.peer());
-            routes.toOthers(move.peer(), other -> other.send(out));
+            routes.sendToOthers(move.peer(), out);
         }
         nextSearchNs = nowNs + Math.max(checkNs, gapNs);
     }

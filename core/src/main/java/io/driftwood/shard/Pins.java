@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Named roots and tickets: the roots that programs keep in a shard. */
@@ -66,6 +67,11 @@ final class Pins {
     @Nullable
     Ticket nextToEnd() {
         return byEnd.isEmpty() ? null : byEnd.first();
+    }
+
+    void forEachRef(LongConsumer pin) {
+        for (long ref : roots.values()) pin.accept(ref);
+        for (Ticket ticket : byEnd) pin.accept(ticket.ref());
     }
 
     void forEachRoot(BiConsumer<String, Long> root) {

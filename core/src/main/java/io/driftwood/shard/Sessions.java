@@ -48,20 +48,22 @@ final class Sessions {
     }
 
     void fenced(Fence fence) {
-        if (byProgram.keySet().removeIf(fence::excludes)) recount();
-    }
-
-    private void recount() {
-        keptBytes = byProgram.values().stream().mapToLong(Session::bytes).sum();
+        for (var all = byProgram.entrySet().iterator(); all.hasNext(); ) {
+            Map.Entry<Integer, Session> session = all.next();
+            if (!fence.excludes(session.getKey())) continue;
+            keptBytes -= session.getValue().bytes();
+            all.remove();
+        }
     }
 
     void write(Pieces out) {
         out.next().i32(byProgram.size());
-        byProgram.forEach((program, session) -> session.write(out.next().i32(program)));
+        for (var session : byProgram.entrySet())
+            session.getValue().write(out.next().i32(session.getKey()));
     }
 
     void read(Reader in) {
         for (int left = in.count(16); left > 0; left--) byProgram.put(in.i32(), Session.read(in));
-        recount();
+        for (Session session : byProgram.values()) keptBytes += session.bytes();
     }
 }

@@ -196,7 +196,8 @@ public final class Shard implements StateMachine {
     /** Every object. This and the views that follow are for checkers, and take time in proportion to the shard. */
     public long[] objects() {
         Bitmap live = state.heap.live();
-        return IntStream.iterate(live.next(0), slot -> slot >= 0, slot -> live.next(slot + 1))
+        int end = state.heap.slotCount();
+        return IntStream.iterate(live.next(0, end), slot -> slot < end, slot -> live.next(slot + 1, end))
                 .mapToLong(state.heap::refAt)
                 .toArray();
     }
@@ -223,7 +224,7 @@ public final class Shard implements StateMachine {
     /** The same on members that have applied the same entries. */
     public long digest() {
         Writer all = new Writer();
-        for (byte[] piece : state.head()) all.raw(piece, 0, piece.length);
+        state.head().moveTo(all, Integer.MAX_VALUE);
         for (int slot = 0; slot < state.heap.slotCount(); slot++) state.heap.writeSlot(slot, all);
         return state.entries << 32 | Arrays.hashCode(all.toArray()) & 0xFFFFFFFFL;
     }

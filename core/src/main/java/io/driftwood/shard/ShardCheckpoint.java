@@ -1,13 +1,13 @@
 package io.driftwood.shard;
 
+import io.driftwood.heap.Pieces;
 import io.driftwood.heap.Snapshot;
 import io.driftwood.replication.StateMachine;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
-import java.util.ArrayDeque;
 
 /**
- * A shard at one instant. The head (sessions, pins, the cycle's state) is small and is copied at once. The objects are
+ * A shard at one instant. The head (sessions, pins, the cycle's state) is taken at once. The objects are
  * copied as the checkpoint is written, or just before they change.
  */
 final class ShardCheckpoint implements StateMachine.Checkpoint {
@@ -17,13 +17,11 @@ final class ShardCheckpoint implements StateMachine.Checkpoint {
         SLOTS
     }
 
-    private final ArrayDeque<byte[]> pieces;
-    private Reader head;
+    private final Pieces head;
     private final Snapshot slots;
 
     ShardCheckpoint(ShardState state) {
-        pieces = new ArrayDeque<>(state.head());
-        head = Reader.of(pieces.remove());
+        head = state.head();
         slots = state.heap.beginSnapshot();
     }
 
@@ -31,12 +29,10 @@ final class ShardCheckpoint implements StateMachine.Checkpoint {
     public boolean writeChunk(Writer out, int targetBytes) {
         // The last slot may be as large as an object can be, and the chunk must still fit.
         int target = Math.clamp(targetBytes, 1, 1 << 20);
-        if (!head.hasMore()) return slots.write(out.code(Chunk.SLOTS), target);
-        int length = Math.min(target, head.remaining());
-        int at = head.skip(length);
-        byte[] piece = head.array();
-        if (!head.hasMore() && !pieces.isEmpty()) head = Reader.of(pieces.remove());
-        out.code(head.hasMore() ? Chunk.PART_OF_HEAD : Chunk.END_OF_HEAD).raw(piece, at, length);
+        if (head.isEmpty()) return slots.write(out.code(Chunk.SLOTS), target);
+        int kindAt = out.length();
+        head.moveTo(out.code(Chunk.PART_OF_HEAD), target);
+        if (head.isEmpty()) out.array()[kindAt] = (byte) Chunk.END_OF_HEAD.ordinal();
         return true;
     }
 

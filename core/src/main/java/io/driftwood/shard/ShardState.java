@@ -8,7 +8,6 @@ import io.driftwood.heap.Heap;
 import io.driftwood.heap.Pieces;
 import io.driftwood.wire.Reader;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.LongConsumer;
 
 /** All that a shard replicates. Only applying an entry changes it. */
@@ -73,8 +72,7 @@ final class ShardState implements Owner {
 
     @Override
     public void forEachPin(LongConsumer pin) {
-        pins.forEachRoot((_, ref) -> pin.accept(ref));
-        pins.forEachTicket(ticket -> pin.accept(ticket.ref()));
+        pins.forEachRef(pin);
         departures.forEachPin(pin);
         arrivals.forEachPin(pin);
     }
@@ -90,7 +88,7 @@ final class ShardState implements Owner {
     }
 
     /** Everything but the heap's slots. */
-    List<byte[]> head() {
+    Pieces head() {
         Pieces out = new Pieces();
         heap.writeHead(out.next().i64(entries).i64(clockMs));
         collector.write(out);
@@ -99,7 +97,7 @@ final class ShardState implements Owner {
         arrivals.write(out.next());
         sessions.write(out);
         out.next().longs(peers.toLongArray());
-        return out.all();
+        return out;
     }
 
     void readHead(Reader in) {

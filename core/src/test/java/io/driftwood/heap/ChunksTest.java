@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.driftwood.wire.LongQueue;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -24,12 +25,17 @@ class ChunksTest {
             BitSet[] sets = {new BitSet(), new BitSet()};
             for (int step = 0; step < 30; step++) {
                 int i = random.nextInt(2);
+                Pieces earlier = pieces(maps[i]);
+                byte[] expected = bytes(sets[i]);
                 change(maps[i], sets[i], maps[1 - i], sets[1 - i]);
-                assertArrayEquals(
-                        new Writer().longs(sets[i].toLongArray()).toArray(), bytes(maps[i]), "round " + round);
+                assertArrayEquals(expected, bytes(earlier), "round " + round);
+                // Writing it out gives up its chunks, so some changes are made without.
+                for (int more = random.nextInt(4); more > 0; more--) change(maps[i], sets[i], maps[1 - i], sets[1 - i]);
                 int bit = random.nextInt(BITS);
                 assertEquals(sets[i].get(bit), maps[i].get(bit));
-                assertEquals(sets[i].nextSetBit(bit), maps[i].next(bit));
+                int limit = random.nextInt(bit, BITS);
+                int next = sets[i].nextSetBit(bit);
+                assertEquals(next < 0 ? limit : Math.min(next, limit), maps[i].next(bit, limit));
             }
         }
     }
@@ -47,25 +53,18 @@ class ChunksTest {
                 map.clearAll();
                 set.clear();
             }
-            case 2 -> {
-                map.or(otherMap);
-                set.or(otherSet);
-            }
-            case 3 -> {
-                map.and(otherMap);
-                set.and(otherSet);
+            case 2, 3 -> {
+                long word = random.nextBoolean() ? 0 : random.nextLong();
+                map.setWord(bit / 64, word);
+                for (int i = 0; i < 64; i++) set.set(bit / 64 * 64 + i, (word >>> i & 1) != 0);
             }
             case 4 -> {
-                map.andNot(otherMap);
-                set.andNot(otherSet);
+                int first = Math.max(0, set.nextSetBit(bit));
+                map.clear(first);
+                set.clear(first);
             }
             case 5 -> {
-                map.invert(bit / 64);
-                set.flip(0, bit / 64 * 64);
-            }
-            case 6, 7 -> {
-                if (random.nextBoolean()) map.copyFrom(otherMap);
-                else map.read(Reader.of(bytes(otherMap)));
+                map.read(Reader.of(bytes(pieces(otherMap))));
                 set.clear();
                 set.or(otherSet);
             }
@@ -76,12 +75,20 @@ class ChunksTest {
         }
     }
 
-    private static byte[] bytes(Bitmap map) {
+    private static Pieces pieces(Bitmap map) {
         Pieces pieces = new Pieces();
         map.write(pieces);
+        return pieces;
+    }
+
+    private byte[] bytes(Pieces pieces) {
         Writer all = new Writer();
-        for (byte[] piece : pieces.all()) all.raw(piece, 0, piece.length);
+        while (!pieces.isEmpty()) pieces.moveTo(all, random.nextInt(1, 100_000));
         return all.toArray();
+    }
+
+    private static byte[] bytes(BitSet set) {
+        return new Writer().longs(set.toLongArray()).toArray();
     }
 
     @Test
@@ -115,6 +122,9 @@ class ChunksTest {
             }
             assertEquals(start + list.size(), queue.end());
             for (int i = 0; i < list.size(); i++) assertEquals(list.get(i), queue.get(start + i));
+            List<Long> shown = new ArrayList<>();
+            for (LongBuffer chunk : queue.chunks()) while (chunk.hasRemaining()) shown.add(chunk.get());
+            assertEquals(list, shown);
         }
     }
 }

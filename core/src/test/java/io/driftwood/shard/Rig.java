@@ -39,6 +39,7 @@ final class Rig implements AutoCloseable {
     private final SplittableRandom random = new SplittableRandom(1);
     long nowNs;
     long term = 1;
+    boolean collects = true;
     private long number;
     private long lastWrite;
     private long notices;
@@ -74,7 +75,7 @@ final class Rig implements AutoCloseable {
     void settle() {
         for (boolean busy = true; busy; ) {
             leader.endTurn();
-            busy = leader.slice() || !pending.isEmpty();
+            busy = collects && leader.slice() || !pending.isEmpty();
             while (!pending.isEmpty()) pending.remove().run();
         }
     }

@@ -2,7 +2,10 @@ package io.driftwood.wire;
 
 import static io.driftwood.wire.Invariants.check;
 
+import java.nio.LongBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Longs at positions that only grow, and that stay the same when earlier ones are dropped. They lie in small chunks:
@@ -35,6 +38,16 @@ public final class LongQueue {
     public long get(long position) {
         check(position >= start && position < end, "a position is in its queue");
         return chunks[place(position)][(int) position & IN_CHUNK];
+    }
+
+    /** All of it, uncopied. Only {@link #set}, or adding after {@link #dropFrom}, can change what these show. */
+    public List<LongBuffer> chunks() {
+        List<LongBuffer> all = new ArrayList<>();
+        for (long at = start; at < end; at = (at | IN_CHUNK) + 1) {
+            int count = (int) (Math.min(end, (at | IN_CHUNK) + 1) - at);
+            all.add(LongBuffer.wrap(chunks[place(at)], (int) at & IN_CHUNK, count));
+        }
+        return all;
     }
 
     public void set(long position, long value) {

@@ -5,7 +5,6 @@ import io.driftwood.platform.Network;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The cached map, and a guess at each group's leader that redirects and silence correct (R7). */
@@ -101,11 +100,11 @@ public final class Routes {
         return route.toLeader;
     }
 
-    /** Visits the links to the group's members other than the guess at its leader. */
-    public void toOthers(int group, Consumer<Link> visitor) {
+    /** Sends the frame to the group's members other than the guess at its leader. */
+    public void sendToOthers(int group, Writer frame) {
         for (int node : members(group)) {
             Link link = node == leader(group) ? null : toNode(node);
-            if (link != null) visitor.accept(link);
+            if (link != null) link.send(frame);
         }
     }
 

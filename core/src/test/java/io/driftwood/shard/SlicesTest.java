@@ -1,0 +1,154 @@
+package io.driftwood.shard;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.collector.CollectorSettings;
+import io.driftwood.collector.Command;
+import io.driftwood.replication.StateMachine;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Work that grows with a shard is cut into slices, and what happens between two of them is not missed. */
+class SlicesTest {
+    private static final long[] NOTHING = {};
+    private static final long MINUTE_NS = 60_000_000_000L;
+
+    /** A slice takes one word of roots, or one loan. */
+    private final Rig rig = new Rig(1 << 30, new CollectorSettings(1, 1000, 1000, 1000, 42, 1 << 20, 1 << 20, 4, 24));
+
+    @AfterEach
+    void close() {
+        rig.close();
+    }
+
+    private long[] allocate(int count) {
+        return LongStream.range(0, count).map(_ -> rig.allocate()).toArray();
+    }
+
+    /** Does so many slices, and no more until further notice. */
+    private void slices(int count) {
+        rig.collects = false;
+        for (int i = 0; i < count; i++) assertTrue(rig.leader.slice());
+    }
+
+    private void finish() {
+        rig.collects = true;
+        rig.settle();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void aLoanThatEndsDuringALocalCollectionWasStillARoot(int slices) {
+        long[] lent = allocate(3);
+        rig.nowNs += MINUTE_NS;
+        slices(slices);
+        rig.setRoot(rig.allocate(lent));
+        rig.notice(0, NOTHING);
+        rig.collects = true;
+        // The next pass is due at once, but would be too late to save them.
+        rig.settle();
+        for (long ref : lent) assertTrue(rig.follower.contains(ref));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void anEdgeThatIsCutWhileALocalCollectionTakesItsRootsIsFollowed(int slices) {
+        allocate(100);
+        long child = rig.allocate();
+        allocate(100);
+        long parent = rig.allocate(child);
+        rig.setRoot(parent);
+        rig.collects = false;
+        rig.notice(0, NOTHING);
+        slices(slices);
+        long newborn = rig.allocate(child);
+        rig.setRef(parent, 0, newborn);
+        finish();
+        assertArrayEquals(new long[] {child, parent, newborn}, rig.follower.objects());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void soIsOneThatIsCutWhileAMarkTakesIts(int slices) {
+        allocate(100);
+        long child = rig.allocate();
+        allocate(100);
+        long parent = rig.allocate(child);
+        rig.setRoot(parent);
+        rig.arm(1);
+        rig.collects = false;
+        rig.trace(1);
+        slices(slices);
+        long newborn = rig.allocate(child);
+        rig.setRef(parent, 0, newborn);
+        assertFalse(rig.poll().quiet());
+        finish();
+        assertTrue(rig.poll().quiet());
+        rig.command(new Command.Sweep(1), rig.term);
+        for (int word = 0; word < 4; word++) {
+            rig.nowNs += 1_000_000;
+            rig.settle();
+        }
+        assertArrayEquals(new long[] {child, parent, newborn}, rig.follower.objects());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void largeObjectsAreFreedAFewAtATime(boolean locally) {
+        try (Rig usual = new Rig(1 << 30)) {
+            int longs = 1 << 14;
+            Writer request = new Writer().code(Op.ALLOCATE).i64(Image.header(0, 0, longs, 0));
+            for (int i = 0; i < longs; i++) request.i64(0);
+            for (int i = 0; i < 101; i++) usual.results(request);
+            if (!locally) {
+                usual.arm(1);
+                usual.trace(1);
+            }
+            usual.collects = false;
+            if (locally) usual.notice(0, NOTHING);
+            else usual.command(new Command.Sweep(1), usual.term);
+            for (int step = 0, before = 101; step < 200; step++) {
+                usual.nowNs += MINUTE_NS;
+                usual.leader.slice();
+                usual.settle();
+                int after = usual.follower.objects().length;
+                assertTrue(before - after <= 2, "one slice freed " + (before - after));
+                before = after;
+            }
+            assertEquals(0, usual.follower.objects().length);
+        }
+    }
+
+    @Test
+    void aCheckpointShowsAPartialCycleAsItWasWhenItBegan() {
+        long old = rig.allocate(Rig.REMOTE);
+        long[] others = allocate(100);
+        rig.command(new Command.Arm(2, new Horizon(1, new int[] {3}, new int[0]), new int[] {1, 2}), 0);
+        rig.setRef(old, 0, others[0]);
+        long digest = rig.leader.digest();
+        StateMachine.Checkpoint checkpoint = rig.leader.beginCheckpoint();
+        rig.setRef(old, 0, Refs.NULL);
+        rig.arm(3);
+        allocate(100);
+        Shard copy = rig.newMember();
+        for (boolean more = true; more; ) {
+            Writer chunk = new Writer();
+            more = checkpoint.writeChunk(chunk, 5);
+            copy.restore(Reader.of(chunk.toArray()));
+        }
+        assertEquals(digest, copy.digest());
+        copy.close();
+    }
+}
