@@ -32,6 +32,14 @@ public final class Census implements Observations {
 
         long atNs;
         long writableAtNs;
+
+        Heard copy() {
+            Heard copy = new Heard();
+            copy.report = report;
+            copy.atNs = atNs;
+            copy.writableAtNs = writableAtNs;
+            return copy;
+        }
     }
 
     /** A census that is over: the nodes that made these reports are up, and the rest are silent. */
@@ -46,6 +54,21 @@ public final class Census implements Observations {
         this.clockNs = clockNs;
         this.settings = settings;
         follow(map);
+    }
+
+    private Census(Census live, long nowNs) {
+        clockNs = () -> nowNs;
+        settings = live.settings;
+        silentAfterNs = live.silentAfterNs;
+        massSilence = live.massSilence;
+        for (var node : live.nodes.entrySet())
+            nodes.put(node.getKey(), node.getValue().copy());
+        for (var group : live.groups.entrySet()) groups.put(group.getKey(), List.copyOf(group.getValue()));
+    }
+
+    /** A copy in which time stands still, for another thread to read. */
+    Census frozen() {
+        return new Census(this, clockNs.getAsLong());
     }
 
     /** Starts to expect the map's nodes, and forgets any other. */

@@ -25,7 +25,6 @@ import org.slf4j.LoggerFactory;
 /** One term as the coordinator. Nothing here outlives the term: the next leader hears it all again. */
 public final class Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
-    private static final long STATUS_NS_PER_64_NODES = 20_000_000;
 
     final Proposals proposals;
     private final Group group;
@@ -36,9 +35,8 @@ public final class Leadership {
     private final MapEditor editor;
     private final Leases leases;
     private final Commands commands;
+    private final StatusDesk desk;
     private @Nullable Coordinator cycles;
-    private @Nullable ClusterStatus lastStatus;
-    private long lastStatusAtNs;
     private boolean adopting;
     private boolean stopped;
 
@@ -50,9 +48,11 @@ public final class Leadership {
         proposals = new Proposals(group);
         clock = new AwakeClock(seat.loop(), settings.heartbeatNs());
         census = new Census(ledger.map(), clock, settings);
-        editor = new MapEditor(ledger, proposals, census, settings, clock, () -> seat.announce(group.term()));
+        editor = new MapEditor(
+                ledger, proposals, census, settings, seat.loop(), clock, () -> seat.announce(group.term()));
         leases = new Leases(ledger, proposals, seat, clock);
         commands = new Commands(ledger, editor, census, leases);
+        desk = new StatusDesk(seat.loop(), this::outlook);
         ledger.departuresKeptHorizon = false;
         seat.loop().schedule(0, this::tick);
     }
@@ -63,6 +63,8 @@ public final class Leadership {
 
     void stop() {
         stopped = true;
+        editor.stop();
+        desk.stop();
         if (cycles != null) cycles.stop();
     }
 
@@ -138,7 +140,7 @@ public final class Leadership {
 
     public void ask(Ask ask) {
         switch (ask.verb()) {
-            case STATUS, NODE_STATUS -> ask.answer(recentStatus()::write);
+            case STATUS, NODE_STATUS -> desk.ask(ask);
             case PROGRAMS -> ask.answer(out -> out.list(leases.list(), ClusterStatus.Program::write));
             case COLLECT -> {
                 coordinator().hurry();
@@ -158,19 +160,17 @@ public final class Leadership {
         return coordinator().status();
     }
 
-    public ClusterStatus status() {
-        return new StatusWriter(ledger.map(), census)
-                .byCoordinator(seat.node(), ledger.cycles(), cycle(), leases, editor::isDone);
-    }
-
-    /** Any program may ask, and a large cluster's status takes milliseconds of a loop that also serves shards. */
-    private ClusterStatus recentStatus() {
-        long now = seat.loop().nanoTime();
-        if (lastStatus == null || now - lastStatusAtNs >= lastStatus.nodes().size() / 64 * STATUS_NS_PER_64_NODES) {
-            lastStatus = status();
-            lastStatusAtNs = now;
-        }
-        return lastStatus;
+    public Outlook outlook() {
+        return new Outlook(
+                seat.node(),
+                ledger.map(),
+                census.frozen(),
+                seat.settings(),
+                editor.isEditing(),
+                ledger.cycles(),
+                cycle(),
+                leases.list(),
+                leases.hasFullToken());
     }
 
     /** What the collector's coordinator may know and do. */

@@ -1,5 +1,8 @@
 package io.driftwood.directory;
 
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.platform.Loop;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -35,13 +38,16 @@ final class MapEditor {
     private final Proposals proposals;
     private final Census census;
     private final DirectorySettings settings;
+    private final Loop loop;
     private final LongSupplier clockNs;
     private final Runnable changed;
     private final List<Edit> edits = new ArrayList<>();
     private final Map<String, NodeEntry> applicants = new LinkedHashMap<>();
     private final Map<String, NodeEntry> byAddress = new HashMap<>();
     private boolean committing;
+    private boolean planning;
     private boolean resting;
+    private boolean stopped;
     private long plannedAtNs;
     private long firstArrivalNs;
     private long lastArrivalNs;
@@ -52,12 +58,14 @@ final class MapEditor {
             Proposals proposals,
             Census census,
             DirectorySettings settings,
+            Loop loop,
             LongSupplier clockNs,
             Runnable changed) {
         this.ledger = ledger;
         this.proposals = proposals;
         this.census = census;
         this.settings = settings;
+        this.loop = loop;
         this.clockNs = clockNs;
         this.changed = changed;
     }
@@ -95,25 +103,58 @@ final class MapEditor {
         long spacingNs = nodes * SPACING_NS_PER_NODE;
         // With nothing asked and nothing to do last time, only new reports can change the plan.
         if (edits.isEmpty() && applicants.isEmpty() && resting) spacingNs = settings.intervalNs(nodes);
-        if (committing || now - plannedAtNs < spacingNs) return;
+        if (planning || committing || now - plannedAtNs < spacingNs) return;
         plannedAtNs = now;
 
         List<Edit> batch = List.copyOf(edits);
+        committing = !edits.isEmpty() || !applicants.isEmpty();
         edits.clear();
-        ClusterMap next = admitApplicants(now);
-        for (Edit edit : batch) next = edit.change.apply(next);
-        census.weighSilence(next);
-        boolean calm = isCalm(now);
-        next = Planner.plan(next, census, settings, calm);
-        boolean current = isCurrent(next);
-        resting = calm && current;
-        if (current) {
+        ClusterMap edited = admitApplicants(now);
+        for (Edit edit : batch) edited = edit.change.apply(edited);
+        census.weighSilence(edited);
+        Plan plan = new Plan(ledger.map(), edited, census.frozen(), isCalm(now));
+        planning = true;
+        loop.aside(plan, () -> carryOut(plan, batch));
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** Made aside, since it takes milliseconds in a large cluster or in cold code, and the loop also serves shards. */
+    private final class Plan implements Runnable {
+        private final ClusterMap current;
+        private final Census seen;
+        private final boolean calm;
+        private ClusterMap next;
+        private boolean changesNothing;
+
+        Plan(ClusterMap current, ClusterMap edited, Census seen, boolean calm) {
+            this.current = current;
+            this.seen = seen;
+            this.calm = calm;
+            next = edited;
+        }
+
+        @Override
+        public void run() {
+            next = Planner.plan(next, seen, settings, calm);
+            changesNothing = areSame(next, current);
+        }
+    }
+
+    private void carryOut(Plan plan, List<Edit> batch) {
+        if (stopped) return;
+        check(plan.current == ledger.map(), "only the editor changes the map");
+        planning = false;
+        resting = plan.calm && plan.changesNothing;
+        committing = !plan.changesNothing;
+        if (plan.changesNothing) {
             batch.forEach(edit -> edit.done.run());
             return;
         }
-        committing = true;
-        logMoves(next);
-        proposals.commit(new Change.SetMap(next.withVersion(next.version() + 1)), () -> {
+        logMoves(plan.next);
+        proposals.commit(new Change.SetMap(plan.next.withVersion(plan.next.version() + 1)), () -> {
             committing = false;
             follow();
             batch.forEach(edit -> edit.done.run());
@@ -149,14 +190,12 @@ final class MapEditor {
         return now - lastArrivalNs >= 2 * settings.heartbeatNs() && census.haveAllSeen(lastArrivalVersion);
     }
 
-    /** Whether the planner has nothing left to do. */
-    boolean isDone() {
-        if (committing || !edits.isEmpty() || !applicants.isEmpty()) return false;
-        return isCurrent(Planner.plan(ledger.map(), census, settings, true));
+    boolean isEditing() {
+        return committing || !edits.isEmpty() || !applicants.isEmpty();
     }
 
-    private boolean isCurrent(ClusterMap map) {
-        return Arrays.equals(encode(map), encode(ledger.map()));
+    static boolean areSame(ClusterMap one, ClusterMap other) {
+        return Arrays.equals(encode(one), encode(other));
     }
 
     private static byte[] encode(ClusterMap map) {

@@ -17,7 +17,6 @@ import io.driftwood.wire.ShardStats;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /** Puts a map and a census together into a {@link ClusterStatus}. */
 public final class StatusWriter {
@@ -31,39 +30,35 @@ public final class StatusWriter {
         this.census = census;
     }
 
-    ClusterStatus byCoordinator(
-            int coordinator, CycleCounts counts, CycleStatus cycle, Leases leases, BooleanSupplier plannerIsDone) {
-        List<ClusterStatus.Program> programs = leases.list();
+    ClusterStatus byCoordinator(Outlook outlook) {
         List<ClusterStatus.Node> nodes = map.nodes().stream().map(this::node).toList();
         List<ClusterStatus.Group> shards =
                 map.shards().stream().map(this::group).toList();
         ClusterStatus.Group directory = group(map.directoryGroup());
         boolean ready = map.rootShard() != 0 && shards.stream().allMatch(shard -> shard.open() && shard.leader() != 0);
-        boolean settled = ready
-                && isAtRest(directory, map.directoryGroup())
-                && isEveryShardAtRest(shards)
-                && plannerIsDone.getAsBoolean();
+        boolean settled =
+                ready && isAtRest(directory, map.directoryGroup()) && isEveryShardAtRest(shards) && outlook.isPlanned();
         Problems problems = new Problems(map, census);
-        problems.ofCycle(cycle);
-        problems.ofPrograms(programs.size(), leases.hasFullToken());
+        problems.ofCycle(outlook.cycle());
+        problems.ofPrograms(outlook.programs().size(), outlook.aTokenIsFull());
         problems.ofPlacement(nodes, directory, shards);
         return new ClusterStatus(
                 map.cluster(),
                 map.version(),
-                coordinator,
+                outlook.coordinator(),
                 ready,
                 settled,
                 problems.list(),
                 shards.stream().mapToLong(ClusterStatus.Group::objects).sum(),
                 shards.stream().mapToLong(ClusterStatus.Group::bytes).sum(),
-                counts.full(),
-                counts.partial(),
-                counts.lastFull(),
-                cycle,
+                outlook.counts().full(),
+                outlook.counts().partial(),
+                outlook.counts().lastFull(),
+                outlook.cycle(),
                 nodes,
                 directory,
                 shards,
-                programs);
+                outlook.programs());
     }
 
     /** What a node has found by asking the others itself. */

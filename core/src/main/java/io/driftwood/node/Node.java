@@ -6,6 +6,7 @@ import io.driftwood.directory.Directory;
 import io.driftwood.directory.Leadership;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.Note;
+import io.driftwood.directory.Outlook;
 import io.driftwood.directory.StatusWriter;
 import io.driftwood.directory.Words;
 import io.driftwood.platform.Actor;
@@ -272,8 +273,14 @@ public final class Node implements Actor {
 
     /** The whole cluster's status, if this node is the coordinator. */
     public @Nullable ClusterStatus status() {
+        Outlook outlook = outlook();
+        return outlook == null ? null : outlook.status();
+    }
+
+    /** What another thread can make that status from. */
+    public @Nullable Outlook outlook() {
         Leadership leadership = membership.leadership();
-        return leadership == null ? null : leadership.status();
+        return leadership == null ? null : leadership.outlook();
     }
 
     /** Where the global mark stands, if this node is the coordinator. */

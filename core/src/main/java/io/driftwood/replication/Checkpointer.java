@@ -24,6 +24,9 @@ final class Checkpointer {
     private @Nullable CheckpointWriter writer;
     private StateMachine.@Nullable Checkpoint source;
     private @Nullable Repeat repeating;
+    private final long firstAtNs;
+    private boolean hasBegunOne;
+    private boolean wasRehearsal;
     private long retryAtNs;
 
     /** From 1 to 1.25, so that the members of a group do not all slow down at once. */
@@ -32,6 +35,7 @@ final class Checkpointer {
     Checkpointer(Context context, Ledger log) {
         this.context = context;
         this.log = log;
+        firstAtNs = context.nowNs() + context.settings().steadyNs() / 2;
         spread = context.random().nextDouble(1, 1.25);
     }
 
@@ -50,14 +54,18 @@ final class Checkpointer {
     void review(StateMachine machine, long appliedIndex, int maxEntries, boolean squeezed, long wantedIndex) {
         long thresholdBytes = thresholdBytes(machine);
         long from = log.checkpointIndex();
+        boolean isLarge = machine.sizeBytes() > context.settings().checkpointLogBytes();
+        // Code that has never run stalls the loop for ten milliseconds. So the first checkpoint is a rehearsal, while
+        // it is cheap and the JVM is warming up anyway. The next is early too, and has writes to copy.
+        boolean isRehearsal = !hasBegunOne && !isLarge && context.nowNs() - firstAtNs >= 0;
         boolean due = log.bytes(from, appliedIndex) > thresholdBytes * spread
-                // The first is early and cheap. The JVM then has this code ready, before a large one needs it.
-                || (from == 0 && log.bytes(0, appliedIndex) > context.settings().checkpointLogBytes())
+                || isRehearsal
+                || ((from == 0 || wasRehearsal)
+                        && log.bytes(from, appliedIndex) > context.settings().checkpointLogBytes())
                 || appliedIndex - from > maxEntries
                 || log.rostersSinceCheckpoint() > MAX_ROSTERS
                 || (squeezed && log.baseIndex() == from);
         // Large ones take turns: each is then over sooner, and has less to copy on write.
-        boolean isLarge = machine.sizeBytes() > context.settings().checkpointLogBytes();
         if (due
                 && writer == null
                 && appliedIndex > from
@@ -65,6 +73,8 @@ final class Checkpointer {
                 && (!isLarge || context.checkpoints().claim(this))) {
             writer = log.beginCheckpoint(log.cutAt(appliedIndex));
             source = machine.beginCheckpoint();
+            hasBegunOne = true;
+            wasRehearsal = isRehearsal;
             spread = context.random().nextDouble(1, 1.25);
         }
         if (squeezed && appliedIndex == from && log.baseIndex() == from) repeatUncommitted();

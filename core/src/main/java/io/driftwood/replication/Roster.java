@@ -20,7 +20,9 @@ record Roster(int epoch, List<Identity> voters, List<Identity> learners, String 
     }
 
     List<Identity> members() {
-        return Stream.concat(voters.stream(), learners.stream()).toList();
+        return learners.isEmpty()
+                ? voters
+                : Stream.concat(voters.stream(), learners.stream()).toList();
     }
 
     @Nullable
@@ -43,7 +45,9 @@ record Roster(int epoch, List<Identity> voters, List<Identity> learners, String 
     }
 
     static List<Integer> nodes(List<Identity> members) {
-        return members.stream().map(Identity::node).toList();
+        Integer[] nodes = new Integer[members.size()];
+        for (int i = 0; i < nodes.length; i++) nodes[i] = members.get(i).node();
+        return List.of(nodes);
     }
 
     private static List<Identity> except(List<Identity> members, int node) {

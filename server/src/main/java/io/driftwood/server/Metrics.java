@@ -1,5 +1,6 @@
 package io.driftwood.server;
 
+import io.driftwood.directory.Outlook;
 import io.driftwood.node.Health;
 import io.driftwood.transport.Traffic;
 import io.driftwood.wire.ClusterStatus;
@@ -23,7 +24,7 @@ final class Metrics {
 
     /** @param cluster null unless this node is the coordinator */
     record Observation(
-            Health health, ClusterStatus status, @Nullable ClusterStatus cluster, Traffic traffic) {}
+            Health health, ClusterStatus status, @Nullable Outlook cluster, Traffic traffic) {}
 
     private Metrics() {}
 
@@ -36,7 +37,7 @@ final class Metrics {
         for (var node : status.nodes()) {
             if (node.id() == self) metrics.process(node.process(), node.memoryLimitBytes());
         }
-        if (seen.cluster() != null) metrics.cluster(seen.cluster());
+        if (seen.cluster() != null) metrics.cluster(seen.cluster().status());
         metrics.group(status.directory(), self);
         for (var shard : status.shards()) metrics.group(shard, self);
         String text = metrics.registry.scrape();

@@ -57,7 +57,7 @@ public final class Server implements AutoCloseable {
     }
 
     private Metrics.Observation observe(Node running) {
-        return new Metrics.Observation(running.health(), running.localStatus(), running.status(), loop.traffic());
+        return new Metrics.Observation(running.health(), running.localStatus(), running.outlook(), loop.traffic());
     }
 
     private <T> CompletableFuture<T> ask(Function<Node, T> question) {
