@@ -1,5 +1,6 @@
 package io.driftwood.torture;
 
+import java.util.List;
 import java.util.Locale;
 
 /** What happens in a round while the loads run. */
@@ -15,8 +16,16 @@ enum Act {
     /** A program that reaches the coordinator, and not some shard. */
     PROGRAM_HALF_CUT,
     DIRECTORY_OUTAGE,
+    TICKETS,
+    RESTORE,
+    NEW_CREDENTIALS,
     /** Somebody else is breaking the cluster, at times that we don't know. */
     OUTSIDE_FAULTS;
+
+    /** These are played only when they are named. They bring their own faults, and have no calm spell. */
+    static List<Act> onRequest() {
+        return List.of(TICKETS, RESTORE, NEW_CREDENTIALS);
+    }
 
     /** How many faults from the deck go on at once. */
     int lanes() {
@@ -24,6 +33,7 @@ enum Act {
             case ONE_NODE_PAUSED, ALONE -> 1;
             case OVERLAPPING -> 3;
             case SHARD_OUTAGE, PROGRAM_OUTAGE, MAINTENANCE, PROGRAM_HALF_CUT, DIRECTORY_OUTAGE, OUTSIDE_FAULTS -> 0;
+            case TICKETS, RESTORE, NEW_CREDENTIALS -> 0;
         };
     }
 

@@ -1,6 +1,7 @@
 package io.driftwood.torture;
 
 import io.driftwood.torture.fault.Fault;
+import io.driftwood.torture.machine.Keyring;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,7 @@ import java.util.stream.Stream;
  * What a run is to do.
  *
  * @param minutes no round begins that would end long after this
- * @param nodeCommand starts a node, given its options
+ * @param nodeCommand starts a node, given its options; its last word is the subcommand
  * @param only the faults and scenes to use; empty for all
  * @param mayMount whether to try to give each node a file system of its own
  * @param existing the seeds of a cluster to use as it is, with no faults of ours; empty to start one
@@ -54,13 +55,25 @@ public record Plan(
                                         Act.PROGRAM_OUTAGE,
                                         Act.MAINTENANCE,
                                         Act.PROGRAM_HALF_CUT,
-                                        Act.DIRECTORY_OUTAGE)
+                                        Act.DIRECTORY_OUTAGE,
+                                        Act.TICKETS,
+                                        Act.RESTORE,
+                                        Act.NEW_CREDENTIALS)
                                 .map(Act::word))
                 .toList();
     }
 
     boolean ownsCluster() {
         return existing.isEmpty();
+    }
+
+    /** Our own cluster has TLS and tokens only if they are to be changed. */
+    boolean isSecured() {
+        return ownsCluster() && only.contains(Act.NEW_CREDENTIALS.word());
+    }
+
+    Keyring keyring() {
+        return new Keyring(directory.resolve("credentials"), nodeCommand);
     }
 
     List<Fault> faults() {
@@ -85,6 +98,7 @@ public record Plan(
                 Act.PROGRAM_HALF_CUT,
                 Act.DIRECTORY_OUTAGE));
         acts.removeIf(act -> act.lanes() > 0 && act != Act.ONE_NODE_PAUSED ? faults().isEmpty() : !wants(act.word()));
+        Act.onRequest().stream().filter(act -> only.contains(act.word())).forEach(acts::add);
         if (!only.isEmpty()) acts.sort(null);
         return only.isEmpty() ? acts : acts.stream().distinct().toList();
     }

@@ -7,7 +7,9 @@ import io.driftwood.torture.check.Promise;
 import io.driftwood.torture.fault.HalfCut;
 import io.driftwood.torture.fault.Maintenance;
 import io.driftwood.torture.fault.Recovery;
+import io.driftwood.torture.fault.Rekeying;
 import io.driftwood.torture.fault.Scenes;
+import io.driftwood.torture.fault.Trials;
 import io.driftwood.torture.load.Assignment;
 import io.driftwood.torture.load.Stagehand;
 import io.driftwood.torture.load.Watcher;
@@ -117,7 +119,7 @@ final class Round {
         }
         Scenes scenes = new Scenes(rig.lab(), watcher, recorder, rig.random());
         Clock.sleepMs(number == 1 ? FIRST_WARM_UP_MS : WARM_UP_MS);
-        scenes.calm();
+        if (!Act.onRequest().contains(act)) scenes.calm();
         if (act == Act.ONE_NODE_PAUSED) scenes.oneNodePaused();
         if (act == Act.MAINTENANCE) new Maintenance(rig.lab(), watcher, recorder).perform();
         if (act == Act.PROGRAM_OUTAGE) scenes.programOutage(rig.workers().getFirst(), live);
@@ -127,7 +129,15 @@ final class Round {
             new HalfCut(rig.lab(), watcher, recorder, rig.random())
                     .perform(rig.workers().getFirst());
         if (act == Act.DIRECTORY_OUTAGE) scenes.directoryOutage();
+        if (act == Act.TICKETS) trials().tickets();
+        if (act == Act.RESTORE) trials().restore();
+        if (act == Act.NEW_CREDENTIALS)
+            new Rekeying(rig.lab(), watcher, recorder, rig.plan().keyring()).perform();
         if (act.lanes() > 0) rig.nemesis().run(recorder, act.lanes(), faultsMs);
+    }
+
+    private Trials trials() {
+        return new Trials(rig.lab(), watcher, recorder, rig.access(), rig.random());
     }
 
     private String assignment(boolean probeOnly) {

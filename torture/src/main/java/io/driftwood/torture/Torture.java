@@ -8,6 +8,7 @@ import io.driftwood.torture.load.Access;
 import io.driftwood.torture.load.Program;
 import io.driftwood.torture.load.Stagehand;
 import io.driftwood.torture.load.Watcher;
+import io.driftwood.torture.machine.Keyring;
 import io.driftwood.torture.machine.Lab;
 import io.driftwood.torture.machine.Os;
 import io.driftwood.torture.machine.ProgramProcess;
@@ -52,6 +53,10 @@ public final class Torture {
         List<String> nodeCommand = new ArrayList<>(plan.nodeCommand());
         nodeCommand.addAll(List.of("--memory", "512m", "--grace", Recovery.GRACE_S + "s"));
         Torture torture = new Torture(plan, out);
+        if (plan.isSecured()) {
+            plan.keyring().make();
+            nodeCommand.addAll(List.of("--credentials", plan.keyring().of(Keyring.NODE)));
+        }
         try (Lab lab = new Lab(plan.directory(), nodeCommand, plan.mayMount())) {
             Runtime.getRuntime().addShutdownHook(new Thread(lab::close));
             torture.run(lab);
@@ -85,7 +90,7 @@ public final class Torture {
                 .mapToObj(number -> lab.addProgram("program" + number, Program.class))
                 .toList();
         lab.addProgram("probe", Program.class);
-        Access access = new Access(plan.ownsCluster() ? lab.seeds() : plan.existing(), plan.credentials());
+        Access access = access(lab);
         try (Watcher watcher = access.watch()) {
             watcher.checkAdmitted();
             ClusterStatus first = watcher.await(this::canBegin, START_LIMIT_MS).orElseThrow(this::noCluster);
@@ -102,6 +107,11 @@ public final class Torture {
             summary.put("faults_by_aim", nemesis.faultsByAim());
             finish(rig);
         }
+    }
+
+    private Access access(Lab lab) {
+        if (plan.isSecured()) return Access.with(lab.seeds(), plan.keyring());
+        return new Access(plan.ownsCluster() ? lab.seeds() : plan.existing(), plan.credentials(), plan.credentials());
     }
 
     private boolean canBegin(ClusterStatus status) {

@@ -18,6 +18,24 @@ public final class Checker {
 
     public List<Violation> check(History history) {
         List<Violation> violations = new ArrayList<>();
+        for (History timeline : Timelines.of(history)) violations.addAll(checkObjects(timeline));
+        violations.addAll(OutcomeCheck.check(history));
+        violations.addAll(LeaseCheck.check(history));
+        violations.addAll(GarbageCheck.check(history));
+        violations.addAll(TicketCheck.check(history));
+        violations.addAll(timing.check(history));
+        for (Call door : history.of(Loads.WATCH, "door")) {
+            String what = door.key() + (door.result() == 0 ? " was kept out" : " was let in");
+            if (door.result() != door.expect()) violations.add(new Violation(Promise.CREDENTIALS, what, door));
+        }
+        // Torture itself notices a node that died, or a cluster that never recovered, and writes it down.
+        for (Call seen : history.of(Loads.WATCH, "broken"))
+            violations.add(new Violation(Promise.valueOf(seen.key()), seen.note()));
+        return violations;
+    }
+
+    private List<Violation> checkObjects(History history) {
+        List<Violation> violations = new ArrayList<>();
         for (String load : List.of(Loads.REGISTER, Loads.REPLAN, Loads.BATCH, Loads.MAP)) {
             for (List<Call> calls : history.byKey(load))
                 RegisterCheck.check(calls, clockErrorUs).ifPresent(violations::add);
@@ -31,13 +49,6 @@ public final class Checker {
         for (List<Call> calls : history.byKey(Loads.MAIL))
             ChannelCheck.check(calls).ifPresent(violations::add);
         violations.addAll(ShellCheck.check(history));
-        violations.addAll(OutcomeCheck.check(history));
-        violations.addAll(LeaseCheck.check(history));
-        violations.addAll(GarbageCheck.check(history));
-        violations.addAll(timing.check(history));
-        // Torture itself notices a node that died, or a cluster that never recovered, and writes it down.
-        for (Call seen : history.of(Loads.WATCH, "broken"))
-            violations.add(new Violation(Promise.valueOf(seen.key()), seen.note()));
         return violations;
     }
 

@@ -14,7 +14,8 @@ public enum Promise {
     CHANNELS("messages arrive once and in order"),
     OUTAGE("collection goes on through an outage"),
     LEASES("only a silent program expires"),
-    MAINTENANCE("planned work fails no call");
+    MAINTENANCE("planned work fails no call"),
+    CREDENTIALS("current credentials admit, and no others");
 
     private final String words;
 

@@ -15,9 +15,13 @@ public record Maintenance(Lab lab, Watcher watcher, Recorder recorder) {
 
     public void perform() {
         Recorder.Entry scene = recorder.begin(Loads.WATCH, "maintenance", "");
-        for (NodeProcess node : lab.nodes()) restart(node);
+        restartInTurn();
         if (lab.nodes().size() > 3) drainCoordinator();
         scene.done(0);
+    }
+
+    void restartInTurn() {
+        for (NodeProcess node : lab.nodes()) restart(node);
     }
 
     private void restart(NodeProcess node) {
@@ -50,7 +54,7 @@ public record Maintenance(Lab lab, Watcher watcher, Recorder recorder) {
         await("the cluster was not whole after a drain", Watcher::isWhole);
     }
 
-    private ClusterStatus await(String failure, Predicate<ClusterStatus> test) {
+    ClusterStatus await(String failure, Predicate<ClusterStatus> test) {
         return watcher.await(test, STEP_LIMIT_MS)
                 .orElseThrow(() -> new IllegalStateException(failure + " after " + STEP_LIMIT_MS / 1000 + " s"));
     }

@@ -5,6 +5,7 @@ import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
 import io.driftwood.client.RefusedException;
 import io.driftwood.torture.check.OutcomeCheck;
+import io.driftwood.torture.machine.Keyring;
 import io.driftwood.torture.record.Clock;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,18 +16,28 @@ import java.util.function.BooleanSupplier;
 /**
  * How to reach the cluster.
  *
- * @param credentials a directory with the cluster's certificate and a token, or empty
+ * @param operatorCredentials a directory with the cluster's certificate and a token, or empty
+ * @param programCredentials the same, for programs
  */
-public record Access(List<String> seeds, String credentials) {
+public record Access(List<String> seeds, String operatorCredentials, String programCredentials) {
+    public static Access with(List<String> seeds, Keyring keyring) {
+        return new Access(seeds, keyring.of(Keyring.OPERATOR), keyring.of(Keyring.PROGRAM));
+    }
+
     public Watcher watch() {
-        return new Watcher(Operator.connect(options()));
+        return new Watcher(operator());
+    }
+
+    Operator operator() {
+        return Operator.connect(options(operatorCredentials));
     }
 
     /** Keeps trying for as long as it is wanted. */
     Optional<Driftwood> connect(String name, long leaseMs, BooleanSupplier wanted) {
         while (wanted.getAsBoolean()) {
             try {
-                return Optional.of(Driftwood.connect(options().name(name).lease(Duration.ofMillis(leaseMs))));
+                return Optional.of(
+                        Driftwood.connect(options(programCredentials).name(name).lease(Duration.ofMillis(leaseMs))));
             } catch (RefusedException e) {
                 Clock.sleepMs(200);
             }
@@ -34,7 +45,7 @@ public record Access(List<String> seeds, String credentials) {
         return Optional.empty();
     }
 
-    private Options options() {
+    private Options options(String credentials) {
         Options options = Options.seeds(seeds)
                 .deadline(Duration.ofMillis(OutcomeCheck.DEADLINE_MS))
                 .connectTimeout(Duration.ofSeconds(10));

@@ -135,13 +135,16 @@ public record Stagehand(Access access, Recorder recorder) {
                 .join();
     }
 
+    static Session connect(Access access, Recorder recorder) {
+        return new Session(
+                access.connect(recorder.who(), LONG_LEASE_MS, Watcher.within(240_000))
+                        .orElseThrow(() -> new IllegalStateException("the cluster took no program for four minutes")),
+                recorder);
+    }
+
     /** A failure is written down before it is thrown. */
     private <T> T perform(BiFunction<Session, Scope, T> job) {
-        try (Session session = new Session(
-                        access.connect(recorder.who(), LONG_LEASE_MS, Watcher.within(240_000))
-                                .orElseThrow(() ->
-                                        new IllegalStateException("the cluster took no program for four minutes")),
-                        recorder);
+        try (Session session = connect(access, recorder);
                 Scope scope = session.heap.scope()) {
             try {
                 return job.apply(session, scope);

@@ -21,7 +21,7 @@ public final class Watcher implements AutoCloseable {
     private static final long POLL_MS = 40;
     private static final long FRESH_MS = 1_000;
 
-    private final Operator operator;
+    private volatile Operator operator;
     private final CompletableFuture<Void> poller;
     private volatile @Nullable Sighting latest;
     private volatile boolean running = true;
@@ -36,6 +36,13 @@ public final class Watcher implements AutoCloseable {
 
     public Operator operator() {
         return operator;
+    }
+
+    /** As if the operator's process had been restarted: it reads its credentials again, and forgets the map. */
+    public void reconnect(Access access) {
+        Operator old = operator;
+        operator = access.operator();
+        old.close();
     }
 
     /** Throws at once if the credentials are turned down, where a wait would only time out. */

@@ -31,6 +31,9 @@ public final class Loads {
     /** {@code probe} of an object, some complete cycles after it was dropped. */
     public static final String LITTER = "litter";
 
+    /** {@code issue} and {@code redeem} of tickets that are kept until about the end of their lives. */
+    public static final String TICKET = "ticket";
+
     /** Steps whose only checks are their outcome and their deadline, such as allocating and migrating. */
     public static final String STEP = "step";
 

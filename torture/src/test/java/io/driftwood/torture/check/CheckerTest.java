@@ -1,6 +1,7 @@
 package io.driftwood.torture.check;
 
 import static io.driftwood.torture.check.Promise.CHANNELS;
+import static io.driftwood.torture.check.Promise.CREDENTIALS;
 import static io.driftwood.torture.check.Promise.DURABLE;
 import static io.driftwood.torture.check.Promise.LEASES;
 import static io.driftwood.torture.check.Promise.LINEARIZABLE;
@@ -292,5 +293,38 @@ class CheckerTest {
         passes(scene, "200-203 register read done shard=1", "200-900 register read done shard=2");
         breaks(NO_FREEZE, scene, "200-205 register read done shard=1");
         breaks(NO_FREEZE, scene, "200-1300 register read done shard=2");
+    }
+
+    @Test
+    void aTicketLastsItsLifeAndNoLongerWithoutFaults() {
+        String issue = "0-10 ticket issue done value=1000";
+        breaks(NEVER_FREED, issue, "980-990 ticket redeem refused note=NoTicketException");
+        passes(issue, "980-1001 ticket redeem refused note=NoTicketException");
+        String late = "1300-1310 ticket redeem done result=1";
+        breaks(PROMPT, issue, late, "0-5000 watch steady done");
+        passes(issue, late, "500-5000 watch steady done");
+    }
+
+    @Test
+    void aRestoreKeepsAllBeforeTheBackupAndNothingAfter() {
+        String past = """
+                0-1 counter add done result=0
+                10-11 watch backup done
+                20-21 counter add done result=1
+                30-31 watch restore done""";
+        passes(past, "40-41 counter read done result=1");
+        breaks(LINEARIZABLE, past, "40-41 counter read done result=0");
+        breaks(OUTCOMES, past, "40-41 counter read done result=2");
+        breaks(LINEARIZABLE, past, "22-23 counter read done result=1");
+        String underWay = "9-25 counter add done result=2";
+        passes(past, underWay, "40-41 counter read done result=1");
+        passes(past, underWay, "40-41 counter read done result=2");
+    }
+
+    @Test
+    void aDoorOpensForCurrentCredentialsAlone() {
+        passes("0-1 watch door done expect=1 result=1", "2-3 watch door done");
+        breaks(CREDENTIALS, "0-1 watch door done result=1");
+        breaks(CREDENTIALS, "0-1 watch door done expect=1");
     }
 }

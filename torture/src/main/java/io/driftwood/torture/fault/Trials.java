@@ -1,0 +1,94 @@
+package io.driftwood.torture.fault;
+
+import io.driftwood.torture.load.Access;
+import io.driftwood.torture.load.Tickets;
+import io.driftwood.torture.load.Watcher;
+import io.driftwood.torture.machine.Lab;
+import io.driftwood.torture.machine.NodeProcess;
+import io.driftwood.torture.machine.ProgramProcess;
+import io.driftwood.torture.record.Clock;
+import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.Recorder;
+import io.driftwood.wire.ClusterStatus;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** Scenes that bring faults of their own: the life of a ticket, and a restore from backup. */
+public record Trials(Lab lab, Watcher watcher, Recorder recorder, Access access, SplittableRandom random) {
+    private static final long STEADY_MS = Tickets.LONGEST_LIFE_MS + 2_000;
+    private static final long FAULT_MS = 3_000;
+    private static final long LOAD_MS = 5_000;
+    private static final long START_LIMIT_S = 120;
+
+    /** Tickets age through every kind of fault that changes a shard's leader, or its leader's clock. */
+    public void tickets() {
+        try (Tickets tickets = new Tickets(access, recorder)) {
+            steady();
+            strike(Fault.KILL, Fault.CLEAN_RESTART, Fault.CLOCK_STEP, Fault.PAUSE, Fault.SPLIT, Fault.KILL_ALL);
+            tickets.stopIssuing();
+            steady();
+        }
+    }
+
+    /** Written down only if no shard changed its leader, since that may lose some of a ticket's age. */
+    private void steady() {
+        List<Long> before = terms();
+        Recorder.Entry spell = recorder.begin(Loads.WATCH, "steady", "");
+        Clock.sleepMs(STEADY_MS);
+        if (before.equals(terms())) spell.done(0);
+        else
+            recorder.begin(Loads.WATCH, "skipped", "a-steady-spell")
+                    .note("a leader changed by itself, so no ticket was held to the end of its life in it")
+                    .done(0);
+    }
+
+    private List<Long> terms() {
+        return awaitWhole().shards().stream().map(ClusterStatus.Group::term).toList();
+    }
+
+    /** As docs/operations.md says. The programs run on through the backup, so calls are under way in it. */
+    public void restore() {
+        Clock.sleepMs(LOAD_MS);
+        whileStopped("backup", () -> lab.nodes().forEach(node -> node.disk().keepCopy()));
+        strike(Fault.KILL);
+        Clock.sleepMs(LOAD_MS);
+        lab.programs().forEach(ProgramProcess::kill);
+        whileStopped("restore", () -> {
+            lab.nodes().forEach(node -> node.disk().restoreCopy());
+            watcher.reconnect(access);
+        });
+        lab.programs().forEach(ProgramProcess::replace);
+        for (ProgramProcess program : lab.programs()) {
+            if (!program.awaitWord(ProgramProcess.STARTED, START_LIMIT_S))
+                throw new IllegalStateException(program.name() + " could not start its loads after a restore");
+        }
+        Clock.sleepMs(LOAD_MS);
+        strike(Fault.KILL);
+    }
+
+    private void whileStopped(String what, Runnable work) {
+        awaitWhole();
+        Recorder.Entry fault = recorder.begin(Loads.FAULT, "stop-all", "for a " + what);
+        lab.nodes().forEach(NodeProcess::askToStop);
+        lab.nodes().forEach(NodeProcess::stop);
+        Recorder.Entry entry = recorder.begin(Loads.WATCH, what, "");
+        work.run();
+        entry.done(0);
+        lab.nodes().forEach(NodeProcess::start);
+        awaitWhole();
+        fault.done(0);
+    }
+
+    /** Each in turn, while cycles are hurried. */
+    private void strike(Fault... faults) {
+        Stream.of(faults).filter(fault -> fault.obstacle(lab).isEmpty()).forEach(fault -> {
+            new Nemesis(lab, watcher, lab.programs(), List.of(fault), random.nextLong()).run(recorder, 1, FAULT_MS);
+            awaitWhole();
+        });
+    }
+
+    private ClusterStatus awaitWhole() {
+        return new Maintenance(lab, watcher, recorder).await("the cluster was not whole", Watcher::isWhole);
+    }
+}
