@@ -7,13 +7,15 @@ import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * G10: carries frames between a program and a shard that it can't reach, by way of the coordinator. Nothing is kept
- * here, and anything may be dropped: to both ends this is just another link.
+ * Carries a program's frames where it can't reach: the coordinator takes them to a shard (G10), and any node to the
+ * coordinator (G11). Anything may be dropped: to both ends this is just another link.
  */
 final class Detours {
     private static final Logger LOG = LoggerFactory.getLogger(Detours.class);
@@ -21,9 +23,14 @@ final class Detours {
     /** The rest of a link's queue is for replication. */
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 
+    private static final int MAX_RELAYED = 4096;
+
     private final Self self;
     private final Membership membership;
     private final Door door;
+
+    /** The programs that speak to the coordinator through this node. Each says so again several times a second. */
+    private final Map<Integer, Link> relayed = new HashMap<>();
 
     /** Where a node takes the frames of programs. */
     interface Door {
@@ -36,36 +43,59 @@ final class Detours {
         this.door = door;
     }
 
-    /** At the coordinator, whose polls and redirects tell it who leads each shard. */
-    void forward(int program, Reader frame) {
+    /** Only the coordinator takes frames for shards, since its polls and redirects tell it who leads each. */
+    void forward(int program, Link from, Reader frame) {
         if (frame.remaining() > Message.MAX_REQUEST_BYTES) throw new MalformedException("a detour is too long");
         Reader head = new Reader().wrap(frame.array(), frame.position(), frame.remaining());
         Message.read(head);
-        int shard = head.u16();
-        Link leader = self.routes.toLeader(shard);
-        if (self.routes.leader(shard) == self.id()) deliver(program, null, frame);
+        int group = head.u16();
+        if (group == Refs.DIRECTORY) {
+            if (from instanceof WayBack) throw new MalformedException("a frame is relayed only once");
+            if (relayed.size() == MAX_RELAYED) relayed.clear();
+            relayed.put(program, from);
+        } else if (membership.leadership() == null) {
+            membership.redirect(from, Refs.DIRECTORY);
+            return;
+        }
+        Link leader = self.routes.toLeader(group);
+        if (self.routes.leader(group) == self.id()) deliver(program, null, frame);
         else if (leader != null) send(leader, wrap(Message.DETOUR_ONWARD, program, frame));
     }
 
-    /** At the shard's leader. The coordinator is null if it is this node. */
-    void deliver(int program, @Nullable Link coordinator, Reader frame) {
+    /** At the group's leader. The carrier is null if it is this node. */
+    void deliver(int program, @Nullable Link carrier, Reader frame) {
         try {
             Message type = Message.read(frame);
-            if (type != Message.READ && type != Message.WRITE && type != Message.MARK)
-                throw new MalformedException(type + " takes no detour");
-            door.enter(type, frame.u16(), new WayBack(program, coordinator), frame);
+            switch (type) {
+                case READ, WRITE, MARK, RENEW, REPORTED, LEAVE, DETOUR -> {}
+                default -> throw new MalformedException(type + " takes no detour");
+            }
+            door.enter(type, frame.u16(), new WayBack(program, carrier), frame);
         } catch (MalformedException e) {
             // The program's fault must not close a link between nodes.
             LOG.debug("Dropping a frame from program {}: {}", program, e.getMessage());
         }
     }
 
-    /** At the coordinator again. */
+    /** At the carrier again. */
     void answer(int program, Reader frame) {
-        Leadership leadership = membership.leadership();
         Reader head = new Reader().wrap(frame.array(), frame.position(), frame.remaining());
-        if (Message.read(head) == Message.REDIRECT) self.routes.redirect(head.u16(), head.i64(), head.i32());
-        else if (leadership != null) leadership.sendToProgram(program, wrap(Message.DETOUR_BACK, program, frame));
+        Message type = Message.read(head);
+        int group = head.u16();
+        if (type == Message.REDIRECT) {
+            // Heartbeats find the coordinator.
+            if (group != Refs.DIRECTORY) self.routes.redirect(group, head.i64(), head.i32());
+            return;
+        }
+        Writer back = wrap(Message.DETOUR_BACK, program, frame);
+        Link link = relayed.get(program);
+        Leadership leadership = membership.leadership();
+        if (group == Refs.DIRECTORY && link != null) link.send(back);
+        else if (group != Refs.DIRECTORY && leadership != null) leadership.sendToProgram(program, back);
+    }
+
+    void disconnected(Link link) {
+        relayed.values().remove(link);
     }
 
     private static Writer wrap(Message type, int program, Reader frame) {
@@ -79,17 +109,17 @@ final class Detours {
 
     private final class WayBack implements Link {
         private final int program;
-        private final @Nullable Link coordinator;
+        private final @Nullable Link carrier;
 
-        WayBack(int program, @Nullable Link coordinator) {
+        WayBack(int program, @Nullable Link carrier) {
             this.program = program;
-            this.coordinator = coordinator;
+            this.carrier = carrier;
         }
 
         @Override
         public boolean send(byte[] bytes, int offset, int length) {
             Reader frame = new Reader().wrap(bytes, offset, length);
-            if (coordinator != null) return Detours.send(coordinator, wrap(Message.DETOUR_BACK, program, frame));
+            if (carrier != null) return Detours.send(carrier, wrap(Message.DETOUR_BACK, program, frame));
             answer(program, frame);
             return true;
         }
@@ -101,12 +131,12 @@ final class Detours {
 
         @Override
         public boolean isConnected() {
-            return coordinator == null || coordinator.isConnected();
+            return carrier == null || carrier.isConnected();
         }
 
         @Override
         public int queuedBytes() {
-            return coordinator == null ? 0 : coordinator.queuedBytes();
+            return carrier == null ? 0 : carrier.queuedBytes();
         }
     }
 }

@@ -98,7 +98,7 @@ public final class Node implements Actor {
         Shard shard = members == null ? null : members.ledShard(group);
         Leadership leadership = forDirectory ? membership.leadership() : null;
         if (shard != null) shard.fromProgram(type, program, from, body);
-        else if (leadership != null && type == Message.DETOUR) detours.forward(program, body);
+        else if (keys != null && type == Message.DETOUR) detours.forward(program, from, body);
         else if (leadership != null) leadership.fromProgram(type, program, from, body);
         else membership.redirect(from, group);
     }
@@ -197,6 +197,7 @@ public final class Node implements Actor {
 
     @Override
     public void disconnected(Link link) {
+        detours.disconnected(link);
         Link known = self.stamps.disconnected(link);
         Members members = membership.members();
         if (members != null && !closed) members.replication.disconnected(known);

@@ -10,7 +10,7 @@ import io.driftwood.simulator.world.World;
 import java.util.List;
 import java.util.Set;
 
-/** Judges the cycles while one program can't reach some shard. Only that program's {@link OpenReads} are exempt. */
+/** Judges the cycles while one program can't reach some shard or node. Only that program's {@link OpenReads} are exempt. */
 final class HalfCutWatch implements Cluster.CycleListener {
     private final Oracle oracle;
     private final Program program;

@@ -89,7 +89,8 @@ public final class Simulation {
         heal();
         if (scenario.faults().contains(Fault.CLEAN_OUTAGE)) cleanOutage();
         if (scenario.faults().contains(Fault.LOST_MAJORITY)) loseMajority();
-        if (scenario.faults().contains(Fault.PROGRAM_HALF_CUT)) halfCut();
+        if (scenario.faults().contains(Fault.PROGRAM_HALF_CUT)) halfCut(Fault.PROGRAM_HALF_CUT, "a shard");
+        if (scenario.faults().contains(Fault.PROGRAM_COORDINATOR_CUT)) halfCut(Fault.PROGRAM_COORDINATOR_CUT, "the coordinator");
         if (scenario.faults().contains(Fault.DEPOSED_LEADER)) readFromDeposedLeader();
         collectUnderLoad();
         audit();
@@ -153,15 +154,15 @@ public final class Simulation {
         heal();
     }
 
-    /** G10: nobody is absent, so these are full cycles, and the usual bound holds. */
-    private void halfCut() {
+    /** G10, G11: nobody is absent, so these are full cycles, and the usual bound holds. */
+    private void halfCut(Fault kind, String lost) {
         if (world.violation() != null || workload.programs().isEmpty()) return;
         Program program = nemesis.anyProgram();
         HalfCutWatch watch = new HalfCutWatch(world, net, ghosts, oracle, program);
         await("a call never ends", watch::isReady);
-        nemesis.beginHalfCut(program);
+        nemesis.beginHalfCut(kind, program);
         cluster.onCycle(watch);
-        await("cycles stop for a program that can't reach a shard", () -> evictTheDead() && watch.hasSeenEnough());
+        await("cycles stop for a program that can't reach " + lost, () -> evictTheDead() && watch.hasSeenEnough());
         cluster.onCycle(_ -> {});
         heal();
     }

@@ -77,11 +77,14 @@ public enum Message {
     MOVE(Sender.NODE),
     MOVE_ACK(Sender.NODE),
 
-    /** {@code frame}: a whole READ, WRITE or MARK, for the coordinator to pass to a shard that is silent (G10). */
+    /**
+     * {@code frame}: a whole READ, WRITE or MARK, for the coordinator to pass to a shard that is silent (G10). Or a
+     * RENEW, REPORTED, LEAVE or such a DETOUR, for any node to pass to the coordinator (G11).
+     */
     DETOUR(Sender.PROGRAM),
-    /** {@code program:i32 frame}: the same, from the coordinator to the shard's leader. */
+    /** {@code program:i32 frame}: the same, from that carrier to the leader of the frame's group. */
     DETOUR_ONWARD(Sender.NODE),
-    /** {@code program:i32 frame}: the answer, to the coordinator and from there to the program. */
+    /** {@code program:i32 frame}: what comes back, to the carrier and from there to the program. */
     DETOUR_BACK(Sender.NODE),
 
     /** {@code nonce:i64 reason:string}: there is no room for another program. It may ask again. */

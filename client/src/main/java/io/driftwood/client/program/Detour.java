@@ -29,7 +29,7 @@ final class Detour implements Link {
     }
 
     private @Nullable Link coordinator() {
-        return program.routes.toLeader(Refs.DIRECTORY);
+        return program.lease.coordinator();
     }
 
     @Override

@@ -16,6 +16,9 @@ final class Lease {
     private static final long RENEW_NS = 500 * MS;
     private static final long LEAVE_NS = 3000 * MS;
 
+    /** So many tries take longer than a failover, and less than it takes to be absent. */
+    private static final int TRIES_BEFORE_RELAY = 4;
+
     private final Program program;
     private State state = State.OUTSIDE;
     private String name = "";
@@ -96,6 +99,15 @@ final class Lease {
             Link member = program.routes.toNode(node);
             if (member != null && member != coordinator) speakTo(member);
         }
+        // Last, since the coordinator answers by the way that it heard last, and the direct one may be open only inward.
+        if (state != State.JOINING && unanswered > TRIES_BEFORE_RELAY) speakTo(program.relay.choose());
+    }
+
+    /** The best way to the coordinator. */
+    @Nullable
+    Link coordinator() {
+        boolean isCutOff = unanswered > TRIES_BEFORE_RELAY && program.relay.works();
+        return isCutOff ? program.relay : program.routes.toLeader(Refs.DIRECTORY);
     }
 
     private void speakTo(Link node) {

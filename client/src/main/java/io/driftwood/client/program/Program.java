@@ -42,6 +42,8 @@ public final class Program implements Actor {
     final Placement placement;
     final Report report;
     final Detour detour;
+    final Relay relay;
+    final Lease lease;
     final Notices notices;
     final Channels channels;
     final Atlas atlas;
@@ -50,7 +52,6 @@ public final class Program implements Actor {
     final Reader result = new Reader();
 
     private final Pools pools;
-    private final Lease lease;
     private final Questions questions;
     private final Writer out = new Writer(1024);
     private final ArrayDeque<Runnable> beforeFlush = new ArrayDeque<>();
@@ -66,6 +67,7 @@ public final class Program implements Actor {
         placement = new Placement(this);
         report = new Report(this);
         detour = new Detour(this);
+        relay = new Relay(this);
         notices = new Notices(this);
         channels = new Channels(this);
         atlas = new Atlas(this, network, seeds, onMap);
@@ -166,7 +168,7 @@ public final class Program implements Actor {
         Message type = Message.read(frame);
         int group = frame.u16();
         if (type == Message.EXPIRED) {
-            if (frame.i32() == id() && id() != 0) expire();
+            expired(frame.i32());
         } else if (group == Refs.DIRECTORY || type == Message.MAP) {
             fromDirectory(type, from, frame);
         } else {
@@ -201,10 +203,23 @@ public final class Program implements Actor {
                 if (id() != 0 && ended == null) report.asked(from, in);
             }
             case DETOUR_BACK -> {
-                if (in.i32() == id()) byDetour(Message.read(in), lanes.find(in.u16()), in);
+                if (in.i32() == id()) unwrap(from, in);
             }
             case ANSWER -> questions.answered(in);
             default -> throw new MalformedException("the directory does not send " + type + " to a program");
+        }
+    }
+
+    private void unwrap(Link from, Reader in) {
+        Message type = Message.read(in);
+        int group = in.u16();
+        if (type == Message.EXPIRED) expired(in.i32());
+        else if (group != Refs.DIRECTORY) byDetour(type, lanes.find(group), in);
+        else if (type != Message.RENEWED) fromDirectory(type, relay, in);
+        else {
+            // Not the lease's business: the coordinator itself is as silent as before.
+            relay.heard(from);
+            atlas.heardOf(from, in.i64());
         }
     }
 
@@ -243,7 +258,8 @@ public final class Program implements Actor {
         return more;
     }
 
-    private void expire() {
+    private void expired(int program) {
+        if (program != id() || program == 0) return;
         Failure why = new Failure(Failure.Kind.EXPIRED, "program " + id() + " has expired, and its handles are void");
         end(why);
         lease.expired(why);

@@ -51,7 +51,9 @@ public enum Fault {
     /** A program reaches the directory but not some shards. After the storm, full cycles must go on in spite of it. */
     PROGRAM_HALF_CUT,
     /** After the storm: a leader is cut off from the nodes, and read from just after its successor has taken a write. */
-    DEPOSED_LEADER;
+    DEPOSED_LEADER,
+    /** A program is cut off from the coordinator's node alone. After the storm, full cycles must go on in spite of it. */
+    PROGRAM_COORDINATOR_CUT;
 
     /** As on the command line, such as {@code power-cut}. */
     public String word() {

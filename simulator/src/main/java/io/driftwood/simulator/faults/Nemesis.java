@@ -180,7 +180,7 @@ public final class Nemesis {
             case GONE -> machines.destroy(victim);
             case JOIN -> machines.join();
             case DRAIN -> machines.drain(victim, durationNs + SECOND);
-            case PROGRAM_PAUSE, PROGRAM_CUT, PROGRAM_DEATH, PROGRAM_CLOSE, ZOMBIE, PROGRAM_HALF_CUT ->
+            case PROGRAM_PAUSE, PROGRAM_CUT, PROGRAM_DEATH, PROGRAM_CLOSE, ZOMBIE, PROGRAM_HALF_CUT, PROGRAM_COORDINATOR_CUT ->
                 strikeProgram(fault, durationNs);
             case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY, DEPOSED_LEADER -> false;
         };
@@ -206,6 +206,7 @@ public final class Nemesis {
             case PROGRAM_PAUSE -> machines.pause(program.toString(), program.process(), durationNs);
             case PROGRAM_CUT -> network.isolate(program, durationNs);
             case PROGRAM_HALF_CUT -> network.hideFromShards(program, durationNs + SECOND);
+            case PROGRAM_COORDINATOR_CUT -> network.cutFromCoordinator(program, durationNs + SECOND);
             case PROGRAM_DEATH -> program.die(dice.chance(50));
             case PROGRAM_CLOSE -> program.close();
             default -> {
@@ -243,8 +244,9 @@ public final class Nemesis {
     }
 
     /** Until {@link #heal}. */
-    public void beginHalfCut(Program program) {
-        network.hideFromShards(program, 3600 * SECOND);
+    public void beginHalfCut(Fault kind, Program program) {
+        if (kind == Fault.PROGRAM_HALF_CUT) network.hideFromShards(program, 3600 * SECOND);
+        else network.cutFromCoordinator(program, 3600 * SECOND);
     }
 
     /** Either may be 0. */

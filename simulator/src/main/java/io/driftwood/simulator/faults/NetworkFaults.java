@@ -139,8 +139,23 @@ final class NetworkFaults {
         Predicate<Frame> frames = frame -> frame.group() != Refs.DIRECTORY
                 && (only == 0 || frame.group() == only)
                 && ((frame.from() == host && ways != 2) || (frame.to() == host && ways != 1));
-        String how = ways == 1 ? " cannot send to " : ways == 2 ? " cannot hear " : " is cut off from ";
-        wounds.add(program + how + (only == 0 ? "any shard" : "shard " + only), durationNs, net.drop(frames));
+        wounds.add(program + describe(ways) + (only == 0 ? "any shard" : "shard " + only), durationNs, net.drop(frames));
+    }
+
+    /** One way or both, and so also from the shards that the node leads. */
+    void cutFromCoordinator(Program program, long durationNs) {
+        Machine coordinator = cluster.leaderOf(Refs.DIRECTORY);
+        if (coordinator == null) return;
+        Host host = program.host();
+        Host node = coordinator.host();
+        int ways = dice.oneOf(1, 2, 3, 3);
+        BiPredicate<Host, Host> frames =
+                (from, to) -> (from == host && to == node && ways != 2) || (from == node && to == host && ways != 1);
+        wounds.add(program + describe(ways) + coordinator, durationNs, net.cut(frames));
+    }
+
+    private static String describe(int ways) {
+        return ways == 1 ? " cannot send to " : ways == 2 ? " cannot hear " : " is cut off from ";
     }
 
     void silenceGroup(int group, long durationNs) {
