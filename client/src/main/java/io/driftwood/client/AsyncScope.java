@@ -50,8 +50,9 @@ public final class AsyncScope {
         Where[] wheres = new Where[places.length];
         for (int i = 0; i < wheres.length; i++) wheres[i] = places[i].where;
         Promise<List<Ref>> promise = new Promise<>();
+        long deadlineNs = engine.deadline(timeoutNs);
         engine.start(
-                () -> program.reserve(wheres, to.hand, deadline(), promise.after(ids -> handles(to, ids))), promise);
+                () -> program.reserve(wheres, to.hand, deadlineNs, promise.after(ids -> handles(to, ids))), promise);
         return promise;
     }
 
@@ -189,7 +190,8 @@ public final class AsyncScope {
 
     public CompletableFuture<Location> locate(Ref object) {
         Promise<Location> promise = new Promise<>();
-        return start(object, promise, () -> program.locate(object.id, deadline(), promise.after(this::location)));
+        long deadlineNs = engine.deadline(timeoutNs);
+        return start(object, promise, () -> program.locate(object.id, deadlineNs, promise.after(this::location)));
     }
 
     public CompletableFuture<Boolean> exists(long id) {
@@ -203,7 +205,8 @@ public final class AsyncScope {
 
     public CompletableFuture<Void> migrate(Ref object, Place destination) {
         Promise<Void> promise = new Promise<>();
-        return start(object, promise, () -> program.migrate(object.id, destination.where, deadline(), promise));
+        long deadlineNs = engine.deadline(timeoutNs);
+        return start(object, promise, () -> program.migrate(object.id, destination.where, deadlineNs, promise));
     }
 
     public CompletableFuture<Ref> openChannel(Place place, int capacity) {
@@ -272,10 +275,6 @@ public final class AsyncScope {
                 },
                 promise);
         return promise;
-    }
-
-    private long deadline() {
-        return engine.deadline(timeoutNs);
     }
 
     private Location location(long ref) {

@@ -21,6 +21,7 @@ class Call extends Request implements Runnable {
     final Owner owner;
 
     private final long timeoutNs;
+    private long dueNs;
     private @Nullable Promise<?> promise;
     private @Nullable Result<?> firstResult;
     private @Nullable Result<?> lastResult;
@@ -118,6 +119,7 @@ class Call extends Request implements Runnable {
                     "a request of " + ops.length() + " bytes is over the limit of " + Message.MAX_REQUEST_BYTES);
         owner.checkOpen();
         promise = outcome;
+        dueNs = owner.engine.deadline(timeoutNs);
         owner.engine.start(this, outcome);
         return outcome;
     }
@@ -128,7 +130,7 @@ class Call extends Request implements Runnable {
         boolean closed = false;
         if (lenders != null) for (Owner lender : lenders) closed |= lender.hand.isReleased();
         if (closed || owner.hand.isReleased()) onFailure(Owner.CLOSED);
-        else owner.engine.program.submit(this, owner.engine.deadline(timeoutNs));
+        else owner.engine.program.submit(this, dueNs);
         lenders = null;
     }
 

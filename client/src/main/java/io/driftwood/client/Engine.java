@@ -32,8 +32,6 @@ final class Engine implements Actor {
     /** Only ever compared with the current thread, for which a stale value gives the same answer. */
     private @Nullable Thread loopThread;
 
-    private long callMadeNs;
-
     Engine(Options options, Loop loop, Network network, Runnable wake, @Nullable Cleaner cleaner) {
         this.loop = loop;
         this.cleaner = cleaner;
@@ -66,20 +64,15 @@ final class Engine implements Actor {
     }
 
     void start(Runnable call, Promise<?> promise) {
-        long madeNs = loop.nanoTime();
-        Runnable timed = () -> {
-            callMadeNs = madeNs;
-            call.run();
-        };
         if (stopped) promise.failed(STOPPED);
-        else if (!mailbox.post(timed, MAX_WAITING_CALLS)) promise.failed(BEHIND);
+        else if (!mailbox.post(call, MAX_WAITING_CALLS)) promise.failed(BEHIND);
         // The loop may have stopped between the check and the post. The program had ended by then, so nothing ran.
         else if (stopped) promise.failed(STOPPED);
     }
 
-    /** For the call that the loop is starting. Its wait for the loop counts, since on a busy machine that can be long. */
+    /** On the caller's thread. A call's wait for the loop counts, since on a busy machine that can be long. */
     long deadline(long timeoutNs) {
-        return callMadeNs + timeoutNs;
+        return loop.nanoTime() + timeoutNs;
     }
 
     /** On the loop, once the program has ended. Calls still in the queue fail as they reach it. */

@@ -20,8 +20,7 @@ final class PathRead implements Runnable {
     private final Program program;
     private final Ref start;
     private final Stretch first;
-    private final long timeoutNs;
-    private long deadlineNs;
+    private final long deadlineNs;
     private int unanswered = 1;
     private @Nullable View root;
 
@@ -29,7 +28,7 @@ final class PathRead implements Runnable {
         this.owner = owner;
         this.program = owner.engine.program;
         this.start = start;
-        this.timeoutNs = timeoutNs;
+        this.deadlineNs = owner.engine.deadline(timeoutNs);
         first = new Stretch(start.id(), field, path, null, 0);
     }
 
@@ -39,7 +38,6 @@ final class PathRead implements Runnable {
             promise.failed(Owner.CLOSED);
             return;
         }
-        deadlineNs = owner.engine.deadline(timeoutNs);
         program.hold(owner.hand, start.id);
         program.submit(first, deadlineNs);
     }
