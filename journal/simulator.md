@@ -70,7 +70,7 @@ In seed 40540 at 8a6a34f, `exists` found an object 130 ms after a follower had f
 read the entry back, having 1 KB of log in memory. No program can read an object from a follower, and the sweep had been acknowledged to nobody, so the answer was
 linearizable. The check had dated a free from the first member to apply it. It now does so from the first turn that a leader ends without the object, or the first
 answer that it is gone. A planted `exists` that overlooks frees failed 92 of 300 seeds under either rule, and the planted stale read 139.
-The review found one gap: a leader that frees an object and steps down in the same turn does not count until its successor's first turn.
+The review found one gap: a leader that frees an object and steps down in the same turn did not count until its successor's first turn. It now counts from the end of that turn, which only makes the rule stricter.
 
 That rule came in eecc663. Between 8a6a34f and ae5b104 only it and the heap's layout changed, which no schedule depends on, so the last run repeats the one before and is not new evidence.
 

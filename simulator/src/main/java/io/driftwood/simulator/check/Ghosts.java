@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntArrayList;
@@ -77,7 +78,7 @@ public final class Ghosts implements AutoCloseable {
     }
 
     /** What a node's shards must tell. It can find them, except while they are being loaded. */
-    public Witness witnessOf(String node, IntFunction<@Nullable Shard> members) {
+    public Witness witnessOf(String node, IntFunction<@Nullable Shard> members, LongConsumer freed) {
         Int2IntHashMap applied = new Int2IntHashMap(0);
         return new Witness() {
             @Override
@@ -104,6 +105,7 @@ public final class Ghosts implements AutoCloseable {
             @Override
             public void freeing(long ref, boolean locally) {
                 if (contains(ref)) world.fail("members disagree", "only " + node + " frees " + Refs.format(ref));
+                freed.accept(ref);
             }
         };
     }
@@ -128,7 +130,7 @@ public final class Ghosts implements AutoCloseable {
         return contains(ref) || freedUnseen.contains(ref);
     }
 
-    /** A program has been told that the object is gone. */
+    /** A program has been told that the object is gone, or may have been. */
     public void seenGone(long ref) {
         freedUnseen.remove(ref);
     }

@@ -5,10 +5,14 @@ import io.driftwood.node.NodeSettings;
 import io.driftwood.replication.Group;
 import io.driftwood.replication.MemberStatus;
 import io.driftwood.shard.Shard;
+import io.driftwood.shard.Witness;
 import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.simulator.world.Dice;
 import io.driftwood.simulator.world.Host;
 import io.driftwood.simulator.world.SimulatedProcess;
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A host with a disk, on which a node runs, dies and runs again. */
@@ -45,15 +49,22 @@ public final class Machine {
         SimulatedProcess loop = host.start(dice);
         process = loop;
         slowDown(1, 1);
+        // A leader may free an object, answer for that, and step down, all in one turn.
+        List<Long> freedAsLeader = new ArrayList<>();
+        Witness witness = cluster.ghosts.witnessOf(toString(), this::shard, ref -> {
+            if (termLeading(Refs.shard(ref)) >= 0) freedAsLeader.add(ref);
+        });
         Node started = new Node(
                 settings,
                 loop,
                 loop,
                 disk.mount(loop),
                 io.driftwood.node.Host.NONE,
-                cluster.ghosts.witnessOf(toString(), this::shard));
+                witness);
         node = started;
         loop.begin(started, () -> {
+            freedAsLeader.forEach(cluster.ghosts::seenGone);
+            freedAsLeader.clear();
             cluster.ghosts.seenAtLeaders(id -> termLeading(id) < 0 ? null : shard(id));
             cluster.observe(started);
         });
