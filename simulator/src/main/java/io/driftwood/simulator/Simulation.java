@@ -90,7 +90,8 @@ public final class Simulation {
         if (scenario.faults().contains(Fault.CLEAN_OUTAGE)) cleanOutage();
         if (scenario.faults().contains(Fault.LOST_MAJORITY)) loseMajority();
         if (scenario.faults().contains(Fault.PROGRAM_HALF_CUT)) halfCut(Fault.PROGRAM_HALF_CUT, "a shard");
-        if (scenario.faults().contains(Fault.PROGRAM_COORDINATOR_CUT)) halfCut(Fault.PROGRAM_COORDINATOR_CUT, "the coordinator");
+        if (scenario.faults().contains(Fault.PROGRAM_COORDINATOR_CUT))
+            halfCut(Fault.PROGRAM_COORDINATOR_CUT, "the coordinator");
         if (scenario.faults().contains(Fault.DEPOSED_LEADER)) readFromDeposedLeader();
         collectUnderLoad();
         audit();

@@ -99,7 +99,8 @@ final class Lease {
             Link member = program.routes.toNode(node);
             if (member != null && member != coordinator) speakTo(member);
         }
-        // Last, since the coordinator answers by the way that it heard last, and the direct one may be open only inward.
+        // Last, since the coordinator answers by the way that it heard last, and the direct one may be open only
+        // inward.
         if (state != State.JOINING && unanswered > TRIES_BEFORE_RELAY) speakTo(program.relay.choose());
     }
 

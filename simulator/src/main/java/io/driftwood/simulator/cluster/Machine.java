@@ -54,13 +54,7 @@ public final class Machine {
         Witness witness = cluster.ghosts.witnessOf(toString(), this::shard, ref -> {
             if (termLeading(Refs.shard(ref)) >= 0) freedAsLeader.add(ref);
         });
-        Node started = new Node(
-                settings,
-                loop,
-                loop,
-                disk.mount(loop),
-                io.driftwood.node.Host.NONE,
-                witness);
+        Node started = new Node(settings, loop, loop, disk.mount(loop), io.driftwood.node.Host.NONE, witness);
         node = started;
         loop.begin(started, () -> {
             freedAsLeader.forEach(cluster.ghosts::seenGone);

@@ -180,8 +180,13 @@ public final class Nemesis {
             case GONE -> machines.destroy(victim);
             case JOIN -> machines.join();
             case DRAIN -> machines.drain(victim, durationNs + SECOND);
-            case PROGRAM_PAUSE, PROGRAM_CUT, PROGRAM_DEATH, PROGRAM_CLOSE, ZOMBIE, PROGRAM_HALF_CUT, PROGRAM_COORDINATOR_CUT ->
-                strikeProgram(fault, durationNs);
+            case PROGRAM_PAUSE,
+                    PROGRAM_CUT,
+                    PROGRAM_DEATH,
+                    PROGRAM_CLOSE,
+                    ZOMBIE,
+                    PROGRAM_HALF_CUT,
+                    PROGRAM_COORDINATOR_CUT -> strikeProgram(fault, durationNs);
             case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY, DEPOSED_LEADER -> false;
         };
     }

@@ -139,7 +139,8 @@ final class NetworkFaults {
         Predicate<Frame> frames = frame -> frame.group() != Refs.DIRECTORY
                 && (only == 0 || frame.group() == only)
                 && ((frame.from() == host && ways != 2) || (frame.to() == host && ways != 1));
-        wounds.add(program + describe(ways) + (only == 0 ? "any shard" : "shard " + only), durationNs, net.drop(frames));
+        wounds.add(
+                program + describe(ways) + (only == 0 ? "any shard" : "shard " + only), durationNs, net.drop(frames));
     }
 
     /** One way or both, and so also from the shards that the node leads. */
