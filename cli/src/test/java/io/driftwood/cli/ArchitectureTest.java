@@ -38,7 +38,7 @@ class ArchitectureTest {
             Map.entry("cycle", "collector"),
             Map.entry("directory", "collector cycle replication"),
             Map.entry("node", "collector cycle directory replication shard storage"),
-            Map.entry("server", "node shard storage transport"),
+            Map.entry("server", "directory node shard storage transport"),
             Map.entry("simulator", "client collector cycle directory heap node replication shard storage"),
             Map.entry("freight", "client"),
             Map.entry("torture", "client freight"),
