@@ -90,7 +90,7 @@ judges this promise only in a steady spell, as it always did.
 - **A receive that had gone unknown could end as "empty"** though the channel was full, if its take had been refused. It took a paused program just after a power cut,
   and came in the 58th minute of an hour.
 
-Eleven planted bugs, with `tools/plant-bugs --torture`:
+Twelve planted bugs, with `tools/plant-bugs --torture`:
 
 | bug | caught as |
 |---|---|
@@ -103,6 +103,7 @@ Eleven planted bugs, with `tools/plant-bugs --torture`:
 | a sweep begins with a spin of 8 ms | a probe waited 9.7 ms more than anything explains |
 | a report takes no detour (G10) | no cycle was completed for 25 s |
 | a ticket lapses 100 ms early; or 500 ms late | a ticket lapsed early; a ticket outlasted its life |
+| nobody relays to the coordinator (G11) | a program expired though it could reach every node but one |
 | any token admits a program | a token was let in |
 
 At ae5b104 the spin was missed on saturated cores, and then caught on 8 idle ones, at 6.4 ms. That is weak evidence while one spell in eight fails without it.
@@ -140,18 +141,19 @@ that another is elected. Whether torture would catch a missing confirmation alon
 
 ## Reading the documents again
 
-Eight things that they promise had no outside check under load. Each now has, and none has found a bug.
+Nine things that they promise had no outside check under load. Each now has, and none has found a bug.
 
 - **G10:** a program that is cut off from one shard holds up no cycle. `partial-cut` could make such a cut by chance, but nothing looked at the cycles meanwhile.
   The limit of 10 s between cycles was set before the first run, which had 297 in 50 s, at most 734 ms apart.
 - **Calls to other shards go on,** while a shard or the directory is out.
 - **Damaged files**, **a clean stop of every node**, and **eviction** of a busy program. For the last, the lease check had to excuse the one id that torture evicts. That was reviewed.
+- **G11:** a program that is cut off from the coordinator's node neither holds up a cycle nor expires.
 - **A ticket's life.** The shell game redeems its tickets at once, so it says little of their lives. Now some are kept to within 100 ms of the end.
 - **A restore from backup.** It undoes confirmed writes on purpose, so no one history can pass. The record is split into the branch that was thrown away and the one
   that was kept, and each goes through the usual checks. A call that was under way at the backup is unknown in the second.
 - **A change of tokens and certificates,** with twelve or more restarts in which no call may fail.
 
-The last three are played only on request, so that an hour that has failed can be repeated unchanged.
+The last four are played only on request, so that an hour that has failed can be repeated unchanged.
 
 ## Results, 4 January 2027
 

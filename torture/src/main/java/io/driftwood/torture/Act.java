@@ -16,6 +16,7 @@ enum Act {
     /** A program that reaches the coordinator, and not some shard. */
     PROGRAM_HALF_CUT,
     DIRECTORY_OUTAGE,
+    COORDINATOR_CUT,
     TICKETS,
     RESTORE,
     NEW_CREDENTIALS,
@@ -24,7 +25,7 @@ enum Act {
 
     /** These are played only when they are named. They bring their own faults, and have no calm spell. */
     static List<Act> onRequest() {
-        return List.of(TICKETS, RESTORE, NEW_CREDENTIALS);
+        return List.of(COORDINATOR_CUT, TICKETS, RESTORE, NEW_CREDENTIALS);
     }
 
     /** How many faults from the deck go on at once. */
@@ -33,7 +34,7 @@ enum Act {
             case ONE_NODE_PAUSED, ALONE -> 1;
             case OVERLAPPING -> 3;
             case SHARD_OUTAGE, PROGRAM_OUTAGE, MAINTENANCE, PROGRAM_HALF_CUT, DIRECTORY_OUTAGE, OUTSIDE_FAULTS -> 0;
-            case TICKETS, RESTORE, NEW_CREDENTIALS -> 0;
+            case COORDINATOR_CUT, TICKETS, RESTORE, NEW_CREDENTIALS -> 0;
         };
     }
 

@@ -56,6 +56,7 @@ public record Plan(
                                         Act.MAINTENANCE,
                                         Act.PROGRAM_HALF_CUT,
                                         Act.DIRECTORY_OUTAGE,
+                                        Act.COORDINATOR_CUT,
                                         Act.TICKETS,
                                         Act.RESTORE,
                                         Act.NEW_CREDENTIALS)

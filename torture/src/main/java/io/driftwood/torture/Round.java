@@ -129,6 +129,9 @@ final class Round {
             new HalfCut(rig.lab(), watcher, recorder, rig.random())
                     .perform(rig.workers().getFirst());
         if (act == Act.DIRECTORY_OUTAGE) scenes.directoryOutage();
+        if (act == Act.COORDINATOR_CUT)
+            new HalfCut(rig.lab(), watcher, recorder, rig.random())
+                    .fromCoordinator(rig.workers().getFirst());
         if (act == Act.TICKETS) trials().tickets();
         if (act == Act.RESTORE) trials().restore();
         if (act == Act.NEW_CREDENTIALS)

@@ -1,5 +1,6 @@
 package io.driftwood.torture.fault;
 
+import io.driftwood.torture.check.Promise;
 import io.driftwood.torture.load.Watcher;
 import io.driftwood.torture.machine.Lab;
 import io.driftwood.torture.machine.NodeProcess;
@@ -32,6 +33,38 @@ public record HalfCut(Lab lab, Watcher watcher, Recorder recorder, SplittableRan
         cut(program, List.of(random.nextInt(2)));
     }
 
+    /** G11: the same, from the coordinator's own node, both ways and then each way. It must not expire either. */
+    public void fromCoordinator(ProgramProcess program) {
+        for (List<Integer> directions : List.of(List.of(0, 1), List.of(0), List.of(1))) {
+            ClusterStatus status = watcher.last();
+            List<String> names = Strike.find(lab, status, status.coordinator())
+                    .map(NodeProcess::name)
+                    .toList();
+            List<Rule> both =
+                    NetworkFaults.between(List.of(program.name()), names, new Trouble.Cut(random.nextBoolean()));
+            List<Rule> rules = directions.stream().map(both::get).toList();
+            Recorder.Entry fault = recorder.begin(Loads.FAULT, "coordinator-cut", program.name());
+            lab.switchboard().impose(rules);
+            watchCycles(program, 0, List.of());
+            lab.switchboard().lift(rules);
+            fault.note("from " + names + ", " + way(directions)).done(0);
+            if (!programIds(watcher.last()).containsAll(programIds(status)))
+                recorder.begin(Loads.WATCH, "broken", Promise.LEASES.name())
+                        .note("a program expired though it could reach every node but one")
+                        .done(0);
+            Clock.sleepMs(REST_MS);
+        }
+    }
+
+    private static List<Integer> programIds(ClusterStatus status) {
+        return status.programs().stream().map(ClusterStatus.Program::id).toList();
+    }
+
+    private static String way(List<Integer> directions) {
+        if (directions.size() > 1) return "both ways";
+        return directions.contains(0) ? "they don't hear it" : "it doesn't hear them";
+    }
+
     private void cut(ProgramProcess program, List<Integer> directions) {
         ClusterStatus status = watcher.last();
         List<ClusterStatus.Group> shards = status.shards().stream()
@@ -52,13 +85,11 @@ public record HalfCut(Lab lab, Watcher watcher, Recorder recorder, SplittableRan
                 .toList();
         List<Rule> both = NetworkFaults.between(List.of(program.name()), names, new Trouble.Cut(random.nextBoolean()));
         List<Rule> rules = directions.stream().map(both::get).toList();
-        String way =
-                rules.size() > 1 ? "both ways" : directions.contains(0) ? "they don't hear it" : "it doesn't hear them";
         Recorder.Entry fault = recorder.begin(Loads.FAULT, NAME, program.name());
         lab.switchboard().impose(rules);
         watchCycles(program, shard.id(), lost);
         lab.switchboard().lift(rules);
-        fault.note("from " + names + ", " + way).done(0);
+        fault.note("from " + names + ", " + way(directions)).done(0);
     }
 
     /** It keeps asking for cycles, so that a long gap is a wait and not the pacer's rest. */
