@@ -233,8 +233,8 @@ public final class AsyncScope {
         Owner to = owner.forNext();
         Promise<Optional<Message>> promise = new Promise<>();
         Caller<byte[]> caller = promise.after(image -> message(to, image));
-        long waitNs = Options.nanos(timeout);
-        return start(channel, promise, () -> program.receive(channel.id, to.hand, waitNs, timeoutNs, caller));
+        long untilNs = engine.deadline(Options.nanos(timeout));
+        return start(channel, promise, () -> program.receive(channel.id, to.hand, untilNs, timeoutNs, caller));
     }
 
     public CompletableFuture<byte[]> issueTicket(Ref object, Duration life) {

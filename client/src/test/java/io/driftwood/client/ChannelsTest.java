@@ -183,6 +183,16 @@ class ChannelsTest {
     }
 
     @Test
+    void aReceiveIsTimedFromItsCallAndEndsSoonAfterItsDeadline() {
+        var patient = stage.heap.scope(Duration.ofMinutes(1)).async().receive(channel, Duration.ZERO);
+        var hasty = scope.async().receive(channel, Duration.ZERO);
+        stage.stall(1000);
+        stage.pass(4060);
+        failure(OutcomeUnknownException.class, hasty);
+        assertFalse(patient.isDone());
+    }
+
+    @Test
     void anUnknownReceiveIsNotCalledEmptyUnlessATakeFoundNothing() {
         var receive = scope.async().receive(channel, Duration.ZERO);
         Sent take = stage.one(Message.WRITE);

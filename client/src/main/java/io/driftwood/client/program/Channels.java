@@ -34,8 +34,8 @@ final class Channels {
         if (outbox.isIdle()) outboxes.remove(request.sendsTo, outbox);
     }
 
-    void receive(long channel, Hand hand, long waitNs, long timeoutNs, Caller<byte[]> caller) {
-        inboxes.computeIfAbsent(channel, key -> new Inbox(program, channel)).receive(hand, waitNs, timeoutNs, caller);
+    void receive(long channel, Hand hand, long untilNs, long timeoutNs, Caller<byte[]> caller) {
+        inboxes.computeIfAbsent(channel, key -> new Inbox(program, channel)).receive(hand, untilNs, timeoutNs, caller);
     }
 
     void woken(long channel) {

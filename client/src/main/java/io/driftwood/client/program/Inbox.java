@@ -81,12 +81,12 @@ final class Inbox {
         program.hold(holdsChannel, channel);
     }
 
-    void receive(Hand hand, long waitNs, long timeoutNs, Caller<byte[]> caller) {
+    void receive(Hand hand, long untilNs, long timeoutNs, Caller<byte[]> caller) {
         if (receivers.size() >= MAX_RECEIVERS) {
             caller.failed(Failure.refused("too many receives are waiting on the channel"));
             return;
         }
-        Receiver receiver = new Receiver(hand, caller, program.now() + waitNs, timeoutNs, lastTake);
+        Receiver receiver = new Receiver(hand, caller, untilNs, timeoutNs, lastTake);
         receivers.add(receiver);
         while (!unclaimed.isEmpty() && deliver(unclaimed.element().image)) program.release(unclaimed.remove().hand);
         setAlarm(receiver.untilNs);
@@ -186,7 +186,8 @@ final class Inbox {
             if (isGone(receiver)) continue;
             boolean timeIsUp = program.now() - receiver.untilNs >= 0;
             // It has waited on a take that was made for a receive with a longer deadline.
-            boolean late = timeIsUp && program.now() - receiver.untilNs - receiver.timeoutNs > GRACE_NS;
+            long lateNs = receiver.untilNs + receiver.timeoutNs + GRACE_NS;
+            boolean late = timeIsUp && program.now() - lateNs >= 0;
             if (covered-- > 0 || !timeIsUp) {
                 if ((overdue-- > 0 || late) && timeIsUp && !receiver.overdue) {
                     receiver.overdue = true;
@@ -202,7 +203,7 @@ final class Inbox {
                 unproven = true;
             }
             receivers.add(receiver);
-            setAlarm(timeIsUp ? program.now() + WATCH_NS : receiver.untilNs);
+            setAlarm(!timeIsUp ? receiver.untilNs : late ? program.now() + WATCH_NS : lateNs);
         }
         // "Nothing came" is said only on the word of a take that began after the receive did.
         if (unproven && taking == 0) take();

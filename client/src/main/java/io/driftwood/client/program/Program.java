@@ -142,9 +142,9 @@ public final class Program implements Actor {
         if (isRunning(caller)) pools.reserve(places, hand, deadlineNs, caller);
     }
 
-    /** Gives the next message's image, with its references in the hand, or no bytes if none came in the wait. */
-    public void receive(long channel, Hand hand, long waitNs, long timeoutNs, Caller<byte[]> caller) {
-        if (isRunning(caller)) channels.receive(channel, hand, waitNs, timeoutNs, caller);
+    /** Gives the next message's image, with its references in the hand, or no bytes if none came in time. */
+    public void receive(long channel, Hand hand, long untilNs, long timeoutNs, Caller<byte[]> caller) {
+        if (isRunning(caller)) channels.receive(channel, hand, untilNs, timeoutNs, caller);
     }
 
     /** Gives the reference that the object has where it is now. */
@@ -279,9 +279,9 @@ public final class Program implements Actor {
         return ended == null;
     }
 
-    /** A timer that does not outlive the program. */
+    /** A timer that does not outlive the program. It counts from {@link #now}, which on a busy machine is long ago. */
     void after(long delayNs, Runnable task) {
-        loop.schedule(delayNs, () -> {
+        loop.schedule(Math.max(0, delayNs - (loop.nanoTime() - nowNs)), () -> {
             readClock();
             if (ended == null) task.run();
         });
