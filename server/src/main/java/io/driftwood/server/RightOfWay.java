@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,13 @@ final class RightOfWay implements AutoCloseable {
     /** A pause of the JVM lasts until every running Java thread has had a core. */
     private static final Map<String, Long> SLICES_NS =
             Map.of("disk-log", LEAST_SLICE_NS, LOOP, 400_000L, "driftwood-aside", 700_000L);
+
+    /**
+     * A short slice lets the log's thread in only until it has had its share of a busy core. So on cores of the node's own, these take less. They all take equally less, since a pause of the JVM may wait for any of them.
+     */
+    private static final Pattern PATIENT = Pattern.compile("driftwood-aside|disk-bulk|ZWorker|C[12] Compiler");
+
+    private static final int PATIENT_NICENESS = 10;
 
     private final BitSet own = new BitSet();
     private final BitSet others = new BitSet();
@@ -68,8 +76,10 @@ final class RightOfWay implements AutoCloseable {
     private void place(Threads threads, int thread) {
         String name = threads.name(thread);
         boolean isBrief = BRIEF.contains(name);
-        threads.setSlice(thread, isBrief ? LEAST_SLICE_NS : SLICES_NS.getOrDefault(name, USUAL_SLICE_NS));
-        if (!own.isEmpty()) threads.confine(thread, isBrief || name.equals(LOOP) ? own : others);
+        int niceness = !own.isEmpty() && PATIENT.matcher(name).lookingAt() ? PATIENT_NICENESS : 0;
+        threads.schedule(thread, isBrief ? LEAST_SLICE_NS : SLICES_NS.getOrDefault(name, USUAL_SLICE_NS), niceness);
+        if (own.isEmpty()) return;
+        threads.confine(thread, isBrief || name.equals(LOOP) ? own : others);
     }
 
     @Override

@@ -23,6 +23,7 @@ final class Threads {
     private static final Path TASKS = Path.of("/proc/self/task");
     private static final int MASK_BYTES = 512;
     private static final int ATTRIBUTES_BYTES = 48;
+    private static final int NICENESS_OFFSET = 16;
     private static final int RUNTIME_OFFSET = 24;
 
     /** The numbers of sched_setattr, which sched_getattr follows. Most C libraries have no function for them. */
@@ -84,8 +85,11 @@ final class Threads {
         }
     }
 
-    /** Since Linux 6.12, a thread that asks for shorter slices takes the core when it wakes. It gets no more time. */
-    void setSlice(int thread, long sliceNs) {
+    /** Since Linux 6.12, a thread that asks for shorter slices takes the core when it wakes. It gets no more time.
+     *
+     * @param leastNiceness a thread that is nicer already stays so
+     */
+    void schedule(int thread, long sliceNs, int leastNiceness) {
         Long set = SET_ATTRIBUTES.get(System.getProperty("os.arch"));
         if (set == null) return;
         try (Arena arena = Arena.ofConfined()) {
@@ -93,6 +97,9 @@ final class Threads {
             boolean isNormal = call(syscall, set + 1, thread, attributes, ATTRIBUTES_BYTES, 0) == 0
                     && attributes.get(JAVA_INT, 4) == 0;
             attributes.set(JAVA_LONG, RUNTIME_OFFSET, sliceNs);
+            if (leastNiceness > 0)
+                attributes.set(
+                        JAVA_INT, NICENESS_OFFSET, Math.max(leastNiceness, attributes.get(JAVA_INT, NICENESS_OFFSET)));
             if (isNormal) call(syscall, set, thread, attributes, 0, 0);
         }
     }

@@ -19,7 +19,7 @@ record Figures(Trial trial, int nodes) {
         ObjectNode json = MAPPER.createObjectNode();
         replans(json);
         cluster(json);
-        return json.put("live", trial.live()).put("nodes", nodes);
+        return json.put("live", trial.live()).put("nodes", nodes).set("machine", MAPPER.valueToTree(trial.machine()));
     }
 
     private void replans(ObjectNode json) {

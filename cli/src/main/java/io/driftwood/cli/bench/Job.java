@@ -173,13 +173,20 @@ final class Job implements Fleet.Observer {
     }
 
     private Trial trial(Task task, long live, Predicate<Moment> goOn) throws InterruptedException {
+        try (Control control = new Control(options.directory)) {
+            return trial(task, live, control, goOn);
+        }
+    }
+
+    private Trial trial(Task task, long live, Control control, Predicate<Moment> goOn) throws InterruptedException {
         int warmUpS = task.warmUpS();
         List<Moment> timeline = new ArrayList<>();
         List<Usage> ended = new ArrayList<>();
         if (warmUpS == 0) monitor.begin();
         Fleet.Totals totals = fleet.work(task, (second, tally) -> {
             if (second == warmUpS) monitor.begin();
-            timeline.add(Moment.of(second, second <= warmUpS, tally, live, monitor.cycles(), monitor.latest()));
+            timeline.add(Moment.of(
+                    second, second <= warmUpS, tally, live, monitor.cycles(), monitor.latest(), control.take()));
             waiting();
             if (goOn.test(timeline.getLast()) || second <= warmUpS) return true;
             ended.add(monitor.end());

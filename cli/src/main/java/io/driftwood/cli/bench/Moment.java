@@ -24,9 +24,17 @@ record Moment(
         long cycles,
         String phase,
         long nodesUp,
-        long nodeResidentMbMax) {
+        long nodeResidentMbMax,
+        Control.Hiccups machine) {
 
-    static Moment of(int second, boolean warmUp, Tally tally, long live, long cycles, ClusterStatus status) {
+    static Moment of(
+            int second,
+            boolean warmUp,
+            Tally tally,
+            long live,
+            long cycles,
+            ClusterStatus status,
+            Control.Hiccups machine) {
         return new Moment(
                 second,
                 warmUp,
@@ -43,15 +51,16 @@ record Moment(
                 status.nodes().stream()
                         .filter(node -> node.state() == ClusterStatus.NodeState.UP)
                         .count(),
-                Usage.largestResidentBytes(status) / 1_000_000);
+                Usage.largestResidentBytes(status) / 1_000_000,
+                machine);
     }
 
     static String heading() {
-        return "  second   replans    p50 ms    p99 ms  missed           live         stored  cycles  nodes up  phase";
+        return "  second   replans    p50 ms    p99 ms  missed           live         stored  cycles  nodes up  disk ms  stolen ms  phase";
     }
 
     String line() {
-        return "%8d %,9d %9.1f %9.1f %7d %,14d %,14d %7s %9d  %s"
+        return "%8d %,9d %9.1f %9.1f %7d %,14d %,14d %7s %9d %8.1f %10d  %s"
                 .formatted(
                         second,
                         replans,
@@ -62,6 +71,8 @@ record Moment(
                         stored,
                         warmUp ? "warm-up" : cycles,
                         nodesUp,
+                        machine.syncMs(),
+                        machine.stolenMs(),
                         phase);
     }
 }

@@ -1,5 +1,6 @@
 package io.driftwood.cli.bench;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.driftwood.cli.admin.CommandException;
 import io.driftwood.client.Options;
 import io.driftwood.freight.fleet.Desk;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +35,8 @@ public final class Planners implements AutoCloseable {
             if (!cores.isEmpty()) command.addAll(List.of("taskset", "-c", cores));
             command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
             command.addAll(jvmOptions());
+            if (options.plannerJvm.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC")))
+                command.add(collector());
             command.addAll(options.plannerJvm);
             command.addAll(List.of("-cp", System.getProperty("java.class.path"), Planners.class.getName()));
             command.addAll(List.of(String.join(",", seeds), Objects.toString(credentials, ""), options.name, clock));
@@ -66,6 +70,17 @@ public final class Planners implements AutoCloseable {
     static Options connection(List<String> seeds, @Nullable Path credentials) {
         Options options = Options.seeds(seeds);
         return credentials == null ? options : options.credentials(credentials);
+    }
+
+    /** Neither pauses for long. Shenandoah costs a planner far less (journal/planner-cpu.md), but some JDKs lack it. */
+    private static String collector() {
+        try {
+            var _ = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                    .getVMOption("ShenandoahGCMode");
+            return "-XX:+UseShenandoahGC";
+        } catch (IllegalArgumentException absent) {
+            return "-XX:+UseZGC";
+        }
     }
 
     private static List<String> jvmOptions() {

@@ -64,7 +64,8 @@ record Report(
                     .put("replans_per_s", round(probe.replansPerS()))
                     .put("seconds", round(probe.planners().seconds()))
                     .put("p99_ms", probe.p99Ms())
-                    .put("stored_over_live_max", round(probe.storedOverLive()));
+                    .put("stored_over_live_max", round(probe.storedOverLive()))
+                    .set("machine", Figures.MAPPER.valueToTree(probe.machine()));
         }
         return json;
     }

@@ -39,6 +39,17 @@ record Trial(
         return (double) cluster.storedMax() / live;
     }
 
+    /** The machine's worst, in any measured second. */
+    Control.Hiccups machine() {
+        List<Control.Hiccups> each = timeline.stream()
+                .filter(moment -> !moment.warmUp())
+                .map(Moment::machine)
+                .toList();
+        return new Control.Hiccups(
+                each.stream().mapToDouble(Control.Hiccups::syncMs).max().orElse(0),
+                each.stream().mapToLong(Control.Hiccups::stolenMs).max().orElse(0));
+    }
+
     /** The ways in which the rate was too much for the cluster. */
     List<String> strains(double limitMs) {
         List<String> strains = new ArrayList<>();
@@ -50,7 +61,8 @@ record Trial(
     }
 
     String line() {
-        return "%,9.0f/s offered, %,9.0f/s done, p50 %5.1f ms, p99 %7.1f ms, stored/live %.2f, cores busy %.1f + %.1f"
+        return ("%,9.0f/s offered, %,9.0f/s done, p50 %5.1f ms, p99 %7.1f ms, stored/live %.2f, cores busy %.1f + %.1f"
+                        + ", disk %.0f ms, stolen %d ms")
                 .formatted(
                         rate,
                         replansPerS(),
@@ -58,6 +70,8 @@ record Trial(
                         p99Ms(),
                         storedOverLive(),
                         cluster.coresBusy(),
-                        planners.cores());
+                        planners.cores(),
+                        machine().syncMs(),
+                        machine().stolenMs());
     }
 }
