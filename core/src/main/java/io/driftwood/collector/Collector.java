@@ -71,7 +71,7 @@ public final class Collector {
 
     /**
      * T4: a move begins. If its program holds the object, the mark finds it anyway. But a rogue one may move garbage
-     * after TRACE has taken the pins, and a sweep that met a moving object would stop every member.
+     * after TRACE has seeded what is moving, and a sweep that met a moving object would stop every member.
      */
     public void departing(int slot) {
         if (state.phase == Phase.TRACING || state.phase == Phase.SWEEPING) state.bornSinceArm.set(slot);
@@ -136,8 +136,7 @@ public final class Collector {
                 if (trace.cycle() != state.cycle || state.phase != Phase.ARMED) return;
                 // G3. An expired program made no report, so from here on it must not store what it holds.
                 fence(trace.fence());
-                owner.forEachPin(keep);
-                if (state.phase == Phase.GAVE_UP) return;
+                owner.forEachMoving(keep);
                 state.phase = Phase.TRACING;
                 if (leader != null) leader.marker.begin();
             }

@@ -41,7 +41,7 @@ public final class Leader implements Participant {
         this.sliceWork = around.settings().sliceWork();
         this.counters = counters;
         this.alarm = new Alarm(loop);
-        this.marker = new Marker(heap, state, log, around, counters);
+        this.marker = new Marker(heap, state, owner, log, around, counters);
         this.sweeper = new Sweeper(heap, state, marker, log);
         this.local = new LocalCollector(heap, state, owner, log, around.settings(), loop.nanoTime());
         if (state.phase == Phase.TRACING) marker.begin();

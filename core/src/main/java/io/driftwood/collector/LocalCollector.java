@@ -122,16 +122,16 @@ final class LocalCollector implements Tracer.Kind {
         return leftNs <= 0;
     }
 
-    /** The snapshot is of this instant. Only the pins are taken at once: nothing else stops being a root unseen. */
+    /** The snapshot is of this instant. The roots can be taken later, because none stops being one unseen. */
     private boolean begin() {
         changed = false;
         allocatedAtStart = heap.allocated();
         found = 0;
         stage = Stage.TRACING;
-        tracer.begin();
+        tracer.begin(owner.walkPins());
         stretches.begin(heap.words());
         for (Loans lent : loans.values()) if (lent.beginShading()) unshaded.add(lent);
-        owner.forEachPin(shade);
+        owner.forEachMoving(shade);
         return true;
     }
 

@@ -13,13 +13,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A leader's part in the global mark (G3 to G5).
  *
- * <p>G8. Whatever is marked here can be reached from the committed {@code seeds}, or from seeds that have been
- * proposed, along local edges that still exist: the barrier seeds the target of every edge that goes. So a new leader
- * finds it all again, and a mark for an object that is marked already needs no place in the log.
+ * <p>G8. Whatever is marked here can be reached from the pins, the committed {@code seeds}, or seeds that have been
+ * proposed, along local edges that still exist: the barrier seeds the target of every edge or pin that goes. So a new
+ * leader finds it all again, and a mark for an object that is marked already needs no place in the log.
  */
 final class Marker implements Tracer.Kind {
     private final Heap heap;
     private final CycleState state;
+    private final Owner owner;
     private final Proposer log;
     private final Surroundings around;
     private final Counters counters;
@@ -38,9 +39,10 @@ final class Marker implements Tracer.Kind {
 
     private long owedDue;
 
-    Marker(Heap heap, CycleState state, Proposer log, Surroundings around, Counters counters) {
+    Marker(Heap heap, CycleState state, Owner owner, Proposer log, Surroundings around, Counters counters) {
         this.heap = heap;
         this.state = state;
+        this.owner = owner;
         this.log = log;
         this.around = around;
         this.counters = counters;
@@ -55,7 +57,7 @@ final class Marker implements Tracer.Kind {
                 heap.shard(), state.cycle, around, counters, around.loop().nanoTime());
         filter.clear();
         tracer.scansGarbage = !state.kept.isNone();
-        tracer.begin();
+        tracer.begin(state.opening ? null : owner.walkPins());
         owedQueued = state.owed.start();
         // G5. The last leader may have done work whose marks it never sent, so all of owed is due again.
         countWork();

@@ -6,6 +6,7 @@ import io.driftwood.heap.Memory;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Refs;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Follows local edges in slices, without recursion, and hands remote ones on. Both kinds of collection use one. */
 final class Tracer {
@@ -49,6 +50,7 @@ final class Tracer {
     private int takenWords = ALL_TAKEN;
 
     private int wordsAtStart;
+    private Owner.@Nullable PinWalk pins;
     private boolean sawWhite;
 
     private int[] stack = new int[BATCH];
@@ -68,7 +70,8 @@ final class Tracer {
     }
 
     /** Starts afresh. From now on, whatever is born must be marked. */
-    void begin() {
+    void begin(Owner.@Nullable PinWalk roots) {
+        pins = roots;
         marked.clearAll();
         backlog.clearAll();
         takenWords = 0;
@@ -119,10 +122,23 @@ final class Tracer {
 
     /** Scans until about so many objects and references have been visited, or nothing is grey. */
     void scan(int budget) {
+        while (budget > 0 && pins != null) budget -= takePins(pins, Math.min(BATCH, budget));
         for (; budget > 0 && takenWords < wordsAtStart; budget -= WORK_PER_WORD) takeRoots(takenWords++);
-        if (takenWords < wordsAtStart) return;
+        if (pins != null || takenWords < wordsAtStart) return;
         takenWords = ALL_TAKEN;
         while (budget > 0 && hasGrey()) budget -= wideSlot >= 0 ? scanWide(budget) : scanBatch(budget);
+    }
+
+    /** Like the fields of a wide object: a pin that has gone since the start has been through the barrier. */
+    private int takePins(Owner.PinWalk walk, int most) {
+        int count = walk.next(addresses, most);
+        if (count < most) pins = null;
+        for (int i = 0; i < count; i++) {
+            long ref = addresses[i];
+            if (!heap.isLocal(ref)) kind.remote(ref);
+            else if (Refs.slot(ref) < heap.slotCount()) shade(Refs.slot(ref));
+        }
+        return count;
     }
 
     private void takeRoots(int word) {

@@ -1,5 +1,6 @@
 package io.driftwood.shard;
 
+import io.driftwood.collector.Owner;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -11,7 +12,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Named roots and tickets: the roots that programs keep in a shard. */
@@ -19,6 +19,7 @@ final class Pins {
     static final int MAX_NAME_BYTES = 256;
     static final int MAX_ROOTS = 1 << 14;
     static final int MAX_TICKETS = 1 << 14;
+    private static final Ticket BEFORE_ALL = new Ticket(0, Refs.NULL, Long.MIN_VALUE);
 
     private final TreeMap<String, Long> roots = new TreeMap<>();
     private final Map<Long, Ticket> tickets = new HashMap<>();
@@ -69,9 +70,34 @@ final class Pins {
         return byEnd.isEmpty() ? null : byEnd.first();
     }
 
-    void forEachRef(LongConsumer pin) {
-        for (long ref : roots.values()) pin.accept(ref);
-        for (Ticket ticket : byEnd) pin.accept(ticket.ref());
+    /** It goes by keys, since the pins change between its steps. */
+    final class Walk implements Owner.PinWalk {
+        /** No name is empty. Null once it is past the roots. */
+        private @Nullable String afterName = "";
+
+        private Ticket afterTicket = BEFORE_ALL;
+
+        /** New tickets mostly end later, so without this it might chase them for ever. */
+        private final Ticket lastTicket = byEnd.isEmpty() ? BEFORE_ALL : byEnd.last();
+
+        @Override
+        public int next(long[] refs, int most) {
+            int count = 0;
+            if (afterName != null) {
+                for (var root : roots.tailMap(afterName, false).entrySet()) {
+                    afterName = root.getKey();
+                    refs[count++] = root.getValue();
+                    if (count == most) return count;
+                }
+                afterName = null;
+            }
+            for (Ticket ticket : byEnd.subSet(afterTicket, false, lastTicket, true)) {
+                afterTicket = ticket;
+                refs[count++] = ticket.ref();
+                if (count == most) break;
+            }
+            return count;
+        }
     }
 
     void forEachRoot(BiConsumer<String, Long> root) {

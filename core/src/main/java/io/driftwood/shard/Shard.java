@@ -217,7 +217,9 @@ public final class Shard implements StateMachine {
 
     public long[] pins() {
         LongArrayList pins = new LongArrayList();
-        state.forEachPin(pins::addLong);
+        state.pins.forEachRoot((_, ref) -> pins.addLong(ref));
+        state.pins.forEachTicket(ticket -> pins.addLong(ticket.ref()));
+        state.forEachMoving(pins::addLong);
         return pins.toLongArray();
     }
 

@@ -71,8 +71,12 @@ final class ShardState implements Owner {
     }
 
     @Override
-    public void forEachPin(LongConsumer pin) {
-        pins.forEachRef(pin);
+    public PinWalk walkPins() {
+        return pins.new Walk();
+    }
+
+    @Override
+    public void forEachMoving(LongConsumer pin) {
         departures.forEachPin(pin);
         arrivals.forEachPin(pin);
     }

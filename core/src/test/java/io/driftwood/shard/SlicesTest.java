@@ -14,6 +14,7 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,7 @@ class SlicesTest {
     private static final long[] NOTHING = {};
     private static final long MINUTE_NS = 60_000_000_000L;
 
-    /** A slice takes one word of roots, or one loan. */
+    /** A slice takes one word of roots, one loan or one pin. */
     private final Rig rig = new Rig(1 << 30, new CollectorSettings(1, 1000, 1000, 1000, 42, 1 << 20, 1 << 20, 4, 24));
 
     @AfterEach
@@ -63,7 +64,7 @@ class SlicesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void anEdgeThatIsCutWhileALocalCollectionTakesItsRootsIsFollowed(int slices) {
         allocate(100);
         long child = rig.allocate();
@@ -80,7 +81,7 @@ class SlicesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4})
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
     void soIsOneThatIsCutWhileAMarkTakesIts(int slices) {
         allocate(100);
         long child = rig.allocate();
@@ -102,6 +103,35 @@ class SlicesTest {
             rig.settle();
         }
         assertArrayEquals(new long[] {child, parent, newborn}, rig.follower.objects());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+    void aPinThatMovesBehindTheMarksWalkIsNotMissed(int slices) {
+        long[] objects = allocate(4);
+        setRoot("m", objects[0]);
+        setRoot("n", Rig.REMOTE);
+        setRoot("o", objects[1]);
+        for (int i = 2; i < 4; i++)
+            rig.results(
+                    new Writer().code(Op.ISSUE_TICKET).i64(objects[i]).i64(i).i64(1000));
+        rig.arm(1);
+        rig.collects = false;
+        rig.trace(1);
+        slices(slices);
+        setRoot("a", Rig.REMOTE);
+        setRoot("n", Refs.NULL);
+        setRoot("b", objects[2]);
+        rig.results(new Writer().code(Op.REDEEM_TICKET).i64(2));
+        finish();
+        assertEquals(List.of(Rig.REMOTE), rig.acknowledgeMarks());
+        assertTrue(rig.poll().quiet());
+        rig.command(new Command.Sweep(1), rig.term);
+        assertArrayEquals(objects, rig.follower.objects());
+    }
+
+    private void setRoot(String name, long ref) {
+        rig.results(new Writer().code(Op.SWAP_ROOT).string(name).i64(ref));
     }
 
     @ParameterizedTest
