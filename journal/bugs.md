@@ -326,4 +326,15 @@ time, and deadlines looked at within a turn ([scale.md](scale.md#the-late-refusa
 
 Found in an overloaded job at 1,000 nodes: 180 cycles were begun and abandoned in about 35 s. It costs work, and no safety
 ([scale.md](scale.md#1000-nodes-again-torture-passes-and-the-job-fails)). The pause after an abandoned cycle was always 50 ms. It is now 2 ms for each
-shard, if that is more. That has run only in the simulator, and such a program still keeps any cycle from ending.
+shard, if that is more. That has run only in the simulator, and such a program still kept any cycle from ending.
+It now speaks to the coordinator through another node (G11, [outages.md](outages.md#a-program-that-reaches-shards-but-not-the-coordinator)).
+
+## Slices of collection grew with the shard
+
+Found by the benchmark at 5 million objects a node: 7.7 ms. Several steps passed over whole bitmaps, or all the pins, and frees were
+cut only by number ([slices.md](slices.md), `SlicesTest`).
+
+## A receive was refused later than other calls
+
+Found by reading, while looking for the late refusal on one core. Its wait for the loop did not count, and its deadline was looked at
+only four times a second: 2.49 s against 2.30 for other calls on a starved core. Both are fixed (`ChannelsTest`).

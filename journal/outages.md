@@ -38,3 +38,20 @@ coordinator. The simulator's `program-half-cut` demands four full cycles under s
 with "garbage outlived three cycles", wrongly: a read of a path was stuck halfway, and held the object that it had come to,
 which the workload's books don't show. The next version took that program's marks at their word, and a review
 showed that this let a planted leak through (`leak-while-detouring`). Now only what an open read can have reached is exempt.
+
+## A program that reaches shards, but not the coordinator
+
+It is silent, so it is counted absent; and it is in contact with shards, so it breaks each horizon. At 1,000 nodes that began and
+abandoned 180 cycles. In the simulator, cutting one program from the coordinator's node stopped cycles in 20 seeds of 30.
+
+| option (weighed on paper) | |
+|---|---|
+| Have shards refuse an absent program | The horizon would hold, but reads and writes are promised to go on without the directory (R7). |
+| Wait for its lease to end | Ten minutes without collection, and then a healthy program is expired. |
+| **Let any node carry its frames to the coordinator (G11)** | It is one more link, so the argument for safety is untouched, and G10's frames serve. |
+
+The coordinator's node usually leads a shard too, so a detour (G10) can itself be relayed, once. A program tries nodes at random until one
+works, and goes on trying the direct way. `program-coordinator-cut` demands four full cycles under such a cut, one way or both.
+
+Joining is not relayed. A coordinator that first hears of a program by a relay does not count it against its token's limit.
+And a program that is silent because it is overloaded, as those at 1,000 nodes were, may be no better heard this way.

@@ -142,6 +142,15 @@ A fourth run on one core made only 71 calls, of which 29 were refused in time. A
 Two things were considered and not tried. A timeout in the caller's own thread would have to agree with the loop on whether a write has gone,
 and that thread is as starved. A bound on the sockets read in a turn would split a busy planner's batches, and so add packets.
 
+**A second look at one core** showed that guess to be wrong. With the same 1,000 names, four plain programs of 200 callers each were refused within 2.23 s, and within
+2.42 s with 16 spinning processes beside them. With eight, a receive took up to 2.49 s. That was ours, and is fixed: it then took 2.24 at most.
+Torture's own programs, with torture on the same core, still had longest calls of 2.68, 2.55 and 2.63 s in three runs, which were stopped before their audits.
+
+In the last two, the worst calls all ended together, after the loop had stood still for 537 and 434 ms and used 3 or 4 ms of CPU. In the last, the
+scheduler's counts showed that it was mostly asleep, not queued, and that the JVM's other loop stood still with it. Both times the JVM was
+marking its old generation (ZGC), which took seconds on so little CPU. So the loop probably waits for a lock of the JVM's, held by a starved thread. We did
+not find which. No thread of such a JVM can be trusted to keep a deadline, so **the limit is still missed there**, and the cure is a core.
+
 ## What a planner spends on 400 shards
 
 The same way, one planner's loop was profiled at 5,000 replans a second against 400 connections. **Half was in the kernel,** sending and receiving.
