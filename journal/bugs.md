@@ -338,3 +338,8 @@ cut only by number ([slices.md](slices.md), `SlicesTest`).
 
 Found by reading, while looking for the late refusal on one core. Its wait for the loop did not count, and its deadline was looked at
 only four times a second: 2.49 s against 2.30 for other calls on a starved core. Both are fixed (`ChannelsTest`).
+
+## A test's attacks never got past the greeting
+
+Found on raising the wire's version. `BadInputTest` still greeted nodes with version 1, so since version 2 they had hung up before reading its
+malformed frames. It now greets them rightly and checks that it is welcomed. The attacks are as they were, and harm nothing.

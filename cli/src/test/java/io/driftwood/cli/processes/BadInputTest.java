@@ -11,8 +11,10 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
@@ -39,6 +41,8 @@ class BadInputTest extends ClusterCase {
                 greeting(Link.Role.PROGRAM).bytes(frame(Message.REPLICATION, noise)), // only nodes may send it
                 greeting(Link.Role.NODE).bytes(frame(Message.REPLICATION, new byte[1])));
         for (int number = 1; number <= 3; number++) {
+            assertWelcomed(number, Link.Role.PROGRAM);
+            assertWelcomed(number, Link.Role.NODE);
             for (Writer attack : attacks) assertHangsUp(number, attack);
             // Each promises the largest frame and never sends it.
             for (int i = 0; i < 200; i++)
@@ -58,11 +62,12 @@ class BadInputTest extends ClusterCase {
     private static Writer greeting(Link.Role role) {
         Writer hello = new Writer()
                 .raw("DRFT".getBytes(StandardCharsets.UTF_8), 0, 4)
-                .u16(1)
+                .u16(3)
                 .code(role);
         return new Writer()
                 .bytes(hello.string(role == Link.Role.NODE ? "127.0.0.1:1" : "")
                         .string("")
+                        .i64(0)
                         .toArray());
     }
 
@@ -77,6 +82,16 @@ class BadInputTest extends ClusterCase {
         socket.setSoTimeout((int) PATIENCE.toMillis());
         socket.getOutputStream().write(bytes.toArray());
         return socket;
+    }
+
+    /** Or every attack would be turned away at the door, and prove nothing. */
+    private void assertWelcomed(int number, Link.Role role) throws IOException {
+        try (Socket socket = send(number, greeting(role))) {
+            InputStream in = socket.getInputStream();
+            Reader answer = Reader.of(in.readNBytes(Reader.of(in.readNBytes(4)).i32()));
+            answer.skip(6);
+            assertEquals("", answer.string());
+        }
     }
 
     private void assertHangsUp(int number, Writer attack) throws IOException {
