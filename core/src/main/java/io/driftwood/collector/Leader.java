@@ -42,7 +42,7 @@ public final class Leader implements Participant {
         this.counters = counters;
         this.alarm = new Alarm(loop);
         this.marker = new Marker(heap, state, owner, log, around, counters);
-        this.sweeper = new Sweeper(heap, state, marker, log);
+        this.sweeper = new Sweeper(heap, state, marker, log, around);
         this.local = new LocalCollector(heap, state, owner, log, around.settings(), loop.nanoTime());
         if (state.phase == Phase.TRACING) marker.begin();
     }
@@ -52,7 +52,10 @@ public final class Leader implements Participant {
         boolean mustBeLogged = switch (command) {
             case Command.Poll _ -> false;
             case Command.Open _ -> true;
-            case Command.Arm arm -> arm.cycle() > state.cycle;
+            case Command.Arm arm -> {
+                if (arm.cycle() > state.cycle) sweeper.armed();
+                yield arm.cycle() > state.cycle;
+            }
             case Command.Trace trace -> trace.cycle() == state.cycle && state.phase == Phase.ARMED;
             case Command.Sweep sweep -> {
                 if (sweep.cycle() == state.cycle && !state.phase.isOver()) sweep(verdictTerm);

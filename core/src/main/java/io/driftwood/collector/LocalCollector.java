@@ -15,8 +15,11 @@ import java.util.function.LongConsumer;
  * in slices, behind a barrier of its own.
  */
 final class LocalCollector implements Tracer.Kind {
-    /** A pass that finds little comes round again only after so long for each object: under 1% of a core. */
+    /** A pass that finds little comes round again only after so long for each object: a few percent of a core. */
     private static final long REST_NS_PER_OBJECT = 4_000;
+
+    /** While global cycles are taking the same garbage anyway, it rests this many times as long. */
+    private static final int REST_BESIDE_CYCLES = 4;
 
     private static final int MAX_FREES = 256;
     private static final int STRETCHES_IN_FLIGHT = 8;
@@ -50,6 +53,7 @@ final class LocalCollector implements Tracer.Kind {
     private boolean changed;
     private long restingSinceNs;
     private long allocatedAtStart;
+    private long cycleAtRest;
 
     LocalCollector(Heap heap, CycleState state, Owner owner, Proposer log, CollectorSettings settings, long nowNs) {
         this.heap = heap;
@@ -117,7 +121,8 @@ final class LocalCollector implements Tracer.Kind {
         if (!changed) return false;
         long allocated = heap.allocated() - allocatedAtStart;
         if (paidOff && allocated >= Math.max(settings.leastGarbage(), heap.objects() / 4)) return true;
-        long leftNs = restingSinceNs - nowNs + Math.max(settings.idleCycleNs(), REST_NS_PER_OBJECT * heap.objects());
+        long restNs = REST_NS_PER_OBJECT * heap.objects() * (state.cycle > cycleAtRest + 1 ? REST_BESIDE_CYCLES : 1);
+        long leftNs = restingSinceNs - nowNs + Math.max(settings.idleCycleNs(), restNs);
         if (leftNs > 0) alarm.ringWithin(leftNs, nowNs);
         return leftNs <= 0;
     }
@@ -191,6 +196,7 @@ final class LocalCollector implements Tracer.Kind {
     private void rest(long nowNs) {
         stage = Stage.RESTING;
         restingSinceNs = nowNs;
+        cycleAtRest = state.cycle;
         paidOff = found > heap.objects() / 8;
     }
 

@@ -8,7 +8,11 @@ import io.driftwood.wire.Writer;
 final class Sweeper {
     private static final int STRETCHES_IN_FLIGHT = 16;
     private static final long NS_PER_OBJECT = 2000;
-    private static final long OBJECTS_PER_ALLOCATION = 4;
+    /** In objects freed for each that is allocated. */
+    private static final double SLOWEST_PACE = 2;
+
+    private static final double FASTEST_PACE = 6;
+    private static final double NEARLY_FULL = 0.8;
 
     /** A busy loop takes few turns, so it may make up for several in one. */
     private static final int MOST_BUDGETS_IN_A_STRETCH = 4;
@@ -17,24 +21,34 @@ final class Sweeper {
     private final CycleState state;
     private final Marker marker;
     private final Proposer log;
+    private final Surroundings around;
     private final Stretches stretches;
 
     /** The cycle that this leader has been told to sweep. */
     private long cycle;
 
     private boolean isSweeping;
+    /** 0 if this leader has seen no ARM, which makes the mark seem long. */
+    private long allocatedAtArm;
+
+    private double pace;
 
     // Of the latest stretch.
     private int proposed;
     private long proposedNs;
     private long allocatedThen;
 
-    Sweeper(Heap heap, CycleState state, Marker marker, Proposer log) {
+    Sweeper(Heap heap, CycleState state, Marker marker, Proposer log, Surroundings around) {
+        this.around = around;
         this.heap = heap;
         this.state = state;
         this.marker = marker;
         this.log = log;
         this.stretches = new Stretches(heap, log, this::garbage, STRETCHES_IN_FLIGHT);
+    }
+
+    void armed() {
+        allocatedAtArm = heap.allocated();
     }
 
     void begin(long nowNs) {
@@ -43,7 +57,21 @@ final class Sweeper {
         proposed = 0;
         proposedNs = nowNs;
         isSweeping = true;
+        pace = leisurelyPace();
         stretches.begin(state.opening ? 0 : heap.words());
+    }
+
+    /**
+     * Every member frees the garbage, two of them on a core that a disk's thread needs, and requests wait meanwhile. So a sweep takes all the time until the coordinator will want the next cycle. All amounts here are in objects.
+     */
+    private double leisurelyPace() {
+        if (heap.bytes() > NEARLY_FULL * around.routes().limitBytes(heap.shard())) return FASTEST_PACE;
+        int percent = around.settings().garbagePercent();
+        double allowed = (double) heap.objects() * percent / (100 + percent);
+        double bornInMark = (double) (heap.allocated() - allocatedAtArm);
+        double bornInCycle = allowed - 1.25 * bornInMark;
+        double bornInSweep = bornInCycle - bornInMark;
+        return bornInSweep > 0 ? Math.clamp(bornInCycle / bornInSweep, SLOWEST_PACE, FASTEST_PACE) : FASTEST_PACE;
     }
 
     /** Proposes the next stretch, of about so many objects unless it is behind. Returns whether it did any work. */
@@ -54,9 +82,8 @@ final class Sweeper {
             isSweeping = false;
             return false;
         }
-        // Every member frees these, and two of them share a core with a disk's thread. So they are not sent in a rush.
         long earned =
-                (nowNs - proposedNs) / NS_PER_OBJECT + OBJECTS_PER_ALLOCATION * (heap.allocated() - allocatedThen);
+                Math.max((nowNs - proposedNs) / NS_PER_OBJECT, (long) (pace * (heap.allocated() - allocatedThen)));
         long due = Math.min(proposed, budget);
         if (earned < due) {
             alarm.ringWithin((due - earned) * NS_PER_OBJECT, nowNs);

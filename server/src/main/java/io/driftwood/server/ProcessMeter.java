@@ -20,8 +20,9 @@ final class ProcessMeter implements Host {
     private final EventLoop loop;
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final Safepoints safepoints = new Safepoints();
-    private long residentBytes = readResidentBytes();
+    private volatile long residentBytes = readResidentBytes();
     private long residentAtNs = System.nanoTime();
+    private boolean isReading;
 
     ProcessMeter(EventLoop loop) {
         this.loop = loop;
@@ -30,9 +31,11 @@ final class ProcessMeter implements Host {
 
     @Override
     public ProcessStats stats() {
-        if (System.nanoTime() - residentAtNs >= RESIDENT_EVERY_NS) {
-            residentBytes = readResidentBytes();
+        if (!isReading && System.nanoTime() - residentAtNs >= RESIDENT_EVERY_NS) {
+            isReading = true;
             residentAtNs = System.nanoTime();
+            // Too seldom ever to be compiled, and so too slow for the loop.
+            loop.aside(() -> residentBytes = readResidentBytes(), () -> isReading = false);
         }
         Traffic traffic = loop.traffic();
         Longest pauses = safepoints.pauses;
