@@ -18,10 +18,12 @@ thread's own CPU time, since other work shared the cores. Three nodes had two co
 | applying FREE | 10.5 | 0.5 | 4,096 objects, each with several cache misses. | 256 in a record, and eight records in flight. |
 | marking | 3.9 | 1.8 | Cold code, and a lambda first used at the first resend. | It looks at the clock every 512 objects and references, and stops after 0.3 ms. |
 | applying SWEEP | 1.6 | 1.5 | Up to 2,052 objects. | Nothing: shorter ones would come more to a turn. |
-| beginning a checkpoint | 6.8 | under 0.4 | It copied four bitmaps and `owed`. | It shares their chunks, and a bitmap copies one before changing it. |
+| beginning a checkpoint | 6.8 | 2.2 | It copied four bitmaps and `owed`. | It shares their chunks, and a bitmap copies one before changing it. |
 
-Each column is one run, and the second had the busier cores. So the suspect, whole bitmaps, was about half of it. Two
-more were found by reading, and timed on one shard with no network:
+Each column is one run, but for the last figure, which is the worse of two. In the other run after, no slice took over 1.6 ms of CPU, and the
+bench reported 3.0 by the clock. Marking is no slower: run in turn, the longest cycles took 1.9 s after and 2.4 before, though the host's drift is as large.
+
+So the suspect, whole bitmaps, was about half of it. Two more causes were found by reading, and timed on one shard with no network:
 
 | | before | after | |
 |---|---|---|---|
@@ -39,9 +41,10 @@ These were weighed on paper. Members of an earlier build apply ARM and TRACE dif
 
 ## What is left
 
-- **First times.** A JVM's first checkpoint took 3 to 7 ms, and its first leadership up to 3, at any size. That is the linking of classes and
+- **First times.** A JVM's first checkpoint took 2 to 7 ms, and its first leadership up to 3, at any size. That is the linking of classes and
   lambdas, which is why slices now make none.
 - **Two slices of 7.5 and 9.5 ms** came in the same second of loading, on two nodes, in the second run. One marked and one applied marks, and nothing in
   either is unbounded. They were not explained.
+- **A short slice can still lose its core.** One took 8.0 ms by the clock and 0.09 of CPU, on cores that other work could use.
 - By reading, still done at once: the replies kept for programs, and the pins, at the start of a checkpoint; a program's loans (65,536 at most) at its
   notice or expiry; the search for a free slot; and zeroing every chunk that one batch of marks is first to touch, 8 MB in the largest shard.
