@@ -10,6 +10,7 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.handler.AppendEntriesRequestHandler;
 import io.microraft.impl.handler.AppendEntriesSuccessResponseHandler;
+import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
@@ -204,6 +205,29 @@ final class Consensus {
         leader.flushedLogIndex(index);
         raft.tryAdvanceCommitIndex();
         settle();
+    }
+
+    /**
+     * Takes an append that just carries on from the end of the log, from the known leader of the current term, and otherwise does nothing and says so. Nearly all do, and they leave nothing to decide. For each, MicroRaft's handler would make a kilobyte of garbage, and so most of the JVM's collections (journal/stalls.md).
+     */
+    boolean extend(Header header, long previous, int previousTerm, long commit, List<LogEntry> entries) {
+        RaftLog tail = state.log();
+        boolean carriesOn = header.count() == state.term()
+                && state.role() == RaftRole.FOLLOWER
+                && header.from().equals(leader())
+                && previous == tail.lastLogOrSnapshotIndex()
+                && previousTerm == tail.lastLogOrSnapshotTerm()
+                && tail.checkAvailableCapacity(entries.size());
+        if (!carriesOn) return false;
+        raft.leaderHeartbeatReceived();
+        for (int i = 0; i < entries.size(); i++) tail.appendEntry(entries.get(i));
+        long committed = Math.min(commit, previous + entries.size());
+        if (committed > state.commitIndex()) {
+            state.commitIndex(committed);
+            raft.applyLogEntries();
+        }
+        settle();
+        return true;
     }
 
     void append(Header header, long previous, int previousTerm, long commit, List<LogEntry> entries) {

@@ -101,8 +101,11 @@ final class Follower {
             sample(commit);
         }
         // With a disk that is behind, full or failing, it falls silent. A later heartbeat finds the gap.
-        if (entries.isEmpty() || context.storage().hasRoom())
-            consensus.append(header, previous, previousTerm, commit, entries);
+        if (entries.isEmpty() || context.storage().hasRoom()) {
+            if (!consensus.extend(header, previous, previousTerm, commit, entries))
+                consensus.append(header, previous, previousTerm, commit, entries);
+            else if (answer) hold(header.from(), header.term(), log.lastIndex());
+        }
         entries.clear();
     }
 
