@@ -114,11 +114,15 @@ final class Arrivals {
 
     void write(Writer out) {
         out.i32(sources.size());
-        sources.forEach((shard, source) -> {
-            out.u16(shard).i64(source.oldest).i32(source.arrivals.size());
-            source.arrivals.forEach(
-                    (id, arrival) -> out.i64(id).i64(arrival.copy()).bool(arrival.pinned()));
-        });
+        // No lambdas: a rehearsal seldom gets here, and linking them would stall a later checkpoint's first turn.
+        for (var source : sources.entrySet()) {
+            var arrivals = source.getValue().arrivals;
+            out.u16(source.getKey()).i64(source.getValue().oldest).i32(arrivals.size());
+            for (var arrival : arrivals.entrySet())
+                out.i64(arrival.getKey())
+                        .i64(arrival.getValue().copy())
+                        .bool(arrival.getValue().pinned());
+        }
     }
 
     void read(Reader in) {
