@@ -11,7 +11,7 @@ All figures are from a 32-vCPU machine with a load of 30 to over 200 from other 
 neighbouring cores, or alternated every 200 ms within one run. Trust the ratios, and no p99 here. "Closed loop" is a scratch
 program that keeps so many replans in flight against 4 nodes; the rest is `./driftwood bench --plain`.
 
-Two choices below were later undone: G1, and `PerMethodTrapLimit=0`. See [stalls.md](stalls.md).
+Two choices below were later undone: G1, and `PerMethodTrapLimit=0`. See [stalls.md](stalls.md), and [the last section](#the-planner-as-the-limit).
 
 ## The profile
 
@@ -104,3 +104,21 @@ stages shorter. Together they did not change the allocation by more than 1%, and
 - Writing a new plan while the old one is still being read would hide a round. A real planner could not, so this one doesn't.
 - Encoding records straight into requests, and reusing requests' buffers, would save about a fifth of the allocation.
 - A shard could pass a read on to the next shard itself, which would save a hop for each remote link.
+
+## The planner as the limit
+
+Some runs had seconds in which p50 was as usual and p99 was hundreds of milliseconds, falling steadily. Timing each planner's turns showed one of the four
+saturated: 48 replans in each turn of 1.07 ms is 44,000 a second, and it was offered 40,000. So a second's debt from warming up took it eight to repay.
+
+ZGC keeps its heap in shared memory, which gets no huge pages here, and has no compressed pointers. We had weighed it only against collectors that pause. In one run at 150,000/s, with
+another collector in each planner:
+
+| | mean turn, µs | p50, ms | p90 | p99 |
+|---|---|---|---|---|
+| ZGC | 169 | 5.29 | 8.07 | 16.6 |
+| **Shenandoah** | 114 | 4.86 | 7.00 | 11.3 |
+| generational Shenandoah | 110 | 4.86 | 7.25 | 20.7 |
+| G1 | 111 | 4.79 | 6.95 | 13.9 |
+
+In a second run Shenandoah's p50 was only 4% lower. Saturated, it took 11.6 to 14.3 µs a replan in four runs. ZGC beside it took 15.0 in one, and in the other three fell too far behind to be measured.
+The price is more packets, since a quicker planner takes more turns. Lingering for 170 µs to win them back changed nothing, and 280 µs cost 8% of the p50. Turning off Shenandoah's pacing made no difference.

@@ -16,7 +16,7 @@ judged by whether their own stalls went away, on a machine with other work, and 
 | turns of 4 ms | The loop waited for an executor's lock, whose holder had lost its core. | `SecondThread` has no lock. |
 | syncs of 8-18 ms | The log's thread woke behind the JIT or ZGC, and waited for the scheduler's tick. | `RightOfWay` asks Linux for short slices. |
 | safepoints of 15-30 ms | ZGC ran every second or two, and a young collection waited for an old one to walk the compiled code. | `JavaHeap` leaves room for 12 s of allocation, up to 128 MB. |
-| 2-4 ms in each planner, every second | G1's young collections. | Planners use ZGC. |
+| 2-4 ms in each planner, every second | G1's young collections. | Planners used ZGC, and now Shenandoah. |
 
 Together with [reads.md](reads.md), this took the highest rate that qualifies from under 40,000 to 135,000 or more.
 
@@ -64,13 +64,44 @@ More wrong guesses:
 - *The JIT and ZGC's worker should be niced.* Waits for pauses became waits for the JIT's queue, as long and about as many.
 - *Without branch profiles (`-XX:-C1ProfileBranches`) a first repair throws away no code.* It still had 75 deoptimisations in a second, against about as many.
 
+## Third look: follow the slow probe
+
+From outside, promise 5 still failed in about one calm spell in eight. So we traced all 24 cores through torture's calm spells, and for each slow probe listed
+every thread on its path that was awake for over 1.3 ms, with what it ran or waited behind. The JVMs logged their classes and deoptimisations
+beside that. A scratch copy of torture with longer spells gathered these traces; the test itself was not changed.
+
+| turn | cause | what was done |
+|---|---|---|
+| 4 ms, the commonest | The coordinator wrote a status, or planned, just after a phase of ZGC. | Both run aside, from an `Outlook` or a frozen `Census` (`0af8774`). |
+| 12 ms | A restarted node's first checkpoint linked a dozen lambdas and threw away 20 pieces of compiled code. | A small member rehearses one 1.5 s after it starts. The second then took 5.6 ms, and `a2be8da` took out the lambdas that it met first. |
+| 1 to 2.5 ms, at several hops | Slices of marking, in code that was not yet fully compiled. | They stop by the clock ([slices.md](slices.md)). |
+| 3 to 7 ms | Any turn just after a phase of ZGC. No one function stands out. | Not shortened, but made rarer: a node makes 7.9 MB of Java garbage a second where it made 17.7 (`553c7cc`, at 30,000 replans/s). |
+
+Tried for that last row, on nodes side by side and then swapped, with a collection every 0.3 s. The figure is the total of the slow turns that followed a phase, in ms:
+
+| | |
+|---|---|
+| as it is | 184, 151, 57, 58 |
+| less inlining; far less | 205, 273; 463, 533 |
+| more inlining and compact headers; with huge pages too | 183, 71, 175, 80; 44, 34, 71, 79 |
+| compact headers; huge pages; both | 99, 87; 43, 104; 113, 90, 126, 68 |
+
+So the cost grows with the number of compiled methods. More inlining looked like a gain for two rounds and was not in the next two, and nothing was kept.
+
+More wrong guesses:
+
+- *Linking every lambda once at the start would make its real first use cheap.* It went only from 1.0 to 0.63 ms.
+- *Shenandoah, which suits [planners](planner-cpu.md#the-planner-as-the-limit), would suit nodes.* In a node's small heap it sometimes collected without a break, and p50 doubled.
+
+The log's thread also still waited for ticks, behind a follower's errands: a short slice lets a thread in only until it has had its share. With `--loop-core`, the threads that
+it competes with are now niced, all equally. Switched every 0.2 s in one run, p50 fell by 5% and p99 by 7%. Side by side, niced nodes had 390 and 391 syncs of over 2 ms, against 842 and 683, and no longer pauses.
+
 ## What is left
 
-- **From outside, promise 5 still fails now and then** ([torture.md](torture.md)), with waits of 5 to 10 ms. After each phase of ZGC, the first call of each
-  compiled method patches it. A turn that calls hundreds, as building a status does, takes 2 to 4.5 ms. The touched heap made no difference that could be measured there.
-- **At 5 million objects a shard, one slice took 7.7 ms**, and one took 6.1 after a failover. They were not traced. Beginning a mark or a local collection
-  passes over whole bitmaps in one slice, which is the first thing to split.
-- A thread on the second core can still hold up the loop until the scheduler's next tick, 4 ms here: in a pause, or at the lock of `unpark`.
+- **A turn just after a phase of ZGC** still takes up to 7 ms under a tracer on a busy host. Only a node that made no Java garbage would be free of it.
+- **A thread on the second core** can hold up a pause until the scheduler's next tick, 4 ms here, or the one after. Pauses of 5.5 to 8.5 ms were seen that way
+  or not explained, while other work shared the machine. On a quiet one, a run of 22 s that began 15 s after the load had a pause or slice of 6.7 ms.
+- Linux sometimes leaves two nodes' loops on one core for 10 ms while others idle. `--loop-core` prevents that; torture does not use it.
 - **A node's first repair** has some 60 deoptimisations and 20 first uses of lambdas within a second, and so a dozen turns of 3 to 7 ms.
   Only running that code beforehand would prevent it.
 - Without `--loop-core`, on two cores, one run at 150,000/s had a p99 of 21 ms, against 10 to 15 for its neighbours.

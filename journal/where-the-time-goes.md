@@ -67,9 +67,33 @@ That alone made things worse. Cycles were timed for their end, so they just foll
 Garbage peaks when the sweep *begins*, and they are now timed for that (`8a6a34f`). At 150,000/s there are 9 cycles in 20 s where there were 10 to 12, and
 stored peaks at 1.41 to 1.42 rather than 1.33 to 1.40. In the same three alternating pairs p50 was 6.0, 3.5 and 3.1 ms against 5.4, 3.2 and 4.0: no gain that we can show.
 
+## Sweeps, again
+
+Second by second at 114,000/s, p50 was 3.4 ms between cycles and 5.0 while marking, but the p99 came from the seconds with a sweep: 10 to 13 ms against 7.6. A sweep took
+0.4 s, and then nothing happened for 0.7. Since garbage peaks when a sweep begins, all that time is free to use. Switched every 4 s in one run of 110 s at 135,000/s:
+
+| a sweep's pace | p50 | p90 | p99 | p99.9 |
+|---|---|---|---|---|
+| 4 objects for each that is allocated, and 500,000 a second more | 4.03 | 6.40 | 11.8 | 23.6 |
+| 2.5 for each | 3.84 | 5.77 | 9.4 | 19.0 |
+
+A fixed slow pace would make the next cycle late whenever a mark is slow. So each leader works out the pace from how much was born during its mark, between 2 and 6, and goes
+at 6 if its shard is nearly full (`0171e11`). The cost is that garbage lasts longer on average, though its peak is the same, 1.41 times live.
+In that commit, local collection also rests four times as long while it finds little and cycles are going on. It had taken 2.5% of the loop. That was not timed apart.
+
+With the planners' new collector and the changes in [stalls.md](stalls.md#third-look-follow-the-slow-probe), at 140,000/s, `a2be8da` had a p99 of 8.4, 6.3 and 9.3 ms against
+10.2, 9.5 and 8.5 for `928fe2f`. That is better in two pairs of three, and within the hosts' drift. The CPU for each replan was the same.
+
+## Episodes
+
+Now and then a run that should pass has a p99 of 40 to 150 ms or more, and the search settles far too low. We had no way to tell the machine's share, so the bench now has a control, which syncs
+4 KB of its own every 20 ms. In the one episode since, three probes in a row had a p50 of 15 to 29 ms at 148,000 to 168,000/s, with the nodes *less* busy than usual. The control's worst sync was 7 to 11 ms in
+those, and 1 to 5 in the other 25 trials. All four nodes write to that one disk. The other cause that we found is [a saturated planner](planner-cpu.md#the-planner-as-the-limit).
+Which of these spoiled the earlier comparison with Redis can't be known now.
+
 ## What is in sight
 
-- **The profile is flat.** At 200,000/s the loop gives a quarter to applying, and a sixth each to reads, collection and sending. Marking in the order of slots might save 3%.
-- MicroRaft makes two thirds of a node's Java garbage, in a follower's appends. Going round it would make ZGC run a third as often, and put a piece of Raft in our hands.
-- **Planners.** One does 45,000 to 120,000 a second, as the host varies, and allocates 12 KB for each, with no large item.
-  Six planners were slower than four, because each lengthens every node's turn.
+- **The profile is flat.** At 140,000/s the loop gives a quarter to sending, and a sixth each to applying, collection and reads. Marking in the order of slots might save 3%.
+- **Marking adds half to a replan's latency**, for half of the time. Most garbage here is young, so cycles that marked only young objects could halve that. It would change the protocol, and was not built.
+- **Checkpoints** are behind most of the remaining slow moments: every node's syncs take 4 to 9 ms together, on the one disk.
+- **Planners** allocate about 10 KB for each replan, with no large item. Six were slower than four, because each lengthens every node's turn.
