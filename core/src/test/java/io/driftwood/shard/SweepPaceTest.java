@@ -1,0 +1,38 @@
+package io.driftwood.shard;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.driftwood.collector.Command;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The clock stands still here, so only allocation moves a sweep on. */
+class SweepPaceTest {
+    private static final int GARBAGE = 100_000;
+    private static final int BORN_IN_SWEEP = 10_000;
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 1000000000, 2", // a quick mark leaves plenty of time
+        "12600, 1000000000, 3.54",
+        "30000, 1000000000, 6", // the next cycle is due already
+        "0, 2900000, 6" // nearly full
+    })
+    void aSweepGoesOnlyAsFastAsItMust(int bornInMark, long limitBytes, double pace) {
+        try (Rig rig = new Rig(limitBytes)) {
+            allocate(rig, GARBAGE);
+            rig.arm(1);
+            rig.trace(1);
+            allocate(rig, bornInMark);
+            rig.command(new Command.Sweep(1), rig.term);
+            allocate(rig, BORN_IN_SWEEP);
+            int freed = GARBAGE + bornInMark + BORN_IN_SWEEP - rig.follower.objects().length;
+            // A stretch is whole words of slots, so it may overshoot by an eighth.
+            assertEquals(1.1 * pace, (double) freed / BORN_IN_SWEEP, 0.15 * pace);
+        }
+    }
+
+    private static void allocate(Rig rig, int count) {
+        for (int i = 0; i < count; i++) rig.allocate();
+    }
+}
