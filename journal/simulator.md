@@ -60,6 +60,7 @@ Any change to the code deals every seed afresh, so each run is new evidence. Som
 | 4c2cb32 | 40,000, from 200,000 on | none |
 | 8a6a34f | 100,000, from 1 on | 40540: the check's mistake |
 | ae5b104 | the same | none |
+| a2be8da | 100,000, from 1 on, with a 31st kind of fault | none |
 
 The run for f50593a was built from ec80717, which differs in one test of torture. In seed 90773 a read of a path waited
 1.8 s for the absent shard, and held an object whose last edge was cut meanwhile. The workload's books don't show that.
@@ -73,6 +74,9 @@ answer that it is gone. A planted `exists` that overlooks frees failed 92 of 300
 The review found one gap: a leader that frees an object and steps down in the same turn did not count until its successor's first turn. It now counts from the end of that turn, which only makes the rule stricter.
 
 That rule came in eecc663. Between 8a6a34f and ae5b104 only it and the heap's layout changed, which no schedule depends on, so the last run repeats the one before and is not new evidence.
+
+At a2be8da `tools/plant-bugs` caught 25 of 25, the slowest at seed 1,425. One is new (`no-relay`), and two were rewritten to plant the same bugs
+in the code that now takes roots in slices (`old-not-seeded`, `nothing-exported-after-failover`).
 
 At ae5b104 `tools/plant-bugs` caught 24 of 24, and `.ci/run` passed. With `--torture` it caught 7 of 8. All these shared seven cores with the seeds. The spin of 8 ms needs
 eight idle ones: its calm spell was inconclusive, and the run ended on a violation of promise 7 instead. On the same full cores the short torture in `.ci/run` reported a probe that
