@@ -68,12 +68,12 @@ collector. Sampling the loops then found 13 turns of over 2 ms, and **the JVM's 
 
 - In three, among them the worst, the loop had to commit a fresh 2 MB page of Java heap with `fallocate`. Since 27a0008 a node has its heap from the start.
 - In ten, 40 to 80% of the samples were in the barrier that ZGC runs at the first call of each compiled method after it changes phase. Most of these turns
-  were the coordinator's, writing a status or planning placements through many small methods. Torture asks for a status about 75 times a second. This is not mended.
+  were the coordinator's, writing a status or planning placements through many small methods. Torture asks for a status about 75 times a second. See [stalls.md](stalls.md) for what was done.
 
 From outside, 27a0008 made no difference that these few spells can show, and its three failures have no known cause. The first was a stall of the probe's own process,
 whose heap had grown; that it too was committing a page is a guess, so its options were left alone.
 
-At least three of these failures, and that of [the six-node hour](#results-4-january-2027) at b56dfe0, came in a crowded tenth of a second, and are violations only because the control was steady all through the spell.
+At least three of these failures, and that of [the six-node hour](#results) at b56dfe0, came in a crowded tenth of a second, and are violations only because the control was steady all through the spell.
 That clause is what keeps the third rule as strict as the first, so it stays. The test suite's short torture shares its machine, so it
 judges this promise only in a steady spell, as it always did.
 
@@ -155,31 +155,32 @@ Nine things that they promise had no outside check under load. Each now has, and
 
 The last four are played only on request, so that an hour that has failed can be repeated unchanged.
 
-## Results, 4 January 2027
+## Results
 
-Six nodes on a shared virtual machine, with each node's file system in memory. Each was run once.
+Six nodes on a shared virtual machine, with each node's file system in memory, on 4 and 5 January 2027. Each was run once.
 
-| | an hour | an hour | 21 minutes | an hour, ended at 37 minutes | an hour |
-|---|---|---|---|---|---|
-| commit, seed, cores | cc4c8be, 7, 8 | 6992519, 21, 8 | f50593a, 21, 8 | b56dfe0, 21, 8 | 8a6a34f, 21, 24 |
-| **violations** | **1** | **2** | 0 | **1** | **2** |
-| calls checked | 13,980,305 | 19,755,444 | 7,207,988 | 12,346,990 | 28,704,940 |
-| faults; complete cycles | 297; 2,852 | 365; 5,420 | 131; 1,686 | 202; 2,896 | 349; 7,158 |
-| forced recoveries | 23 | 24 | 6 | 15 | 17 |
-| one node paused: longest wait | 908 ms | 341 ms | 330 ms | 341 ms | 376 ms |
-| the same: bystanders' p99 over their usual | 0.77 | 0.52 | 0.28 | 0.70 | 0.82 |
-| outages: most stored over live | 2.08 | 1.89 | 1.90 | 1.88 | 1.90 |
-| probe: p50, p99.9, max, in ms | 2.2, 72, 120 | 0.9, 11, 32 | 0.9, 20, 39 | 0.8, 14, 30 | 0.8, 6.1, 30 |
-| calm spells inconclusive | 36 of 36 | 39 of 39 | 15 of 15 | 22 of 23 | 29 of 42 |
+| | an hour | an hour | 21 minutes | an hour, ended at 37 minutes | an hour | an hour |
+|---|---|---|---|---|---|---|
+| commit, seed, cores | cc4c8be, 7, 8 | 6992519, 21, 8 | f50593a, 21, 8 | b56dfe0, 21, 8 | 8a6a34f, 21, 24 | a2be8da, 21, 24 |
+| **violations** | **1** | **2** | 0 | **1** | **2** | 0 |
+| calls checked | 13,980,305 | 19,755,444 | 7,207,988 | 12,346,990 | 28,704,940 | 29,598,989 |
+| faults; complete cycles | 297; 2,852 | 365; 5,420 | 131; 1,686 | 202; 2,896 | 349; 7,158 | 325; 7,014 |
+| forced recoveries | 23 | 24 | 6 | 15 | 17 | 24 |
+| one node paused: longest wait | 908 ms | 341 ms | 330 ms | 341 ms | 376 ms | 345 ms |
+| the same: bystanders' p99 over their usual | 0.77 | 0.52 | 0.28 | 0.70 | 0.82 | 1.10 |
+| outages: most stored over live | 2.08 | 1.89 | 1.90 | 1.88 | 1.90 | 1.88 |
+| probe: p50, p99.9, max, in ms | 2.2, 72, 120 | 0.9, 11, 32 | 0.9, 20, 39 | 0.8, 14, 30 | 0.8, 6.1, 30 | 0.6, 3.2, 7.0 |
+| calm spells inconclusive | 36 of 36 | 39 of 39 | 15 of 15 | 22 of 23 | 29 of 42 | 7 of 40 |
 
-- **All four hours failed, the last two only by promise 5.** The first had the late receive, which 0268d47 fixed. The second had the empty receive, which ec80717 fixed.
-  The third repeated the second unchanged, and broke promise 5 in its 23rd round: four shards' probes ended together, 6.3 ms unexplained, on cores that were 81% busy. It had no wrong answer,
-  but it stopped there, well before the minute in which the empty receive had come.
-- The fourth had the new faults, so the same seed dealt another order. It also had more cores, and so the full intensity, and `--keep-going`. It reached every kind of fault, and **no answer was wrong**.
-  Two spells broke promise 5, by 9.9 ms (three shards together) and 5.7 ms (one), on cores 53% and 67% busy with a steady control. Their causes are not known.
-  Through six half cuts, cycles were at most 647 ms apart.
-- The heap's layout then changed again. On that final code, ae5b104, 14 minutes (seed 23, 24 cores) had 6,775,126 calls and 89 faults, and no wrong answer. **It too failed promise 5,** in two spells
-  of ten, by 7.9 and 5.8 ms. It was too short for the half cut and the directory's outage. Neither an hour nor the run on separate machines was repeated on it.
+- **The first four hours failed.** The first had the late receive, which 0268d47 fixed. The second had the empty receive, which ec80717 fixed.
+  The third and fourth had no wrong answer, and broke promise 5: by 6.3 ms, and by 9.9 and 5.7, on crowded cores with a steady control.
+  The fourth had new faults, so the same seed dealt another order, and more cores, so the full intensity.
+  At ae5b104, 14 minutes (seed 23, 6,775,126 calls) broke it twice more, by 7.9 and 5.8 ms.
+- **The fifth passed.** It repeated the fourth's command, `torture --minutes 60 --seed 21 --keep-going`, with the same loads and limits, after the fixes in [stalls.md](stalls.md)
+  and [slices.md](slices.md). It reached every kind of fault in the deck. Of its spells, 32 had no slow probe, and one was explained by a stall.
+- **That pass is narrow for promise 5.** Nine probes of 199,871 were slow. The worst had 6.2 ms unexplained, on a crowded machine; in a spell with a steady control it would have been a violation.
+  How many spells were steady is not in the summary, and some core was stalled for 2.3% of their time. Only 65,249 probes were uncrowded, and their worst had 4.8 ms unexplained.
+- At a2be8da the four scenes on request passed too, on four nodes and busy cores: 1,568,426 calls and 25 faults.
 - Six nodes crowd 8 cores, so those runs say little of promise 5, and the bystanders' ratio is flattered: the "usual" p99 is taken just after the loads start. On the small cluster it was 1.1 to 1.2.
 - Two runs of the new faults, 8 and 11 minutes on cores that other work kept 100% busy, had 102 faults and 2,730,167 calls. No answer was wrong, but **both failed promise 5**, in three spells,
   by 101 to 231 ms. That is more than crowding may excuse.
