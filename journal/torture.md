@@ -106,7 +106,7 @@ Twelve planted bugs, with `tools/plant-bugs --torture`:
 | nobody relays to the coordinator (G11) | a program expired though it could reach every node but one |
 | any token admits a program | a token was let in |
 
-At ae5b104 the spin was missed on saturated cores, and then caught on 8 idle ones, at 6.4 ms. That is weak evidence while one spell in eight fails without it.
+At ae5b104 the spin was missed on saturated cores, and then caught on 8 idle ones, at 6.4 ms. At a2be8da, whose hour passed, it was caught at the first try, at 7.5 ms.
 
 The stale read is several bugs in one patch, since a leader that has lost its majority normally steps down at about the time
 that another is elected. Whether torture would catch a missing confirmation alone, in that short gap, was not tried.
