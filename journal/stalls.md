@@ -101,6 +101,7 @@ it competes with are now niced, all equally. Switched every 0.2 s in one run, p5
 - **A turn just after a phase of ZGC** still takes up to 7 ms under a tracer on a busy host. Only a node that made no Java garbage would be free of it.
 - **A thread on the second core** can hold up a pause until the scheduler's next tick, 4 ms here, or the one after. Pauses of 5.5 to 8.5 ms were seen that way
   or not explained, while other work shared the machine. On a quiet one, a run of 22 s that began 15 s after the load had a pause or slice of 6.7 ms.
+  Ten minutes at `a2be8da` had a JVM pause of 13.4 ms and a slice of 5.3, neither traced. Whether nicing has a part in so rare a pause is not known.
 - Linux sometimes leaves two nodes' loops on one core for 10 ms while others idle. `--loop-core` prevents that; torture does not use it.
 - **A node's first repair** has some 60 deoptimisations and 20 first uses of lambdas within a second, and so a dozen turns of 3 to 7 ms.
   Only running that code beforehand would prevent it.
