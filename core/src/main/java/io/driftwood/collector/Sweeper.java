@@ -62,13 +62,15 @@ final class Sweeper {
     }
 
     /**
-     * Every member frees the garbage, two of them on a core that a disk's thread needs, and requests wait meanwhile. So a sweep takes all the time until the coordinator will want the next cycle. All amounts here are in objects.
+     * Every member frees the garbage, two of them on a core that a disk's thread needs, and requests wait meanwhile. So
+     * a sweep takes all the time until the coordinator will want the next cycle. All amounts here are in objects.
      */
     private double leisurelyPace() {
         if (heap.bytes() > NEARLY_FULL * around.routes().limitBytes(heap.shard())) return FASTEST_PACE;
         int percent = around.settings().garbagePercent();
         double allowed = (double) heap.objects() * percent / (100 + percent);
         double bornInMark = (double) (heap.allocated() - allocatedAtArm);
+        // The coordinator's Pacer allows for a mark that is a quarter longer than the last.
         double bornInCycle = allowed - 1.25 * bornInMark;
         double bornInSweep = bornInCycle - bornInMark;
         return bornInSweep > 0 ? Math.clamp(bornInCycle / bornInSweep, SLOWEST_PACE, FASTEST_PACE) : FASTEST_PACE;

@@ -208,7 +208,9 @@ final class Consensus {
     }
 
     /**
-     * Takes an append that just carries on from the end of the log, from the known leader of the current term, and otherwise does nothing and says so. Nearly all do, and they leave nothing to decide. For each, MicroRaft's handler would make a kilobyte of garbage, and so most of the JVM's collections (journal/stalls.md).
+     * Takes an append that just carries on from the end of the log, from the known leader of the current term, and
+     * otherwise does nothing and says so. Nearly all do, and they leave nothing to decide. For each, MicroRaft's
+     * handler would make a kilobyte of garbage, and so most of the JVM's collections (journal/stalls.md).
      */
     boolean extend(Header header, long previous, int previousTerm, long commit, List<LogEntry> entries) {
         RaftLog tail = state.log();

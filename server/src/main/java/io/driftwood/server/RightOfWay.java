@@ -29,7 +29,8 @@ final class RightOfWay implements AutoCloseable {
             Map.of("disk-log", LEAST_SLICE_NS, LOOP, 400_000L, "driftwood-aside", 700_000L);
 
     /**
-     * A short slice lets the log's thread in only until it has had its share of a busy core. So on cores of the node's own, these take less. They all take equally less, since a pause of the JVM may wait for any of them.
+     * A short slice lets the log's thread in only until it has had its share of a busy core. So on cores of the node's
+     * own, these take less. They all take equally less, since a pause of the JVM may wait for any of them.
      */
     private static final Pattern PATIENT = Pattern.compile("driftwood-aside|disk-bulk|ZWorker|C[12] Compiler");
 

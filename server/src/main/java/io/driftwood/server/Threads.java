@@ -85,7 +85,8 @@ final class Threads {
         }
     }
 
-    /** Since Linux 6.12, a thread that asks for shorter slices takes the core when it wakes. It gets no more time.
+    /**
+     * Since Linux 6.12, a thread that asks for shorter slices takes the core when it wakes. It gets no more time.
      *
      * @param leastNiceness a thread that is nicer already stays so
      */
