@@ -23,6 +23,9 @@ public record CollectorSettings(
         int maxOwed,
         int filterSize,
         int directShards) {
+    /** Cycles and sweeps are paced for a mark, or a cycle, that takes this many times as long as the last. */
+    public static final double MARGIN = 1.25;
+
     public static final CollectorSettings DEFAULT =
             new CollectorSettings(8192, 200_000_000, 2_000_000_000L, 1_000_000_000L, 42, 2_000, 2 << 20, 1 << 12, 24);
 }

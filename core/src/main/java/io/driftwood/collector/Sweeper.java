@@ -70,8 +70,7 @@ final class Sweeper {
         int percent = around.settings().garbagePercent();
         double allowed = (double) heap.objects() * percent / (100 + percent);
         double bornInMark = (double) (heap.allocated() - allocatedAtArm);
-        // The coordinator's Pacer allows for a mark that is a quarter longer than the last.
-        double bornInCycle = allowed - 1.25 * bornInMark;
+        double bornInCycle = allowed - CollectorSettings.MARGIN * bornInMark;
         double bornInSweep = bornInCycle - bornInMark;
         return bornInSweep > 0 ? Math.clamp(bornInCycle / bornInSweep, SLOWEST_PACE, FASTEST_PACE) : FASTEST_PACE;
     }

@@ -101,7 +101,7 @@ final class Pacer {
 
     /** What will be allocated during something that last took so long, as a multiple of all since the last ARM. */
     private double toCome(long tookNs, Collection<Answer> shards, long nowNs) {
-        return (1.25 * tookNs + censusPeriodNs(shards)) / Math.max(1, nowNs - armedAtNs);
+        return (CollectorSettings.MARGIN * tookNs + censusPeriodNs(shards)) / Math.max(1, nowNs - armedAtNs);
     }
 
     private boolean isPressed(Answer shard, double growth, long nowNs) {

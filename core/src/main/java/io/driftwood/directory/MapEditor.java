@@ -102,12 +102,12 @@ final class MapEditor {
         int nodes = ledger.map().nodes().size();
         long spacingNs = nodes * SPACING_NS_PER_NODE;
         // With nothing asked and nothing to do last time, only new reports can change the plan.
-        if (edits.isEmpty() && applicants.isEmpty() && resting) spacingNs = settings.intervalNs(nodes);
+        if (resting && !isEditing()) spacingNs = settings.intervalNs(nodes);
         if (planning || committing || now - plannedAtNs < spacingNs) return;
         plannedAtNs = now;
 
         List<Edit> batch = List.copyOf(edits);
-        committing = !edits.isEmpty() || !applicants.isEmpty();
+        committing = isEditing();
         edits.clear();
         ClusterMap edited = admitApplicants(now);
         for (Edit edit : batch) edited = edit.change.apply(edited);
