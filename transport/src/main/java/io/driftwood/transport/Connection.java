@@ -243,7 +243,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
         else if (link == null && cause instanceof NotSslRecordException) refuse("the node does not use TLS");
         else if (link == null && cause instanceof SSLHandshakeException)
             refuse("TLS failed; are both certificates this cluster's? " + cause.getMessage());
-        else if (!(cause instanceof IOException)) sockets.complain(channel.remoteAddress() + " failed: " + cause);
+        // TLS goes on reading for a while after a close, and by then a loop that is ending has stopped its helpers.
+        else if (!closed && !(cause instanceof IOException))
+            sockets.complain(channel.remoteAddress() + " failed: " + cause);
         close();
     }
 
