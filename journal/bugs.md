@@ -343,3 +343,13 @@ only four times a second: 2.49 s against 2.30 for other calls on a starved core.
 
 Found on raising the wire's version. `BadInputTest` still greeted nodes with version 1, so since version 2 they had hung up before reading its
 malformed frames. It now greets them rightly and checks that it is welcomed. The attacks are as they were, and harm nothing.
+
+## Closing a client could log a warning
+
+Found in torture's log. A TLS connection goes on reading for a while after it is closed. If it was in its handshake, it handed work to threads that the
+ending loop had stopped, and the refusal was logged: in 73 of 1,000 such closes. A closed connection now complains of nothing (`QuietCloseTest`).
+
+## Local collection rested longer while cycles were being given up
+
+Found by reading. It rested four times as long once two cycles had *begun*, so also when none ended and it was the only collector at work.
+Now each finished sweep begins the rest anew, up to the same limit (`LocalRestTest`). It delayed garbage, and cost no safety.

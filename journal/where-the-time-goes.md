@@ -80,6 +80,7 @@ Second by second at 114,000/s, p50 was 3.4 ms between cycles and 5.0 while marki
 A fixed slow pace would make the next cycle late whenever a mark is slow. So each leader works out the pace from how much was born during its mark, between 2 and 6, and goes
 at 6 if its shard is nearly full (`0171e11`). The cost is that garbage lasts longer on average, though its peak is the same, 1.41 times live.
 In that commit, local collection also rests four times as long while it finds little and cycles are going on. It had taken 2.5% of the loop. That was not timed apart.
+It now does so only while they reach their sweeps ([bugs.md](bugs.md#local-collection-rested-longer-while-cycles-were-being-given-up)).
 
 With the planners' new collector and the changes in [stalls.md](stalls.md#third-look-follow-the-slow-probe), at 140,000/s, `a2be8da` had a p99 of 8.4, 6.3 and 9.3 ms against
 10.2, 9.5 and 8.5 for `928fe2f`. That is better in two pairs of three, and within the hosts' drift. The CPU for each replan was the same.

@@ -199,7 +199,10 @@ public final class Collector {
 
     private void end(Phase outcome) {
         state.end(outcome);
-        if (leader != null) leader.marker.end();
+        if (leader == null) return;
+        leader.marker.end();
+        if (outcome == Phase.SWEPT && !state.opening)
+            leader.local.swept(around.loop().nanoTime());
     }
 
     /** Does a slice of compaction if there is call to, and returns whether it did. */

@@ -18,8 +18,8 @@ final class LocalCollector implements Tracer.Kind {
     /** A pass that finds little comes round again only after so long for each object: a few percent of a core. */
     private static final long REST_NS_PER_OBJECT = 4_000;
 
-    /** While global cycles are taking the same garbage anyway, it rests this many times as long. */
-    private static final int REST_BESIDE_CYCLES = 4;
+    /** A global sweep takes the same garbage, so the rest begins anew after each, up to this many times its length. */
+    private static final int MOST_RESTS = 4;
 
     private static final int MAX_FREES = 256;
     private static final int STRETCHES_IN_FLIGHT = 8;
@@ -53,7 +53,7 @@ final class LocalCollector implements Tracer.Kind {
     private boolean changed;
     private long restingSinceNs;
     private long allocatedAtStart;
-    private long cycleAtRest;
+    private long sweptNs;
 
     LocalCollector(Heap heap, CycleState state, Owner owner, Proposer log, CollectorSettings settings, long nowNs) {
         this.heap = heap;
@@ -64,6 +64,7 @@ final class LocalCollector implements Tracer.Kind {
         this.tracer = new Tracer(heap, this);
         this.stretches = new Stretches(heap, log, this::garbage, STRETCHES_IN_FLIGHT);
         this.restingSinceNs = nowNs;
+        this.sweptNs = nowNs;
         this.allocatedAtStart = heap.allocated();
     }
 
@@ -100,6 +101,11 @@ final class LocalCollector implements Tracer.Kind {
         changed = true;
     }
 
+    /** A global cycle has freed its garbage here. One that is stuck or given up is no reason to rest. */
+    void swept(long nowNs) {
+        sweptNs = nowNs;
+    }
+
     boolean isTracing() {
         return stage == Stage.TRACING;
     }
@@ -121,7 +127,8 @@ final class LocalCollector implements Tracer.Kind {
         if (!changed) return false;
         long allocated = heap.allocated() - allocatedAtStart;
         if (paidOff && allocated >= Math.max(settings.leastGarbage(), heap.objects() / 4)) return true;
-        long restNs = REST_NS_PER_OBJECT * heap.objects() * (state.cycle > cycleAtRest + 1 ? REST_BESIDE_CYCLES : 1);
+        long usualNs = REST_NS_PER_OBJECT * heap.objects();
+        long restNs = Math.clamp(sweptNs - restingSinceNs + usualNs, usualNs, MOST_RESTS * usualNs);
         long leftNs = restingSinceNs - nowNs + Math.max(settings.idleCycleNs(), restNs);
         if (leftNs > 0) alarm.ringWithin(leftNs, nowNs);
         return leftNs <= 0;
@@ -196,7 +203,6 @@ final class LocalCollector implements Tracer.Kind {
     private void rest(long nowNs) {
         stage = Stage.RESTING;
         restingSinceNs = nowNs;
-        cycleAtRest = state.cycle;
         paidOff = found > heap.objects() / 8;
     }
 

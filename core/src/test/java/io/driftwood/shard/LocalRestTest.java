@@ -1,0 +1,84 @@
+package io.driftwood.shard;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.driftwood.collector.CollectorSettings;
+import io.driftwood.collector.Command;
+import io.driftwood.collector.Fence;
+import io.driftwood.wire.Horizon;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** When a local collection comes round again, after one that found nothing. */
+class LocalRestTest {
+    private static final int OBJECTS = 1000;
+    private static final long REST_NS = 4_000L * OBJECTS;
+
+    private final Rig rig = new Rig(
+            1 << 30, new CollectorSettings(8192, 200_000_000, 2_000_000_000L, 1000, 42, 2_000, 2 << 20, 1 << 12, 24));
+    private final long[] chain = new long[OBJECTS];
+    private final long restingSinceNs;
+    private long cycle;
+
+    LocalRestTest() {
+        chain[0] = rig.allocate();
+        for (int i = 1; i < OBJECTS; i++) chain[i] = rig.allocate(chain[i - 1]);
+        rig.setRoot(chain[OBJECTS - 1]);
+        rig.notice(0, new long[0]);
+        restingSinceNs = rig.nowNs;
+    }
+
+    @AfterEach
+    void close() {
+        rig.close();
+    }
+
+    @Test
+    void cyclesThatAreGivenUpDoNotPutItOff() {
+        for (double rests : new double[] {0.3, 0.6, 0.9}) cycleAt(rests, rig.term - 1);
+        assertCollectsAt(1);
+    }
+
+    @Test
+    void norDoesOneThatOnlyOpensAHorizon() {
+        moveTo(0.9);
+        var horizon = new Horizon(1, new int[] {Rig.OTHER_SHARD}, new int[0]);
+        rig.command(new Command.Arm(1, horizon, new int[] {Rig.SHARD}), 0);
+        rig.command(new Command.Trace(1, Fence.NONE), 0);
+        rig.command(new Command.Sweep(1), rig.term);
+        assertCollectsAt(1);
+    }
+
+    @Test
+    void itComesOneRestAfterTheLastSweep() {
+        for (double rests : new double[] {0.3, 0.6, 0.9}) cycleAt(rests, rig.term);
+        assertCollectsAt(1.9);
+    }
+
+    @Test
+    void sweepsPutItOffForFourRestsAtMost() {
+        for (int i = 1; i < 8; i++) cycleAt(i / 2.0, rig.term);
+        assertCollectsAt(4);
+    }
+
+    /** A verdict on another term's marks makes the shard give the cycle up. */
+    private void cycleAt(double rests, long verdictTerm) {
+        moveTo(rests);
+        rig.arm(++cycle);
+        rig.trace(cycle);
+        rig.command(new Command.Sweep(cycle), verdictTerm);
+    }
+
+    private void assertCollectsAt(double rests) {
+        rig.setRef(chain[1], 0, 0);
+        moveTo(rests - 0.01);
+        assertEquals(OBJECTS, rig.follower.objects().length);
+        moveTo(rests + 0.01);
+        assertEquals(OBJECTS - 1, rig.follower.objects().length);
+    }
+
+    private void moveTo(double rests) {
+        rig.nowNs = restingSinceNs + (long) (rests * REST_NS);
+        rig.settle();
+    }
+}
