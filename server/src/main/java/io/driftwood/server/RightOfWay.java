@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RightOfWay implements AutoCloseable {
     private static final String LOOP = "driftwood-node";
+    private static final String KEEPER = "right-of-way";
     private static final long LOOK_EVERY_NS = 500_000_000;
     private static final long USUAL_SLICE_NS = 1_000_000;
 
@@ -26,15 +26,21 @@ final class RightOfWay implements AutoCloseable {
 
     /** A pause of the JVM lasts until every running Java thread has had a core. */
     private static final Map<String, Long> SLICES_NS =
-            Map.of("disk-log", LEAST_SLICE_NS, LOOP, 400_000L, "driftwood-aside", 700_000L);
+            Map.of("disk-log", LEAST_SLICE_NS, KEEPER, LEAST_SLICE_NS, LOOP, 400_000L, "driftwood-aside", 700_000L);
 
     /**
      * A short slice lets the log's thread in only until it has had its share of a busy core. So on cores of the node's
-     * own, these take less. They all take equally less, since a pause of the JVM may wait for any of them.
+     * own, these take less. The JIT takes least, since it works on through a pause, ahead of the threads that the pause
+     * is waiting for.
      */
-    private static final Pattern PATIENT = Pattern.compile("driftwood-aside|disk-bulk|ZWorker|C[12] Compiler");
+    private static final Map<String, Integer> NICENESS =
+            Map.of("driftwood-aside", 10, "disk-bulk", 10, "ZWorker", 10, "C1 Compiler", 19, "C2 Compiler", 19);
 
-    private static final int PATIENT_NICENESS = 10;
+    /**
+     * Linux ends a slice only at a tick, or when a thread wakes. While the loop waits for a lock or in a pause, nothing
+     * else wakes on the other core, and the thread that it waits for would queue there for a tick for each one ahead.
+     */
+    private static final long NUDGE_EVERY_NS = 1_000_000;
 
     private final BitSet own = new BitSet();
     private final BitSet others = new BitSet();
@@ -52,7 +58,7 @@ final class RightOfWay implements AutoCloseable {
         }
         Threads threads = new Threads();
         if (loopCore != null) divide(threads.allowedCores(), loopCore);
-        Thread.ofPlatform().name("right-of-way").daemon().start(() -> keep(threads));
+        Thread.ofPlatform().name(KEEPER).daemon().start(() -> keep(threads));
     }
 
     private void divide(BitSet allowed, int core) {
@@ -66,7 +72,7 @@ final class RightOfWay implements AutoCloseable {
 
     /** A new thread inherits its parent's cores, its slice, and for a moment its name. So each is placed twice. */
     private void keep(Threads threads) {
-        for (Set<Integer> seen = Set.of(), settled = Set.of(); !closed; LockSupport.parkNanos(LOOK_EVERY_NS)) {
+        for (Set<Integer> seen = Set.of(), settled = Set.of(); !closed; rest()) {
             Set<Integer> ids = threads.ids();
             for (int thread : ids) if (!settled.contains(thread)) place(threads, thread);
             settled = seen;
@@ -74,13 +80,23 @@ final class RightOfWay implements AutoCloseable {
         }
     }
 
+    private void rest() {
+        long stepNs = own.isEmpty() ? LOOK_EVERY_NS : NUDGE_EVERY_NS;
+        for (long restedNs = 0; restedNs < LOOK_EVERY_NS; restedNs += stepNs) LockSupport.parkNanos(stepNs);
+    }
+
     private void place(Threads threads, int thread) {
         String name = threads.name(thread);
         boolean isBrief = BRIEF.contains(name);
-        int niceness = !own.isEmpty() && PATIENT.matcher(name).lookingAt() ? PATIENT_NICENESS : 0;
+        int niceness = own.isEmpty() ? 0 : niceness(name);
         threads.schedule(thread, isBrief ? LEAST_SLICE_NS : SLICES_NS.getOrDefault(name, USUAL_SLICE_NS), niceness);
         if (own.isEmpty()) return;
         threads.confine(thread, isBrief || name.equals(LOOP) ? own : others);
+    }
+
+    private static int niceness(String name) {
+        for (var kind : NICENESS.entrySet()) if (name.startsWith(kind.getKey())) return kind.getValue();
+        return 0;
     }
 
     @Override
