@@ -147,9 +147,27 @@ and that thread is as starved. A bound on the sockets read in a turn would split
 Torture's own programs, with torture on the same core, still had longest calls of 2.68, 2.55 and 2.63 s in three runs, which were stopped before their audits.
 
 In the last two, the worst calls all ended together, after the loop had stood still for 537 and 434 ms and used 3 or 4 ms of CPU. In the last, the
-scheduler's counts showed that it was mostly asleep, not queued, and that the JVM's other loop stood still with it. Both times the JVM was
-marking its old generation (ZGC), which took seconds on so little CPU. So the loop probably waits for a lock of the JVM's, held by a starved thread. We did
-not find which. No thread of such a JVM can be trusted to keep a deadline, so **the limit is still missed there**, and the cure is a core.
+scheduler's counts showed that it was mostly asleep, not queued, and that the JVM's other loop stood still with it. Both times ZGC was
+collecting. I guessed at a lock of the JVM's, held by a starved thread.
+
+**A third look found the lock.** The same set-up ran to the end of its audit four times, with every switch and wake-up on that core recorded
+(`perf record -C 30 -e sched:sched_switch -e sched:sched_waking -g`). About 20 to 40 threads were runnable during the stalls.
+
+- Torture's programs start with a heap of 256 MB, and outgrow it in their second collection. ZGC adds memory with `fallocate`, one thread
+  at a time. An object of over 256 KB needs a page of 32 MB: **12 ms of CPU, which took 159 to 237 ms** on that core.
+- A loop that touches an object which is being moved moves it itself. If that needs a page, it sleeps until the other thread has finished, and may then add one too.
+  Such a loop stood still for 413 ms and used 2 ms of CPU. That is the picture of the two stalls above, though it was the young generation that was being moved.
+- The large objects were a jar's directory, which the JDK keeps; the example planner's table of versions; and the status of 1,000 shards, for which torture's programs keep asking.
+  No call on an object made one, and a loop that wants only a small page waits as well. So there was nothing to mend in the client.
+
+| | the longest call of each run, in seconds | a loop's waits of over 120 ms for a page |
+|---|---|---|
+| as torture runs them | 2.44, 2.24, 2.38, 2.31 | 6, 0, 2, 3 |
+| as a control, with the whole heap from the start (`-Xms1g`) | 2.17, 2.23, 2.24 | none |
+
+All seven passed, but nothing was mended, and one such stall is nearly all of the half second that is allowed. **So the limit can still be missed there.** Torture's options are unchanged.
+No such wait was seen while the old generation was marked.
+An eighth run was stopped early by a signal. Calls that were within their deadline then were ended by the closing client, and their callers learnt of it a second later, at up to 2.87 s.
 
 ## What a planner spends on 400 shards
 
