@@ -31,10 +31,11 @@ final class RightOfWay implements AutoCloseable {
     /**
      * A short slice lets the log's thread in only until it has had its share of a busy core. So on cores of the node's
      * own, these take less. The JIT takes least, since it works on through a pause, ahead of the threads that the pause
-     * is waiting for.
+     * is waiting for. But no less: a thread that calls code which the JIT is replacing spins until it has finished, and
+     * at 19 the log's thread once did so for 340 ms.
      */
     private static final Map<String, Integer> NICENESS =
-            Map.of("driftwood-aside", 10, "disk-bulk", 10, "ZWorker", 10, "C1 Compiler", 19, "C2 Compiler", 19);
+            Map.of("driftwood-aside", 3, "disk-bulk", 3, "ZWorker", 3, "C1 Compiler", 10, "C2 Compiler", 10);
 
     /**
      * Linux ends a slice only at a tick, or when a thread wakes. While the loop waits for a lock or in a pause, nothing

@@ -41,9 +41,9 @@ class LoopCoreTest extends ClusterCase {
                 "ZDriverMajor", new Placement(loop, 0),
                 "disk-log", new Placement(other, 0),
                 "right-of-way", new Placement(other, 0),
-                "ZWorkerYoung#0", new Placement(other, 10),
-                "C1 CompilerThre", new Placement(other, 19),
-                "C2 CompilerThre", new Placement(other, 19)));
+                "ZWorkerYoung#0", new Placement(other, 3),
+                "C1 CompilerThre", new Placement(other, 10),
+                "C2 CompilerThre", new Placement(other, 10)));
         Map<String, Placement> found = Map.of();
         for (long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
                 !expected.equals(found) && System.nanoTime() < deadlineNs;
