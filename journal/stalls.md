@@ -96,12 +96,57 @@ More wrong guesses:
 The log's thread also still waited for ticks, behind a follower's errands: a short slice lets a thread in only until it has had its share. With `--loop-core`, the threads that
 it competes with are now niced, all equally. Switched every 0.2 s in one run, p50 fell by 5% and p99 by 7%. Side by side, niced nodes had 390 and 391 syncs of over 2 ms, against 842 and 683, and no longer pauses.
 
+## Fourth look: a flight recorder
+
+Ten minutes at `a2be8da` still had one JVM pause of 13.4 ms. That is too rare to trace by luck, so `perf record --overwrite --switch-output=signal` kept
+the last second of each core, and a scratch build had it saved after every slow pause, slice or turn. Five minutes gave these:
+
+| stall | cause | what was done (`0dd5c9e`, `f165629`) |
+|---|---|---|
+| pauses of 3 ms and more | A pause waits for every Java thread. One was queued on the second core behind the JIT, which works on through pauses. Linux ends a slice only at a tick or a wake-up, and in a pause nothing wakes. So each thread ahead costs up to a tick, 4 ms. | The JIT is niced below the rest, and a thread wakes on that core every millisecond. |
+| a slice of 4.2 ms | The same, for the lock on the JIT's queue. | The same. |
+| turns of 5 to 6.6 ms, and a slice of 3.2 | `ZDriverMajor` freed old compiled code. We had put it on the loop's core as a thread that runs for microseconds. | `-XX:-ClassUnloading`. Old code now stays. |
+| turns of 6 and 8 ms | ZGC had given memory back after 30 s, and three threads fought to commit it again. | It waits the usual 300 s. |
+| a slice of 6.0 ms, a turn of 5.5 | The core's own timer did not fire for 3.0 and 4.6 ms: the host had taken it away. | Nothing can be. |
+
+The first could then be had at will: a collection every 0.2 s, and two processes on each second core that stood in for the JIT, at its niceness. Of 550 to 700 pauses on each
+of four nodes side by side, without class unloading:
+
+| | over 3 ms | over 5 | longest |
+|---|---|---|---|
+| as it was (two runs) | 44; 99 | 12; 31 | 9.0; 10.0 |
+| `VM Thread` on the second core, where its polling might end slices | 34 | 9 | 28.2 |
+| a wake-up every 1 ms; every 0.5 ms, with shorter slices | 42; 36 | 19; 10 | 9.9; 8.8 |
+| the JIT niced to 19 | 9 | 1 | 5.6 |
+| both (two runs) | 1; 7 | 0; 2 | 4.5; 5.7 |
+
+The wake-up alone does little, since it too is a Java thread, and stops in the pause after waking once. But once is enough when the JIT is far over its share. With one stand-in and the nodes swapped
+between two runs, 2,700 pauses had 5 over 3 ms with it and 11 without. These counts include the host's own stops. So the wrong guess above, that nicing the JIT gains nothing, was right about the common
+pause and wrong about the rare one.
+
+**That was too much.** Ten minutes at 176,000/s with the JIT at 19 had no pause over 2.8 ms, but one turn of 112, and a run with a kill had one of 388. The recorder caught two more, of 206 and 341.
+The JIT had lost its core while replacing a method. A thread that calls that method spins in the JVM until it has finished, and here it was the log's, with 68 times the JIT's share.
+The loop waited for a lock that the JIT held. So no two threads may be far apart. Under the same stress with one stand-in, on two nodes each, of about 890 pauses:
+
+| niceness of errands, and of the JIT | pauses over 3 ms; over 5 | the log's share over the JIT's | p50 and p99 at 115,000/s, switched every 0.2 s |
+|---|---|---|---|
+| 10 and 10, as before, with the wake-up | 11; 3 | 9 times | 3.86, 8.7 |
+| 0 and 10 | 3; 0 | 9 | |
+| 4 and 10 | 6; 0 | 9 | |
+| 0 and 7 | 1; 0 | 5 | 3.99, 9.1 |
+| **3 and 10** | not run; the two are as far apart as at 0 and 7 | 9 | 3.82, 8.7 |
+
+**What the wake-up costs.** Switched every 0.1 s at 125,000/s, p50 was 2.20 ms with it and 2.24 without, p99 4.8 and 4.5, and p99.9 8.4 and 9.5.
+
+Five minutes on a quick and quiet host had a few slow turns left. They came 120.0 s apart, on several nodes at once, in ordinary code. Nothing of ours has that period.
+
 ## What is left
 
 - **A turn just after a phase of ZGC** still takes up to 7 ms under a tracer on a busy host. Only a node that made no Java garbage would be free of it.
-- **A thread on the second core** can hold up a pause until the scheduler's next tick, 4 ms here, or the one after. Pauses of 5.5 to 8.5 ms were seen that way
-  or not explained, while other work shared the machine. On a quiet one, a run of 22 s that began 15 s after the load had a pause or slice of 6.7 ms.
-  Ten minutes at `a2be8da` had a JVM pause of 13.4 ms and a slice of 5.3, neither traced. Whether nicing has a part in so rare a pause is not known.
+- **A thread on the second core** can still hold up a pause for a tick, if the one wake-up does not give it the core. Without `--loop-core` nothing is niced or woken, and it can take several.
+- **The spin** above can still happen. At a ninth of the core it should last 10 to 40 ms, as it could before.
+- **The host** stops a core for 3 to 8 ms now and then. A pause or slice that this falls in is reported at its full length.
+- The loop still commits a page, for 2 to 3 ms, whenever the Java heap passes its peak of the last five minutes.
 - Linux sometimes leaves two nodes' loops on one core for 10 ms while others idle. `--loop-core` prevents that; torture does not use it.
 - **A node's first repair** has some 60 deoptimisations and 20 first uses of lambdas within a second, and so a dozen turns of 3 to 7 ms.
   Only running that code beforehand would prevent it.
