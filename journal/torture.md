@@ -159,18 +159,18 @@ The last four are played only on request, so that an hour that has failed can be
 
 Six nodes on a shared virtual machine, with each node's file system in memory, on 4 and 5 January 2027. Each was run once.
 
-| | an hour | an hour | 21 minutes | an hour, ended at 37 minutes | an hour | an hour |
-|---|---|---|---|---|---|---|
-| commit, seed, cores | cc4c8be, 7, 8 | 6992519, 21, 8 | f50593a, 21, 8 | b56dfe0, 21, 8 | 8a6a34f, 21, 24 | a2be8da, 21, 24 |
-| **violations** | **1** | **2** | 0 | **1** | **2** | 0 |
-| calls checked | 13,980,305 | 19,755,444 | 7,207,988 | 12,346,990 | 28,704,940 | 29,598,989 |
-| faults; complete cycles | 297; 2,852 | 365; 5,420 | 131; 1,686 | 202; 2,896 | 349; 7,158 | 325; 7,014 |
-| forced recoveries | 23 | 24 | 6 | 15 | 17 | 24 |
-| one node paused: longest wait | 908 ms | 341 ms | 330 ms | 341 ms | 376 ms | 345 ms |
-| the same: bystanders' p99 over their usual | 0.77 | 0.52 | 0.28 | 0.70 | 0.82 | 1.10 |
-| outages: most stored over live | 2.08 | 1.89 | 1.90 | 1.88 | 1.90 | 1.88 |
-| probe: p50, p99.9, max, in ms | 2.2, 72, 120 | 0.9, 11, 32 | 0.9, 20, 39 | 0.8, 14, 30 | 0.8, 6.1, 30 | 0.6, 3.2, 7.0 |
-| calm spells inconclusive | 36 of 36 | 39 of 39 | 15 of 15 | 22 of 23 | 29 of 42 | 7 of 40 |
+| | an hour | an hour | 21 minutes | an hour, ended at 37 minutes | an hour | an hour | an hour |
+|---|---|---|---|---|---|---|---|
+| commit, seed, cores | cc4c8be, 7, 8 | 6992519, 21, 8 | f50593a, 21, 8 | b56dfe0, 21, 8 | 8a6a34f, 21, 24 | a2be8da, 21, 24 | f165629, 21, 24 |
+| **violations** | **1** | **2** | 0 | **1** | **2** | 0 | **1** |
+| calls checked | 13,980,305 | 19,755,444 | 7,207,988 | 12,346,990 | 28,704,940 | 29,598,989 | 34,052,370 |
+| faults; complete cycles | 297; 2,852 | 365; 5,420 | 131; 1,686 | 202; 2,896 | 349; 7,158 | 325; 7,014 | 372; 7,360 |
+| forced recoveries | 23 | 24 | 6 | 15 | 17 | 24 | 13 |
+| one node paused: longest wait | 908 ms | 341 ms | 330 ms | 341 ms | 376 ms | 345 ms | 335 ms |
+| the same: bystanders' p99 over their usual | 0.77 | 0.52 | 0.28 | 0.70 | 0.82 | 1.10 | 0.84 |
+| outages: most stored over live | 2.08 | 1.89 | 1.90 | 1.88 | 1.90 | 1.88 | 1.90 |
+| probe: p50, p99.9, max, in ms | 2.2, 72, 120 | 0.9, 11, 32 | 0.9, 20, 39 | 0.8, 14, 30 | 0.8, 6.1, 30 | 0.6, 3.2, 7.0 | 0.5, 4.4, 60 |
+| calm spells inconclusive | 36 of 36 | 39 of 39 | 15 of 15 | 22 of 23 | 29 of 42 | 7 of 40 | 2 of 43 |
 
 - **The first four hours failed.** The first had the late receive, which 0268d47 fixed. The second had the empty receive, which ec80717 fixed.
   The third and fourth had no wrong answer, and broke promise 5: by 6.3 ms, and by 9.9 and 5.7, on crowded cores with a steady control.
@@ -181,6 +181,16 @@ Six nodes on a shared virtual machine, with each node's file system in memory, o
 - **That pass is narrow for promise 5.** Nine probes of 199,871 were slow. The worst had 6.2 ms unexplained, on a crowded machine; in a spell with a steady control it would have been a violation.
   How many spells were steady is not in the summary, and some core was stalled for 2.3% of their time. Only 65,249 probes were uncrowded, and their worst had 4.8 ms unexplained.
 - At a2be8da the four scenes on request passed too, on four nodes and busy cores: 1,568,426 calls and 25 faults.
+- **The sixth failed promise 5,** with the same command, and had no wrong answer. It skipped nothing. One of its seven measured pauses was inconclusive for promise 7.
+  Torture's nodes don't use `--loop-core`, so it did not exercise the niceness and the wake-up that 0dd5c9e and f165629 changed.
+  **An earlier hour at f165629 has no result.** It was cut off by a restart of the machine, and its record was lost unread.
+- **That failure has no known cause.** In round 8 a probe of shard 1 took 9.2 ms, against a median of 0.45. All four programs' calls to that shard waited, for up to 10.5 ms, and ended together,
+  while probes of the other five took under 0.8. So it was most likely its leader that stood still, and not the client or the whole proxy. That node was three minutes old, and not the coordinator.
+  The cores were not crowded, no sentry was late, and the control was under 0.5 ms late just then. The spell had four cycles, but the record has neither their phases nor the node's own pauses,
+  so it can't tell a slice of collection from a pause of the JVM or a wait for a core. [stalls.md](stalls.md#what-is-left) lists stalls of this size that remain without `--loop-core`.
+- The machine was less steady than in the fifth: some core was stalled for 6.8% of the spells' time, and the control was up to 13.5 ms late. Of 214,471 probes, 84 were slow, and 64,871 uncrowded.
+  Seven spells were explained by stalls.
+- At f165629 the four scenes on request passed, on six nodes and 24 cores (seed 549203, 8 minutes): 5,863,681 calls and 31 faults. They don't measure promise 5.
 - Six nodes crowd 8 cores, so those runs say little of promise 5, and the bystanders' ratio is flattered: the "usual" p99 is taken just after the loads start. On the small cluster it was 1.1 to 1.2.
 - Two runs of the new faults, 8 and 11 minutes on cores that other work kept 100% busy, had 102 faults and 2,730,167 calls. No answer was wrong, but **both failed promise 5**, in three spells,
   by 101 to 231 ms. That is more than crowding may excuse.
