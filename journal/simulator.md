@@ -61,6 +61,8 @@ Any change to the code deals every seed afresh, so each run is new evidence. Som
 | 8a6a34f | 100,000, from 1 on | 40540: the check's mistake |
 | ae5b104 | the same | none |
 | a2be8da | 100,000, from 1 on, with a 31st kind of fault | none |
+| 0deaee1 | 100,000, from 1 on | none |
+| f165629 | 30,000, from 400,000 on | none |
 
 The run for f50593a was built from ec80717, which differs in one test of torture. In seed 90773 a read of a path waited
 1.8 s for the absent shard, and held an object whose last edge was cut meanwhile. The workload's books don't show that.

@@ -92,6 +92,10 @@ Now and then a run that should pass has a p99 of 40 to 150 ms or more, and the s
 those, and 1 to 5 in the other 25 trials. All four nodes write to that one disk. The other cause that we found is [a saturated planner](planner-cpu.md#the-planner-as-the-limit).
 Which of these spoiled the earlier comparison with Redis can't be known now.
 
+At `f165629`, on another machine, they were common, and we watched the disk's counters. The four nodes wrote 400 to 500 MB/s at about 200,000 replans a second, in 25,000 writes of 0.1 ms each. In an episode the same writes took 0.5 to 2 ms,
+and for a second or two at worst, 20 ms at 90 MB/s. Few blocks were being discarded, so that old suspect is unlikely. Episodes began about 45 s into a load, which suggests the host writing back its cache. But four plain writers,
+overwriting 450 MB/s with `O_DIRECT` and `O_DSYNC` for 150 s, met just one stall, of 14 ms. That was an hour and a half later, so it settles nothing. The two should be run in turn.
+
 ## What is in sight
 
 - **The profile is flat.** At 140,000/s the loop gives a quarter to sending, and a sixth each to applying, collection and reads. Marking in the order of slots might save 3%.
