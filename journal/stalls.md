@@ -140,7 +140,7 @@ The loop waited for a lock that the JIT held. So no two threads may be far apart
 
 Five minutes on a quick and quiet host had a few slow turns left. They came 120.0 s apart, on several nodes at once, in ordinary code. Nothing of ours has that period.
 
-## Fifth look: what remains is cold code
+## Fifth look: starts and failovers
 
 At `f165629`, ten minutes at 148,000/s had no slice over 3.5 ms and no pause over 3.7, and another at 112,000 had 4.0 and 1.9. Without class unloading, the code cache then held 15 to 19 MB of its 240.
 But one of three runs with a kill had a pause of 5.3 ms, so we looked again, with `-Xlog:safepoint`, and later with `perf` and a scratch build that logged slow slices.
@@ -171,7 +171,7 @@ and `perf` saved the last second of all 24 cores after each probe of over 5 ms. 
 | 1 | 9.5 | Two turns of 4.5 ms in ordinary code, with no collection of either kind in the samples, and the sentry nearly on time. |
 | 2 | 5.1, 5.6 | Nothing stood out. |
 
-Our own collector was in the samples of just one slow turn, at its end. That copy also broke the promise once, by 8.1 ms, 0.14 s after the longest of the host's stalls, and while its trace was being saved.
+Our own collector was in the samples of just one slow turn, at its end. That copy also broke the promise once, by 8.1 ms, 0.14 s after the longest of the host's stalls, and probably while that one's trace was being saved.
 
 **Nothing was changed, so the failure stands.** What to try, in order:
 
