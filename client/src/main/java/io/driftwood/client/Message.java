@@ -36,4 +36,9 @@ public final class Message {
         for (int index = 0; index < refCount(); index++) refs.add(ref(index));
         return Collections.unmodifiableList(refs);
     }
+
+    @Override
+    public String toString() {
+        return "a message with " + refCount() + " references";
+    }
 }

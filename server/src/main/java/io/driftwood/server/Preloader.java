@@ -1,7 +1,10 @@
 package io.driftwood.server;
 
 import io.driftwood.node.Node;
+import io.driftwood.server.disk.FileDisk;
+import io.driftwood.transport.EventLoop;
 import io.driftwood.wire.Message;
+import io.microraft.RaftNode;
 import java.io.File;
 import java.io.IOException;
 import java.net.URISyntaxException;
@@ -20,17 +23,22 @@ final class Preloader {
     private Preloader() {}
 
     static void start() {
-        Thread.ofPlatform()
-                .name("preloader")
-                .daemon()
-                .start(() -> List.of(Message.class, Node.class).forEach(Preloader::loadJarOf));
+        Thread.ofPlatform().name("preloader").daemon().start(Preloader::load);
     }
 
-    private static void loadJarOf(Class<?> member) {
+    private static void load() {
+        for (Class<?> member : List.of(Message.class, Node.class, RaftNode.class, EventLoop.class))
+            loadJarOf(member, "");
+        // The rest of this jar would bring in the libraries for metrics and certificates.
+        loadJarOf(FileDisk.class, FileDisk.class.getPackageName().replace('.', '/'));
+        JdkIdioms.exercise();
+    }
+
+    private static void loadJarOf(Class<?> member, String folder) {
         try (var jar = new ZipFile(new File(
                 member.getProtectionDomain().getCodeSource().getLocation().toURI()))) {
             for (String entry : jar.stream().map(ZipEntry::getName).toList()) {
-                if (!entry.endsWith(SUFFIX)) continue;
+                if (!entry.startsWith(folder) || !entry.endsWith(SUFFIX)) continue;
                 String name = entry.substring(0, entry.length() - SUFFIX.length());
                 // Asking for its members has it verified too, and unlike initialising it cannot deadlock with the loop.
                 var _ = Class.forName(name.replace('/', '.'), false, member.getClassLoader())

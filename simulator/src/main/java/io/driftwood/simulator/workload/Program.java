@@ -99,12 +99,18 @@ public final class Program {
         await(call, scope, call.start.apply(scope));
     }
 
+    /** An array's own text is its address, which differs from run to run. */
+    private static String told(@Nullable Object value) {
+        if (value == null) return "";
+        return ": " + (value instanceof byte[] bytes ? bytes.length + " bytes" : value);
+    }
+
     private <T extends @Nullable Object> void await(Call<T> call, Scope scope, CompletableFuture<T> future) {
         when(
                 future,
                 value -> {
                     if (ended) return;
-                    if (world.logging()) world.log(this + " has done " + call + (value == null ? "" : ": " + value));
+                    if (world.logging()) world.log(this + " has done " + call + told(value));
                     world.count("done: " + call.what);
                     if (hasExpired()) world.count("done: by a program that had expired");
                     if (call.overdue) world.count("calls: done after being unknown");
