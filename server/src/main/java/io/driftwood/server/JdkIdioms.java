@@ -13,9 +13,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -53,7 +53,8 @@ final class JdkIdioms {
                 some.subList(0, 1).stream().toList(),
                 new LinkedHashMap<>(Map.of(1, 1)).firstEntry(),
                 new TreeMap<>(Map.of(1, 1)).values().stream().toList(),
-                new ReentrantLock().newCondition());
+                new TreeMap<>(Map.of(1, 1)).descendingMap().values().iterator(),
+                "1".matches("\\d{1,9}|\\s+|\\p{Cc}"));
     }
 
     private static List<Object> objectStreams(List<Integer> some) {
@@ -72,6 +73,8 @@ final class JdkIdioms {
     private static List<Object> numberStreams(List<Integer> some) {
         int[] ints = some.stream().mapToInt(n -> n).toArray();
         long[] longs = some.stream().mapToLong(n -> n).toArray();
+        Arrays.stream(ints).forEach(_ -> {});
+        Arrays.sort(LongStream.range(0, 1000).map(n -> n * 37 % 101).toArray());
         return List.of(
                 IntStream.concat(IntStream.of(1), Arrays.stream(ints))
                         .filter(n -> n > 0)

@@ -38,8 +38,33 @@ public record Scenes(Lab lab, Watcher watcher, Recorder recorder, SplittableRand
             Clock.sleepMs(SETTLE_MS);
             Recorder.Entry entry = recorder.begin(Loads.WATCH, "calm", "");
             long before = watcher.last().fullCycles();
-            Clock.sleepMs(CALM_MS);
-            entry.done(watcher.last().fullCycles() - before);
+            Clock.sleepMs(CALM_MS / 2);
+            ClusterStatus halfway = watcher.last();
+            Clock.sleepMs(CALM_MS / 2);
+            ClusterStatus after = watcher.last();
+            entry.done(after.fullCycles() - before);
+            noteStalls("first half", halfway);
+            noteStalls("second half", after);
+        }
+    }
+
+    /** The nodes' own word, to help explain a slow probe. It reaches back three to six seconds, and no check reads it. */
+    private void noteStalls(String when, ClusterStatus status) {
+        for (ClusterStatus.Node node : status.nodes()) {
+            long sliceNs = status.shards().stream()
+                    .flatMap(shard -> shard.members().stream())
+                    .filter(member -> member.node() == node.id())
+                    .mapToLong(member -> member.stats().recentSliceNs())
+                    .max()
+                    .orElse(0);
+            String note = "%s, %d s old: turn %.1f ms, JVM pause %.1f, slice %.1f"
+                    .formatted(
+                            when,
+                            node.uptimeMs() / 1000,
+                            node.process().recentTurnNs() / 1e6,
+                            node.process().recentJvmPauseNs() / 1e6,
+                            sliceNs / 1e6);
+            recorder.begin(Loads.WATCH, "stalls", node.host()).note(note).done(0);
         }
     }
 
