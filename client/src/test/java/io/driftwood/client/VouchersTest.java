@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,8 @@ class VouchersTest {
         var first = scope.async().getLong(object, 0);
         Stage.Sent confirmed = stage.one(Message.READ);
         vouch(confirmed.number(), 22, 5);
+        stage.deliver(3, frame(Message.VOUCH, 1).i64(confirmed.number()).i64(33).i64(5));
+        stage.take(Message.ASK_VOUCH);
         stage.reply(confirmed, outcome(Outcome.OK, 6));
         assertEquals(6, result(first));
 
@@ -49,6 +52,24 @@ class VouchersTest {
     void aNamedMemberInTheSameTermConfirmsIt() {
         vouch(number, 22, 5);
         assertEquals(7, result(read));
+    }
+
+    @Test
+    void theOtherFollowerIsAskedWhenTheFirstStandsStill() {
+        assertEquals(2, stage.one(Message.ASK_VOUCH).node());
+        stage.pass(1);
+        Stage.Sent second = stage.one(Message.ASK_VOUCH);
+        assertEquals(List.of(3, number), List.of(second.node(), second.number()));
+        stage.deliver(3, frame(Message.VOUCH, 1).i64(number).i64(33).i64(5));
+        assertEquals(7, result(read));
+    }
+
+    @Test
+    void theOtherIsNotTroubledWhenTheFirstAnswers() {
+        stage.one(Message.ASK_VOUCH);
+        vouch(number, 22, 5);
+        stage.pass(1);
+        assertEquals(List.of(), stage.take(Message.ASK_VOUCH));
     }
 
     @Test

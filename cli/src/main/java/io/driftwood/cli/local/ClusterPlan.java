@@ -17,9 +17,9 @@ import java.util.stream.IntStream;
 public final class ClusterPlan {
     private static final int MOST_FULL_SIZE_NODES = 16;
 
-    /** Saves 90 MB of an idle node, which gets its Java heap as it needs it, at the price of stalls while that grows. */
+    /** Saves 130 MB of an idle node, which gets its Java heap as it needs it, at the price of stalls while that grows. */
     private static final List<String> SMALL_NODE =
-            List.of("-Xms32m", "-XX:ZCollectionIntervalMajor=30", "-XX:ZUncommitDelay=30");
+            List.of("-Xms32m", "-XX:SoftMaxHeapSize=128m", "-XX:ZCollectionIntervalMajor=30", "-XX:ZUncommitDelay=30");
 
     public static final int DEFAULT_PORT = 7400;
     private static final int SPARE_NODES = 2;

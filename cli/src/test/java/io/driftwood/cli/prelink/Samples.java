@@ -17,7 +17,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Every shape of call site that the prelinker replaces. It tells what each gave. */
+/** Every shape of call site that the prelinker replaces, but joined strings, which our build has javac spell out. */
 public final class Samples implements Supplier<String> {
     private final List<Object> seen = new ArrayList<>();
 

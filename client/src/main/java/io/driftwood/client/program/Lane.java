@@ -60,6 +60,11 @@ final class Lane {
     /** In the order of their numbers. */
     private final List<Frame> frames = new ArrayList<>();
 
+    /** The frame for which {@link #hedge} is due, or 0. */
+    private long awaitingVouch;
+
+    private final Runnable hedge = this::hedge;
+
     private int writesInFlight;
     private long lastNumber;
     private long lastWrite;
@@ -244,9 +249,27 @@ final class Lane {
             measure(frame);
             vouchers.claimed(claim);
             if (vouchers.confirm(frame.number, claim)) settle(frame, in);
-            else frame.provisional = new Frame.Provisional(claim, Reader.of(in.rest()));
+            else awaitVouch(frame, new Frame.Provisional(claim, Reader.of(in.rest())));
         }
         heard(from);
+    }
+
+    private void awaitVouch(Frame frame, Frame.Provisional reply) {
+        frame.provisional = reply;
+        if (awaitingVouch != 0 || contact.isFar()) return;
+        awaitingVouch = frame.number;
+        program.after(vouchers.hedgeAfterNs(), hedge);
+    }
+
+    /** A follower that stands still for a few milliseconds need not hold up reads, while the other can vouch. */
+    private void hedge() {
+        Frame overdue = find(awaitingVouch);
+        awaitingVouch = 0;
+        if (overdue != null) {
+            vouchers.askTheRest(overdue, lastNumber);
+            return;
+        }
+        for (Frame frame : frames) if (frame.provisional != null) awaitVouch(frame, frame.provisional);
     }
 
     void vouched(Link from, Reader in) {

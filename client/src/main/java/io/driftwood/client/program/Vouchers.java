@@ -15,6 +15,7 @@ import java.util.List;
  */
 final class Vouchers {
     private static final long LEAST_PATIENCE_NS = 4 * MS;
+    private static final long LEAST_HEDGE_NS = MS / 2;
     private static final long RETRY_NS = 100 * MS;
 
     private final Program program;
@@ -85,6 +86,20 @@ final class Vouchers {
         }
         if (!expected && spare != null) ask(spare, number);
         return expected || spare != null;
+    }
+
+    /** How long after the leader's reply a vouch is overdue. */
+    long hedgeAfterNs() {
+        return Math.max(LEAST_HEDGE_NS, lane.contact.roundTripNs());
+    }
+
+    /** R2: it asks only about frames that have left, or the vouch could be older than a read that it confirms. */
+    void askTheRest(Frame overdue, long lastSent) {
+        for (int i = 0; i < members.size(); i++) {
+            Member member = members.get(i);
+            if (member.link != overdue.sentTo && member.asked < overdue.number && isPrompt(member))
+                ask(member, lastSent);
+        }
     }
 
     private void follow(int[] placed) {
