@@ -78,7 +78,7 @@ to 6.4 million stored, peaked at 845 MB, down from 895.
 
 4. *The collector's beans report pauses.* They said 1 ms while the safepoint log said 64: they leave out the wait for
    threads. Status now uses the JVM's safepoint counters, and agreed with the log (38 against 37.6 ms).
-   [stalls.md](stalls.md) has what changed later, in the heap's size and in that measure.
+   [stalls.md](stalls.md) and [entry-barriers.md](entry-barriers.md) have what changed later, in the heap's size and in that measure.
 
 ## An idle node
 

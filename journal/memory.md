@@ -36,7 +36,7 @@ copy aside did not show at these rates. A heap keeps the pages of its peak, sinc
 So an object of 64 bytes took 84 to 86, where 83 is allowed, and the rest of the process took more than its 300. With shared headers an object took 75, and the rest about 300.
 
 Later the Java heap was given 144 MB from the start, again for the sake of pauses (`27a0008`). The two runs then had 879 MB against 899 allowed, and 1,461
-against 1,586. An idle node went to 264 MB; with the old, small heap it takes 182 to 197.
+against 1,586. An idle node went to 264 MB; with the old, small heap it takes 182 to 197. `1bec3ed` added [48 MB more](entry-barriers.md).
 
 ## Options for the header
 

@@ -20,7 +20,7 @@ log, at 36 to 43 s, and when it first sheds a spare file, at 162 s. Two in one t
 | **Rewrite the jars once, with the JDK's class-file API** (`1ce7770`) | Chosen: 500 lines, and a second or two of the build. |
 
 `./driftwood` passes a node's jars, and MicroRaft's, through `Prelinker`. Each lambda gets an ordinary class, which `Preloader` loads at the start with the rest. Records' methods,
-pattern switches and MicroRaft's joining of strings become plain methods. The sources don't change. The client's published jars are not rewritten.
+pattern switches and MicroRaft's joining of strings become plain methods. The sources don't change. The client's published jars are not rewritten, though `bench` and `torture` give their programs the rewritten `wire` and `transport`.
 
 That left the JDK's own classes. The first `asLongBuffer` cost two turns 3.8 and 4.8 ms. `JdkIdioms` now uses such things once, off the loop.
 

@@ -20,7 +20,7 @@ the leader's probes share theirs.
 **Measured** together with one other change: two nodes now use one connection in both directions, because a connection used
 one way needs packets for TCP's acknowledgements, and those were 7% of the loop. At 100,000/s, in one run each on a busy
 machine, p50 went from 5.5-6.1 ms to 4.9. That was less than we had reckoned, because by then the disk was most of the wait.
-Asking both followers, when both packets are free, was 4% quicker than asking one.
+Asking both followers, when both packets are free, was 4% quicker than asking one. Since `1bec3ed` the other is also asked [when the first is slow](entry-barriers.md).
 
 **The simulator did not catch the bugs that we planted in this** until it had a scene in which a program goes on reading from
 a leader that has just been deposed. Ignoring the voucher's incarnation is still caught only by a unit test.

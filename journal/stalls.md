@@ -138,7 +138,7 @@ The loop waited for a lock that the JIT held. So no two threads may be far apart
 
 **What the wake-up costs.** Switched every 0.1 s at 125,000/s, p50 was 2.20 ms with it and 2.24 without, p99 4.8 and 4.5, and p99.9 8.4 and 9.5.
 
-Five minutes on a quick and quiet host had a few slow turns left. They came 120.0 s apart, on several nodes at once, in ordinary code. Nothing of ours has that period.
+Five minutes on a quick and quiet host had a few slow turns left. They came 120.0 s apart, on several nodes at once, in ordinary code. They were [the machine's](#the-machines-own-stall-every-two-minutes).
 
 ## Fifth look: starts and failovers
 
@@ -173,22 +173,25 @@ and `perf` saved the last second of all 24 cores after each probe of over 5 ms. 
 
 Our own collector was in the samples of just one slow turn, at its end. That copy also broke the promise once, by 8.1 ms, 0.14 s after the longest of the host's stalls, and probably while that one's trace was being saved.
 
-**Nothing was changed, so the failure stands.** What to try, in order:
+That led to [linking at build time](prelinking.md), and to torture noting each node's own longest turn, pause and slice in a spell. The next hour failed too, and those notes led to
+[ZGC's entry barriers](entry-barriers.md).
 
-1. Linking. Taking lambdas out one at a time, as `a2be8da` did, only uncovers the next. Making their classes at build time, or from a class-data archive, would cover them all, and the first failover's too.
-2. Have torture's account keep each node's longest turn, slice and pause for a spell, so that a failure says which it was.
-3. The probe of 9.5 ms looks most like the hour's. If a host can slow a core without making a sentry late, then a control that times a fixed piece of work would show it. That would change the test, so it needs
-   evidence first, and a review by someone else.
+## The machine's own stall, every two minutes
+
+The slow turns that came 120.0 s apart are the machine's. In three separate clusters, started at different times, real-time sentries on most or all cores were over 3 ms late for a stretch of 60 to 230 ms. It came at seven
+times, each 74.3 to 75.0 s past a multiple of 120 s of the *machine's* uptime. In one of those runs, at 150,000/s with data in memory, 170 s had 43 turns of over 5 ms. A sentry was late for over a quarter of each, and all but one came in
+two such stretches. They also gave its longest turn, of 35 ms, and its only two slow seconds, which made its p99.9 36 ms. So on this machine a run of ten minutes meets five, which is about a thousandth of its time.
+It was not what failed the hour at `f165629` or at `4b52575`.
 
 ## What is left
 
-- **A turn just after a phase of ZGC** still takes up to 7 ms under a tracer on a busy host. Only a node that made no Java garbage would be free of it.
+- **[A turn just after a phase of ZGC](entry-barriers.md)** still takes up to 7 ms on a busy host. Only a node that made no Java garbage would be free of it.
 - **A thread on the second core** can still hold up a pause for a tick, if the one wake-up does not give it the core. Without `--loop-core` nothing is niced or woken, and it can take several.
 - **The spin** above can still happen. At a ninth of the core it should last 10 to 40 ms, as it could before.
 - **The host** stops a core for 3 to 8 ms now and then. A pause or slice that this falls in is reported at its full length.
 - The loop still commits a page, for 2 to 3 ms, whenever the Java heap passes its peak of the last five minutes.
 - Linux sometimes leaves two nodes' loops on one core for 10 ms while others idle. `--loop-core` prevents that; torture does not use it.
-- **A node's first repair** has some 60 deoptimisations and 20 first uses of lambdas within a second, and so a dozen turns of 3 to 7 ms.
-  Only running that code beforehand would prevent it.
+- **A node's first repair** had some 60 deoptimisations and 20 first uses of lambdas within a second, and so a dozen turns of 3 to 7 ms.
+  The lambdas are now linked beforehand. Only running that code would prevent the rest.
 - Without `--loop-core`, on two cores, one run at 150,000/s had a p99 of 21 ms, against 10 to 15 for its neighbours.
-- A Java heap of 300 MB had median latencies of 3.6 to 4.0 ms, against 3.7 to 4.8 with 144, which is within the hosts' drift. We kept the memory.
+- A Java heap of 300 MB had median latencies of 3.6 to 4.0 ms, against 3.7 to 4.8 with 144, which is within the hosts' drift.

@@ -94,7 +94,16 @@ Which of these spoiled the earlier comparison with Redis can't be known now.
 
 At `f165629`, on another machine, they were common, and we watched the disk's counters. The four nodes wrote 400 to 500 MB/s at about 200,000 replans a second, in 25,000 writes of 0.1 ms each. In an episode the same writes took 0.5 to 2 ms,
 and for a second or two at worst, 20 ms at 90 MB/s. Few blocks were being discarded, so that old suspect is unlikely. Episodes began about 45 s into a load, which suggests the host writing back its cache. But four plain writers,
-overwriting 450 MB/s with `O_DIRECT` and `O_DSYNC` for 150 s, met just one stall, of 14 ms. That was an hour and a half later, so it settles nothing. The two should be run in turn.
+overwriting 450 MB/s with `O_DIRECT` and `O_DSYNC` for 150 s, met just one stall, of 14 ms. That was an hour and a half later, and it overwrote only 2 GB, where the nodes go round 17. So at `4b52575` we ran them in turn, once each:
+
+| | seconds | slow seconds | |
+|---|---|---|---|
+| 150,000 replans/s on the disk, about 400 MB/s | 120 | 13 with a p99 over 20 ms | p99.9 293 ms; the control's sync took up to 54 |
+| plain writers, 400 MB/s over 2 GB | 90 | 1 with a write over 10 ms | 28 ms |
+| plain writers, 420 MB/s over 17 GB | 130 | 5 | up to 29 ms |
+| 150,000 replans/s with data in memory | 120 | 2 | p99.9 21 ms, and p99 5.9 |
+
+So the disk is nearly all of the miss, and it stalls without Driftwood too, if less. In another run in memory, all that was left was [the machine's stall every two minutes](stalls.md#the-machines-own-stall-every-two-minutes).
 
 ## What is in sight
 
