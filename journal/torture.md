@@ -207,21 +207,26 @@ Six nodes on a shared virtual machine, with each node's file system in memory, o
 
 On separate machines, with 8 nodes and 3 machines of programs ([the faults](../docs/scaling.md#faults-on-separate-machines)):
 
-| | just before 1513e13 | f50593a | 8a6a34f | a2be8da | f165629 | 4b52575 |
-|---|---|---|---|---|---|---|
-| faults; of them, power cuts of all eight | 19; 4 | 17; 4 | 22; 4 | 22; 4 | 22; 4 | 22; 4 |
-| each machine's own check | 0 violations in 4,431,298 calls | 0 in 3,475,885 | 0 in 5,286,978 | 0 in 5,199,001 | 0 in 4,618,022 | 0 in 4,297,736 |
-| the joint check | 0 in 159,399 | **453** in 126,105 | 0 in 175,035 | 0 in 178,047 | 0 in 165,609 | 0 in 154,518 |
+| | just before 1513e13 | f50593a | 8a6a34f | a2be8da | f165629 | 4b52575 | 1bec3ed |
+|---|---|---|---|---|---|---|---|
+| faults; of them, power cuts of all eight | 19; 4 | 17; 4 | 22; 4 | 22; 4 | 22; 4 | 22; 4 | 22; 4 |
+| each machine's own check | 0 violations in 4,431,298 calls | 0 in 3,475,885 | 0 in 5,286,978 | 0 in 5,199,001 | 0 in 4,618,022 | 0 in 4,297,736 | 0 in 4,245,930 |
+| the joint check | 0 in 159,399 | **453** in 126,105 | 0 in 175,035 | 0 in 178,047 | 0 in 165,609 | 0 in 154,518 | 0 in 154,344 |
 
 The second run also froze two machines of programs, for 10 s each, and all 453 are late calls of those two that span their own freeze. That was
 [a gap in the joint check](#mistakes-in-torture-itself), whose new rule was reviewed by someone who did not write it. The third run had the faults of the first, and froze each
 of the three machines once. The earlier timetables had not been kept, so its own was new. One freeze fell between loads. Without the pulse's lines its record fails, with 3 late calls.
 
-The last three had one timetable. At f165629 torture drew the seeds 913513, 435691 and 372977, and the faults at seconds 160, 297, 380 and 417 found one or two of the
+The last four had one timetable. At f165629 torture drew the seeds 913513, 435691 and 372977, and the faults at seconds 160, 297, 380 and 417 found one or two of the
 machines between loads. At 4b52575, whose nodes ran prelinked jars, it drew 390526, 541700 and 305070. **There the partitions at 160 and 270 found all three between loads.**
 The freeze at 345 met under a second of one machine's load, and the faults at 247 and 360 met only one machine's. The timetable goes by the clock, and the rounds don't.
-After each of the three, a run from one machine counted the garbage exactly, and passed: in 560,113 calls, in 489,139 and in 494,678.
+At 1bec3ed it drew 397480, 441186 and 530518. **The partition at 270 again met no load,** and the freeze at 345 under a second of one machine's.
+The partition at 160 met only one machine's, and the power cuts at 95 and 247 found one or two between loads.
+After each of the four, a run from one machine counted the garbage exactly, and passed: in 560,113 calls, in 489,139, in 494,678 and in 443,308.
 **An earlier run at f165629 has no result.** It was begun, and its record was lost unread when the machine that drove it was restarted.
+
+At 1bec3ed the four scenes on request passed, on four nodes and an otherwise idle machine of 8 cores (seed 209028, 12 minutes, 3,090,857 calls and 24 faults),
+but **`tickets` had no `clock-step`:** that machine lacked libfaketime, and the scene left the fault out without listing it under `skipped`.
 
 ## Not covered
 
