@@ -12,7 +12,6 @@ import io.driftwood.torture.record.Recorder;
 import io.driftwood.wire.ClusterStatus;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 
 /** Scenes that bring faults of their own: the life of a ticket, and a restore from backup. */
 public record Trials(Lab lab, Watcher watcher, Recorder recorder, Access access, SplittableRandom random) {
@@ -82,10 +81,15 @@ public record Trials(Lab lab, Watcher watcher, Recorder recorder, Access access,
 
     /** Each in turn, while cycles are hurried. */
     private void strike(Fault... faults) {
-        Stream.of(faults).filter(fault -> fault.obstacle(lab).isEmpty()).forEach(fault -> {
+        for (Fault fault : faults) {
+            var obstacle = fault.obstacle(lab);
+            obstacle.ifPresent(why -> recorder.begin(Loads.WATCH, "skipped", fault.word())
+                    .note(why)
+                    .done(0));
+            if (obstacle.isPresent()) continue;
             new Nemesis(lab, watcher, lab.programs(), List.of(fault), random.nextLong()).run(recorder, 1, FAULT_MS);
             awaitWhole();
-        });
+        }
     }
 
     private ClusterStatus awaitWhole() {
