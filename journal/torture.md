@@ -159,18 +159,18 @@ The last four are played only on request, so that an hour that has failed can be
 
 Six nodes on a shared virtual machine, with each node's file system in memory, on 4 and 5 January 2027. Each was run once.
 
-| | an hour | an hour | 21 minutes | an hour, ended at 37 minutes | an hour | an hour | an hour | an hour, ended at 15 minutes |
-|---|---|---|---|---|---|---|---|---|
-| commit, seed, cores | cc4c8be, 7, 8 | 6992519, 21, 8 | f50593a, 21, 8 | b56dfe0, 21, 8 | 8a6a34f, 21, 24 | a2be8da, 21, 24 | f165629, 21, 24 | 4b52575, 21, 24 |
-| **violations** | **1** | **2** | 0 | **1** | **2** | 0 | **1** | **1** |
-| calls checked | 13,980,305 | 19,755,444 | 7,207,988 | 12,346,990 | 28,704,940 | 29,598,989 | 34,052,370 | 7,588,161 |
-| faults; complete cycles | 297; 2,852 | 365; 5,420 | 131; 1,686 | 202; 2,896 | 349; 7,158 | 325; 7,014 | 372; 7,360 | 81; not known |
-| forced recoveries | 23 | 24 | 6 | 15 | 17 | 24 | 13 | 5 |
-| one node paused: longest wait | 908 ms | 341 ms | 330 ms | 341 ms | 376 ms | 345 ms | 335 ms | not known |
-| the same: bystanders' p99 over their usual | 0.77 | 0.52 | 0.28 | 0.70 | 0.82 | 1.10 | 0.84 | not known |
-| outages: most stored over live | 2.08 | 1.89 | 1.90 | 1.88 | 1.90 | 1.88 | 1.90 | 1.87 |
-| probe: p50, p99.9, max, in ms | 2.2, 72, 120 | 0.9, 11, 32 | 0.9, 20, 39 | 0.8, 14, 30 | 0.8, 6.1, 30 | 0.6, 3.2, 7.0 | 0.5, 4.4, 60 | 0.5, 4.6, 71 |
-| calm spells inconclusive | 36 of 36 | 39 of 39 | 15 of 15 | 22 of 23 | 29 of 42 | 7 of 40 | 2 of 43 | 1 of 9 |
+| | an hour | an hour | 21 minutes | an hour, ended at 37 minutes | an hour | an hour | an hour | an hour, ended at 15 minutes | an hour |
+|---|---|---|---|---|---|---|---|---|---|
+| commit, seed, cores | cc4c8be, 7, 8 | 6992519, 21, 8 | f50593a, 21, 8 | b56dfe0, 21, 8 | 8a6a34f, 21, 24 | a2be8da, 21, 24 | f165629, 21, 24 | 4b52575, 21, 24 | 1bec3ed, 21, 24 |
+| **violations** | **1** | **2** | 0 | **1** | **2** | 0 | **1** | **1** | 0 |
+| calls checked | 13,980,305 | 19,755,444 | 7,207,988 | 12,346,990 | 28,704,940 | 29,598,989 | 34,052,370 | 7,588,161 | 31,066,419 |
+| faults; complete cycles | 297; 2,852 | 365; 5,420 | 131; 1,686 | 202; 2,896 | 349; 7,158 | 325; 7,014 | 372; 7,360 | 81; not known | 350; 7,803 |
+| forced recoveries | 23 | 24 | 6 | 15 | 17 | 24 | 13 | 5 | 17 |
+| one node paused: longest wait | 908 ms | 341 ms | 330 ms | 341 ms | 376 ms | 345 ms | 335 ms | not known | 329 ms |
+| the same: bystanders' p99 over their usual | 0.77 | 0.52 | 0.28 | 0.70 | 0.82 | 1.10 | 0.84 | not known | 1.17 |
+| outages: most stored over live | 2.08 | 1.89 | 1.90 | 1.88 | 1.90 | 1.88 | 1.90 | 1.87 | 1.89 |
+| probe: p50, p99.9, max, in ms | 2.2, 72, 120 | 0.9, 11, 32 | 0.9, 20, 39 | 0.8, 14, 30 | 0.8, 6.1, 30 | 0.6, 3.2, 7.0 | 0.5, 4.4, 60 | 0.5, 4.6, 71 | 0.6, 5.8, 70 |
+| calm spells inconclusive | 36 of 36 | 39 of 39 | 15 of 15 | 22 of 23 | 29 of 42 | 7 of 40 | 2 of 43 | 1 of 9 | 2 of 41 |
 
 - **The first four hours failed.** The first had the late receive, which 0268d47 fixed. The second had the empty receive, which ec80717 fixed.
   The third and fourth had no wrong answer, and broke promise 5: by 6.3 ms, and by 9.9 and 5.7, on crowded cores with a steady control.
@@ -200,6 +200,11 @@ Six nodes on a shared virtual machine, with each node's file system in memory, o
 - Of its 44,813 probes, 29 were slow, and 15,481 uncrowded. Four spells had no slow probe, three were explained by stalls, and one was inconclusive, with 5.7 ms unexplained.
   No node reported a slice over 1.7 ms, or a JVM pause over 0.4, in any spell.
 - At 4b52575 the scenes on request were interrupted after 3 minutes (seed 404571). `coordinator-cut` passed, in 1,105,926 calls. **`tickets`, `restore` and `new-credentials` have no result there.**
+- **The eighth passed,** with the same command and torture unchanged, after the changes in [entry-barriers.md](entry-barriers.md). It skipped nothing, and none of its seven measured pauses was inconclusive.
+- **That pass is narrow for promise 5.** Of 203,836 probes, 173 were slow. Fifteen spells had no slow probe, and 24 were explained by stalls. The other two had one probe each with 6.1 and 6.0 ms unexplained,
+  which only crowding excused: the seventh failed on as much. In each of those spells a node reported a turn of 5.8 or 6.3 ms, and none a slice over 1.6 or a JVM pause over 0.2. Neither was traced.
+- **The machine excused more than in the fifth or sixth.** No spell had a steady control, some core was stalled for 13.3% of their time, and only 31,446 probes were uncrowded. The worst of those had 2.9 ms unexplained,
+  against 4.8 in the fifth. So one pass does not show that the cause of the earlier failures is gone. In all the spells, the longest slice that a node reported was 3.4 ms, the longest JVM pause 0.7 and the longest turn 36.
 - Six nodes crowd 8 cores, so those runs say little of promise 5, and the bystanders' ratio is flattered: the "usual" p99 is taken just after the loads start. On the small cluster it was 1.1 to 1.2.
 - Two runs of the new faults, 8 and 11 minutes on cores that other work kept 100% busy, had 102 faults and 2,730,167 calls. No answer was wrong, but **both failed promise 5**, in three spells,
   by 101 to 231 ms. That is more than crowding may excuse.
