@@ -37,6 +37,8 @@ Entries in the 10 ms after relocation starts, on five nodes side by side under t
 
 **The turns are rarer and reach fewer requests. They are no shorter.** One took 6.6 ms in 270 s of calm, and a leader's still holds up its own shard.
 
+The hour at `1bec3ed` [passed](torture.md#results), narrowly, on a noisy machine. One pass can't show that the cause is gone, and we know that it is not.
+
 The heap is 48 MB more for every node, where memory already missed its target. We put the promise first.
 
 Old (`f165629`) and new (`1bec3ed`) were compared with data in memory, so this covers prelinking too. Times are p50 and p99, in ms.

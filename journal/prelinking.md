@@ -37,7 +37,7 @@ Logging each class adds to the first column's times, by an amount that we did no
 
 The code that runs is no longer just what javac made. Every rewritten class is verified in the build. `PrelinkerTest` compares each shape of call site with what the JVM makes of it,
 and requires three of the simulator's traces to be the same, byte for byte, both ways. That first failed, because the trace printed two kinds of object by their addresses.
-`./driftwood simulate` and `torture` run the rewritten jars. Maven's other tests run the plain classes.
+Those cover `wire`, `core` and MicroRaft. `./driftwood simulate` and `torture` run the rewritten jars. Maven's other tests run the plain classes.
 
 `JdkIdioms` is a list made by hand, and will fall behind the code. What it misses costs one slow turn in a node's life.
 
