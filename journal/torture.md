@@ -232,6 +232,7 @@ After each of the four, a run from one machine counted the garbage exactly, and 
 
 At 1bec3ed the four scenes on request passed, on four nodes and an otherwise idle machine of 8 cores (seed 209028, 12 minutes, 3,090,857 calls and 24 faults),
 but **`tickets` had no `clock-step`:** that machine lacked libfaketime, and the scene left the fault out without listing it under `skipped`.
+It lists it now. The authors then ran `tickets` at 1bec3ed with all six faults, and it passed: 1,184,181 calls, seed 973974.
 
 ## Not covered
 
