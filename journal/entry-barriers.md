@@ -49,7 +49,7 @@ Old (`f165629`) and new (`1bec3ed`) were compared with data in memory, so this c
 | 120,000/s on a smaller graph, side by side and then swapped | 1.73, 4.0; 1.19, 27 | 1.60, 3.7; 1.24, 48 |
 | 10,000/s | 0.93, 2.2; 18.5 packets a replan | 0.94, 2.4; 18.4 |
 
-So a small loss is not ruled out. Four more runs side by side said nothing: both clusters fell far behind in each, whatever their build, with half their cores idle. We suspect two clusters' logs in memory, and did not trace it.
+So a loss is not ruled out. Four more runs side by side said nothing: both clusters fell far behind in each, whatever their build, with half their cores idle. We suspect two clusters' logs in memory, and did not trace it.
 
 ## Wrong guesses
 
