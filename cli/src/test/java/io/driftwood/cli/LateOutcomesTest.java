@@ -62,7 +62,7 @@ class LateOutcomesTest extends SmallCluster {
 
         @Override
         public boolean send(byte[] frame, int at, int length) {
-            boolean lost = frame[at] == Message.WRITE.ordinal() && deafShards.contains(Bytes.u16(frame, at + 1));
+            boolean lost = frame[at] == Message.WRITE.code() && deafShards.contains(Bytes.u16(frame, at + 1));
             return lost || link.send(frame, at, length);
         }
 

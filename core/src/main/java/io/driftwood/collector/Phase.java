@@ -1,21 +1,38 @@
 package io.driftwood.collector;
 
+import io.driftwood.wire.Coded;
+import io.driftwood.wire.Codes;
 import io.driftwood.wire.Reader;
 
 /** Where a shard is in its latest cycle. */
-public enum Phase {
+public enum Phase implements Coded {
     /** G1: the barrier is on, and nothing is scanned. */
-    ARMED,
+    ARMED(0),
     /** G3: the leader is marking. */
-    TRACING,
+    TRACING(1),
     /** G6: the verdict has come, and part of the garbage has been freed. */
-    SWEEPING,
+    SWEEPING(2),
     /** The cycle ran to its end here. Also the phase before the first cycle. */
-    SWEPT,
+    SWEPT(3),
     /** G6, G7: this shard lost its marks or outgrew {@code owed}, and frees nothing more in this cycle. */
-    GAVE_UP;
+    GAVE_UP(4);
 
-    private static final Phase[] ALL = values();
+    private static final Codes<Phase> CODES = Codes.of(Phase.class);
+
+    private final int code;
+
+    Phase(int code) {
+        this.code = code;
+    }
+
+    public static Phase read(Reader in) {
+        return CODES.read(in);
+    }
+
+    @Override
+    public int code() {
+        return code;
+    }
 
     boolean isMarking() {
         return this == ARMED || this == TRACING;
@@ -23,9 +40,5 @@ public enum Phase {
 
     public boolean isOver() {
         return this == SWEPT || this == GAVE_UP;
-    }
-
-    static Phase read(Reader in) {
-        return in.oneOf(ALL);
     }
 }

@@ -45,7 +45,7 @@ public record NodeReport(
             int node = in.i32();
             MemberStatus status = new MemberStatus(
                     in.u16(),
-                    in.oneOf(MemberStatus.Role.values()),
+                    MemberStatus.Role.read(in),
                     in.i64(),
                     in.u8(),
                     in.i32(),

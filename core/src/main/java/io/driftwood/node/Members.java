@@ -129,7 +129,7 @@ final class Members {
         for (MemberStatus status : replication.status()) {
             print = 31 * print + status.group();
             print = 31 * print + status.term();
-            print = 31 * print + 2L * status.role().ordinal() + (status.settled() ? 1 : 0);
+            print = 31 * print + 2L * status.role().code() + (status.settled() ? 1 : 0);
             print = 31 * print + status.voters().hashCode();
         }
         return print;

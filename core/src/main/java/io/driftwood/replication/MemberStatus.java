@@ -1,5 +1,8 @@
 package io.driftwood.replication;
 
+import io.driftwood.wire.Coded;
+import io.driftwood.wire.Codes;
+import io.driftwood.wire.Reader;
 import java.util.List;
 
 /**
@@ -28,11 +31,28 @@ public record MemberStatus(
         List<Integer> waitingFor,
         String problem,
         String loss) {
-    public enum Role {
+    public enum Role implements Coded {
         /** It has restarted, or is new, and neither votes nor acknowledges (R4). */
-        RECOVERING,
-        LEARNER,
-        FOLLOWER,
-        LEADER
+        RECOVERING(0),
+        LEARNER(1),
+        FOLLOWER(2),
+        LEADER(3);
+
+        private static final Codes<Role> CODES = Codes.of(Role.class);
+
+        private final int code;
+
+        Role(int code) {
+            this.code = code;
+        }
+
+        public static Role read(Reader in) {
+            return CODES.read(in);
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 }

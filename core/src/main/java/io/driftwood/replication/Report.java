@@ -1,5 +1,7 @@
 package io.driftwood.replication;
 
+import io.driftwood.wire.Coded;
+import io.driftwood.wire.Codes;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.Comparator;
@@ -25,13 +27,30 @@ record Report(
         boolean founder) {
     static final Comparator<Report> BY_LOG = Comparator.comparing(Report::end, Cut.ORDER);
 
-    enum Standing {
+    enum Standing implements Coded {
         /** This identity has never voted or acknowledged, so its log is just as it found it. */
-        FROZEN,
-        JOINED,
-        LEADING,
+        FROZEN(0),
+        JOINED(1),
+        LEADING(2),
         /** Leading, with this roster committed. */
-        ESTABLISHED
+        ESTABLISHED(3);
+
+        private static final Codes<Standing> CODES = Codes.of(Standing.class);
+
+        private final int code;
+
+        Standing(int code) {
+            this.code = code;
+        }
+
+        static Standing read(Reader in) {
+            return CODES.read(in);
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     int node() {
@@ -65,7 +84,7 @@ record Report(
         return new Report(
                 header.from(),
                 header.term(),
-                in.oneOf(Standing.values()),
+                Standing.read(in),
                 Cut.read(in),
                 Cut.read(in),
                 in.list(Reader::i32),

@@ -1,5 +1,7 @@
 package io.driftwood.shard;
 
+import io.driftwood.wire.Coded;
+import io.driftwood.wire.Codes;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -7,18 +9,29 @@ import io.driftwood.wire.Writer;
 /** T4: one migration, as its source keeps it. */
 final class Move {
     /** What the source is asking for, and asks again until its log has the answer. */
-    enum Stage {
+    enum Stage implements Coded {
         /** The destination is to save a copy, pinned and exported. */
-        SAVE,
+        SAVE(0),
         /** The object's home is to point straight at the copy. Only after a second move. */
-        SHORTEN,
+        SHORTEN(1),
         /** The destination is to unpin the copy. */
-        UNPIN;
+        UNPIN(2);
 
-        private static final Stage[] ALL = values();
+        private static final Codes<Stage> CODES = Codes.of(Stage.class);
+
+        private final int code;
+
+        Stage(int code) {
+            this.code = code;
+        }
 
         static Stage read(Reader in) {
-            return in.oneOf(ALL);
+            return CODES.read(in);
+        }
+
+        @Override
+        public int code() {
+            return code;
         }
     }
 

@@ -1,27 +1,40 @@
 package io.driftwood.shard;
 
+import io.driftwood.wire.Coded;
+import io.driftwood.wire.Codes;
 import io.driftwood.wire.Reader;
 
 /**
  * What a shard's log entries are made of. An entry is {@code epoch:u8 clockMs:i64 limitBytes:i64} and then records,
  * each {@code kind:u8 length:i32 body}. The header brings in all that members could not otherwise agree on.
  */
-enum RecordKind {
+enum RecordKind implements Coded {
     /** {@code program:i32} and the body of a WRITE frame. */
-    WRITE,
+    WRITE(0),
     /** The body of a MOVE frame, at the shard that it was sent to. */
-    MOVE,
+    MOVE(1),
     /** The body of a MOVE_ACK frame, at the source. */
-    MOVE_ACK,
-    COLLECTOR,
+    MOVE_ACK(2),
+    COLLECTOR(3),
     /** {@code shard:u16...}: shards that the leader's map shows as open, and that the log has not named yet. */
-    PEERS,
+    PEERS(4),
     /** {@code program:i32 resolved:i64}: it has the replies up to that one, and has no WRITE on which to say so. */
-    RESOLVED;
+    RESOLVED(5);
 
-    private static final RecordKind[] ALL = values();
+    private static final Codes<RecordKind> CODES = Codes.of(RecordKind.class);
+
+    private final int code;
+
+    RecordKind(int code) {
+        this.code = code;
+    }
 
     static RecordKind read(Reader in) {
-        return in.oneOf(ALL);
+        return CODES.read(in);
+    }
+
+    @Override
+    public int code() {
+        return code;
     }
 }

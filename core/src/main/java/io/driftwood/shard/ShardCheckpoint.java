@@ -3,6 +3,8 @@ package io.driftwood.shard;
 import io.driftwood.heap.Pieces;
 import io.driftwood.heap.Snapshot;
 import io.driftwood.replication.StateMachine;
+import io.driftwood.wire.Coded;
+import io.driftwood.wire.Codes;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -11,10 +13,27 @@ import io.driftwood.wire.Writer;
  * copied as the checkpoint is written, or just before they change.
  */
 final class ShardCheckpoint implements StateMachine.Checkpoint {
-    private enum Chunk {
-        PART_OF_HEAD,
-        END_OF_HEAD,
-        SLOTS
+    private enum Chunk implements Coded {
+        PART_OF_HEAD(0),
+        END_OF_HEAD(1),
+        SLOTS(2);
+
+        private static final Codes<Chunk> CODES = Codes.of(Chunk.class);
+
+        private final int code;
+
+        Chunk(int code) {
+            this.code = code;
+        }
+
+        static Chunk read(Reader in) {
+            return CODES.read(in);
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     private final Pieces head;
@@ -32,7 +51,7 @@ final class ShardCheckpoint implements StateMachine.Checkpoint {
         if (head.isEmpty()) return slots.write(out.code(Chunk.SLOTS), target);
         int kindAt = out.length();
         head.moveTo(out.code(Chunk.PART_OF_HEAD), target);
-        if (head.isEmpty()) out.array()[kindAt] = (byte) Chunk.END_OF_HEAD.ordinal();
+        if (head.isEmpty()) out.array()[kindAt] = (byte) Chunk.END_OF_HEAD.code();
         return true;
     }
 
@@ -56,7 +75,7 @@ final class ShardCheckpoint implements StateMachine.Checkpoint {
         }
 
         void load(Reader chunk) {
-            Chunk kind = chunk.oneOf(Chunk.values());
+            Chunk kind = Chunk.read(chunk);
             if (kind == Chunk.SLOTS) {
                 while (chunk.hasMore()) state.heap.readSlot(chunk);
                 return;

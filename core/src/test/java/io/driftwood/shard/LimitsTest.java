@@ -59,7 +59,7 @@ class LimitsTest {
                 0,
                 List.of(new Writer().code(Op.MIGRATE).i64(object).i64(object).u16(Rig.OTHER_SHARD)));
         rig.settle();
-        assertEquals(Outcome.OK.ordinal(), rig.program.frames.getLast()[11]);
+        assertEquals(Outcome.OK.code(), rig.program.frames.getLast()[11]);
         assertEquals(1, rig.follower.pins().length);
     }
 

@@ -102,7 +102,7 @@ class RequestsTest {
         for (int i = 0; i < 100_000; i++) {
             Writer request = new Writer();
             for (int ops = 1 + random.nextInt(3); ops > 0; ops--) {
-                request.u8(random.nextInt(Op.MIGRATE.ordinal())).i64(known[random.nextInt(known.length)]);
+                request.u8(random.nextInt(Op.MIGRATE.code())).i64(known[random.nextInt(known.length)]);
                 for (int more = random.nextInt(4); more > 0; more--) {
                     if (random.nextBoolean()) request.i32(random.nextInt(-1, 5));
                     else request.i64(known[random.nextInt(known.length)]);

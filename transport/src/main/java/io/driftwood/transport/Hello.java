@@ -32,7 +32,7 @@ record Hello(Role role, String advertised, String token, long process) {
         int version = version(in);
         if (version != VERSION)
             throw new MalformedException("this node speaks protocol version " + VERSION + ", not " + version);
-        return new Hello(in.oneOf(Role.values()), in.string(), in.string(), in.i64());
+        return new Hello(Role.read(in), in.string(), in.string(), in.i64());
     }
 
     Writer answer(String refusal) {

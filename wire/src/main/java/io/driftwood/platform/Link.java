@@ -1,5 +1,8 @@
 package io.driftwood.platform;
 
+import io.driftwood.wire.Coded;
+import io.driftwood.wire.Codes;
+import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
 /**
@@ -10,10 +13,27 @@ public interface Link {
     int MAX_FRAME_BYTES = 8 << 20;
 
     /** What the peer proved when it connected. A link that we opened always leads to a node. */
-    enum Role {
-        NODE,
-        PROGRAM,
-        OPERATOR
+    enum Role implements Coded {
+        NODE(0),
+        PROGRAM(1),
+        OPERATOR(2);
+
+        private static final Codes<Role> CODES = Codes.of(Role.class);
+
+        private final int code;
+
+        Role(int code) {
+            this.code = code;
+        }
+
+        public static Role read(Reader in) {
+            return CODES.read(in);
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     Role role();

@@ -34,17 +34,34 @@ public record ClusterStatus(
         List<Group> shards,
         List<Program> programs) {
 
-    public enum NodeState {
-        UP,
+    public enum NodeState implements Coded {
+        UP(0),
         /** It has missed some heartbeats. */
-        SILENT,
+        SILENT(1),
         /** It has been silent for the grace period, so its members are being replaced (R3). */
-        DEAD,
-        DRAINING,
+        DEAD(2),
+        DRAINING(3),
         /** It holds nothing, and can be stopped. */
-        DRAINED,
+        DRAINED(4),
         /** The node that answered has no way to tell. */
-        UNKNOWN
+        UNKNOWN(5);
+
+        private static final Codes<NodeState> CODES = Codes.of(NodeState.class);
+
+        private final int code;
+
+        NodeState(int code) {
+            this.code = code;
+        }
+
+        public static NodeState read(Reader in) {
+            return CODES.read(in);
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     /**
@@ -73,7 +90,7 @@ public record ClusterStatus(
                     in.i32(),
                     in.string(),
                     in.string(),
-                    in.oneOf(NodeState.values()),
+                    NodeState.read(in),
                     in.i64(),
                     in.i64(),
                     in.i64(),
@@ -122,17 +139,34 @@ public record ClusterStatus(
         }
     }
 
-    public enum MemberState {
-        LEADER,
-        FOLLOWER,
+    public enum MemberState implements Coded {
+        LEADER(0),
+        FOLLOWER(1),
         /** It is being copied to, and does not vote yet (R3). */
-        LEARNER,
+        LEARNER(2),
         /** Its node has restarted or has not had this group before, and it can't vouch for its disk (R4). */
-        RECOVERING,
+        RECOVERING(3),
         /** Its node is up and has no member of the group. */
-        MISSING,
+        MISSING(4),
         /** Its node is silent. The figures are the last that were heard. */
-        SILENT
+        SILENT(5);
+
+        private static final Codes<MemberState> CODES = Codes.of(MemberState.class);
+
+        private final int code;
+
+        MemberState(int code) {
+            this.code = code;
+        }
+
+        public static MemberState read(Reader in) {
+            return CODES.read(in);
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     /** @param applied the index of the latest log entry that it has applied */
@@ -145,7 +179,7 @@ public record ClusterStatus(
         }
 
         public static Member read(Reader in) {
-            return new Member(in.i32(), in.oneOf(MemberState.values()), in.i64(), in.i64(), ShardStats.read(in));
+            return new Member(in.i32(), MemberState.read(in), in.i64(), in.i64(), ShardStats.read(in));
         }
     }
 

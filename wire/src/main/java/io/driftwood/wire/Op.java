@@ -5,90 +5,108 @@ package io.driftwood.wire;
  * and then the arguments shown; its result follows the arrow. {@code target} and {@code ref} are references or {@link
  * Refs#name names}, and {@code field} is an {@code i32}.
  */
-public enum Op {
+public enum Op implements Coded {
     /** {@code target -> image}. It is also a visit. */
-    READ,
+    READ(0, Access.READS),
     /** {@code target ->}. Gives FOLLOW somewhere to start. A request's visits are numbered from 0. */
-    VISIT,
+    VISIT(1, Access.READS),
     /**
      * {@code visit:u16 field -> ref present:bool [image]}. Reads what a visited object points to, and is a visit to
      * it. The image is absent if that is null, on another shard or has moved. The ref is null, too, if the earlier
      * visit was absent or its object has no such field.
      */
-    FOLLOW,
+    FOLLOW(2, Access.READS),
     /** {@code target field -> ref} */
-    GET_REF,
+    GET_REF(3, Access.READS),
     /** {@code target field -> i64} */
-    GET_LONG,
+    GET_LONG(4, Access.READS),
     /** {@code target field -> bytes} */
-    GET_BYTES,
+    GET_BYTES(5, Access.READS),
     /** {@code i64 -> presence:u8 location:i64}. See {@link Presence}. The location is a hint, and not held. */
-    PROBE,
+    PROBE(6, Access.READS),
     /** {@code target field ref ->}. The request ends in CONFLICT unless the field has this value. */
-    EXPECT_REF,
+    EXPECT_REF(7, Access.READS),
     /** {@code target field i64 ->} */
-    EXPECT_LONG,
+    EXPECT_LONG(8, Access.READS),
     /** {@code name:string -> ref}. Named roots live on {@link ClusterMap#rootShard}. */
-    GET_ROOT,
+    GET_ROOT(9, Access.READS),
     /** {@code after:string limit:i32 -> count:i32 string...}. Names in order. */
-    LIST_ROOTS,
+    LIST_ROOTS(10, Access.READS),
 
     /** {@code image -> ref}. The image may hold the names of objects that the request creates later. */
-    ALLOCATE,
+    ALLOCATE(11, Access.WRITES),
     /** {@code count:u16 -> ref...}. Makes blank objects, so that others can point to them before they are filled. */
-    RESERVE,
+    RESERVE(12, Access.WRITES),
     /** {@code target image ->}. Gives a blank object its fields. */
-    FILL,
+    FILL(13, Access.WRITES),
     /** {@code target refs:i32 longs:i32 blobs:i32 ->}. Adds empty fields until the object has at least so many. */
-    GROW,
+    GROW(14, Access.WRITES),
     /** {@code target field ref ->} */
-    SET_REF,
+    SET_REF(15, Access.WRITES),
     /** {@code target field i64 ->} */
-    SET_LONG,
+    SET_LONG(16, Access.WRITES),
     /** {@code target field bytes ->} */
-    SET_BYTES,
+    SET_BYTES(17, Access.WRITES),
     /** {@code target field ref -> old:ref} */
-    SWAP_REF,
+    SWAP_REF(18, Access.WRITES),
     /** {@code target field i64 -> old:i64} */
-    SWAP_LONG,
+    SWAP_LONG(19, Access.WRITES),
     /** {@code target field bytes -> old:bytes} */
-    SWAP_BYTES,
+    SWAP_BYTES(20, Access.WRITES),
     /** {@code target field expected:ref ref -> old:ref}. The request goes on whether or not it matched. */
-    CAS_REF,
+    CAS_REF(21, Access.WRITES),
     /** {@code target field expected:i64 i64 -> old:i64} */
-    CAS_LONG,
+    CAS_LONG(22, Access.WRITES),
     /** {@code target field expected:bytes bytes -> old:bytes} */
-    CAS_BYTES,
+    CAS_BYTES(23, Access.WRITES),
     /** {@code target field i64 -> old:i64} */
-    ADD,
+    ADD(24, Access.WRITES),
     /** {@code name:string ref -> old:ref}. Null removes the root. */
-    SWAP_ROOT,
+    SWAP_ROOT(25, Access.WRITES),
     /** {@code name:string expected:ref ref -> old:ref} */
-    CAS_ROOT,
+    CAS_ROOT(26, Access.WRITES),
     /** {@code capacity:i32 -> ref}. A channel is a queue of references. It cannot migrate. */
-    OPEN_CHANNEL,
+    OPEN_CHANNEL(27, Access.WRITES),
     /** {@code target ref ->}. The message is any object, usually one that this request has allocated. */
-    SEND,
+    SEND(28, Access.WRITES),
     /** {@code target -> ref present:bool [image]}. The ref is null if the channel is empty. It is also a visit. */
-    TAKE,
+    TAKE(29, Access.WRITES),
     /** {@code ref ticket:i64 lifeMs:i64 ->}. Pins an object of this shard under a number that the program made up. */
-    ISSUE_TICKET,
+    ISSUE_TICKET(30, Access.WRITES),
     /** {@code ticket:i64 -> ref} */
-    REDEEM_TICKET,
+    REDEEM_TICKET(31, Access.WRITES),
     /**
      * {@code target home:i64 destination:u16 ->}. Starts a move (T4), and must be alone in its request. Home is the
      * reference that the program holds; the target is where the object is now. PROBE tells when the move is over.
      */
-    MIGRATE;
+    MIGRATE(32, Access.WRITES);
 
-    private static final Op[] ALL = values();
+    private static final Codes<Op> CODES = Codes.of(Op.class);
+
+    private enum Access {
+        READS,
+        WRITES
+    }
+
+    private final int code;
+    private final Access access;
+
+    Op(int code, Access access) {
+        this.code = code;
+        this.access = access;
+    }
 
     public static Op read(Reader in) {
-        return in.oneOf(ALL);
+        return CODES.read(in);
+    }
+
+    @Override
+    public int code() {
+        return code;
     }
 
     /** Whether it may only be sent in a WRITE frame. */
     public boolean writes() {
-        return ordinal() >= ALLOCATE.ordinal();
+        return access == Access.WRITES;
     }
 }

@@ -1,29 +1,40 @@
 package io.driftwood.wire;
 
 /** How a request ended, and what follows in the reply. Any outcome but OK means that it had no effect (R6). */
-public enum Outcome {
+public enum Outcome implements Coded {
     /** The results of its operations, in order. */
-    OK,
+    OK(0),
     /** {@code target:i64 location:i64}. Ask again at the location, which is a hint and not held (T4). */
-    MOVED,
+    MOVED(1),
     /** The target is being migrated. It can be read meanwhile; ask again shortly to write. */
-    FROZEN,
+    FROZEN(2),
     /** The shard has too many replies, moves or tickets, or has not heard of a shard that a move names. Ask again. */
-    BUSY,
-    HEAP_FULL,
-    CHANNEL_FULL,
+    BUSY(3),
+    HEAP_FULL(4),
+    CHANNEL_FULL(5),
     /** An EXPECT did not hold. */
-    CONFLICT,
+    CONFLICT(6),
     /** {@code i64}: a reference that names no object. If it was a location hint, ask again at the object's home. */
-    FREED,
+    FREED(7),
     /** The ticket was redeemed already, or its life has ended. */
-    NO_TICKET,
+    NO_TICKET(8),
     /** {@code string}: what was wrong. */
-    BAD_ARGUMENT;
+    BAD_ARGUMENT(9);
 
-    private static final Outcome[] ALL = values();
+    private static final Codes<Outcome> CODES = Codes.of(Outcome.class);
+
+    private final int code;
+
+    Outcome(int code) {
+        this.code = code;
+    }
 
     public static Outcome read(Reader in) {
-        return in.oneOf(ALL);
+        return CODES.read(in);
+    }
+
+    @Override
+    public int code() {
+        return code;
     }
 }

@@ -1,17 +1,28 @@
 package io.driftwood.wire;
 
 /** What {@link Op#PROBE} finds. */
-public enum Presence {
-    GONE,
-    HERE,
+public enum Presence implements Coded {
+    GONE(0),
+    HERE(1),
     /** Here, and frozen by a migration. */
-    MOVING,
+    MOVING(2),
     /** A forwarder is here, and the location is where it points. */
-    FORWARDED;
+    FORWARDED(3);
 
-    private static final Presence[] ALL = values();
+    private static final Codes<Presence> CODES = Codes.of(Presence.class);
+
+    private final int code;
+
+    Presence(int code) {
+        this.code = code;
+    }
 
     public static Presence read(Reader in) {
-        return in.oneOf(ALL);
+        return CODES.read(in);
+    }
+
+    @Override
+    public int code() {
+        return code;
     }
 }

@@ -80,12 +80,6 @@ public final class Reader {
         return count;
     }
 
-    public <E> E oneOf(E[] values) {
-        int code = u8();
-        if (code >= values.length) throw new MalformedException("unknown code " + code);
-        return values[code];
-    }
-
     public byte[] bytes() {
         int length = count(1);
         int at = skip(length);

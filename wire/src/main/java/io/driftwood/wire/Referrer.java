@@ -12,13 +12,30 @@ public record Referrer(long target, Kind kind, long holder, int field, int type,
     /** The most that one shard lists. If it lists so many, there may be more. */
     public static final int MAX_LISTED = 1024;
 
-    public enum Kind {
-        OBJECT,
-        ROOT,
-        TICKET,
-        MIGRATION,
+    public enum Kind implements Coded {
+        OBJECT(0),
+        ROOT(1),
+        TICKET(2),
+        MIGRATION(3),
         /** As of its latest report. */
-        PROGRAM
+        PROGRAM(4);
+
+        private static final Codes<Kind> CODES = Codes.of(Kind.class);
+
+        private final int code;
+
+        Kind(int code) {
+            this.code = code;
+        }
+
+        public static Kind read(Reader in) {
+            return CODES.read(in);
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     public static Referrer root(long target, Kind kind, long holder, String name) {
@@ -30,6 +47,6 @@ public record Referrer(long target, Kind kind, long holder, int field, int type,
     }
 
     public static Referrer read(Reader in) {
-        return new Referrer(in.i64(), in.oneOf(Kind.values()), in.i64(), in.i32(), in.u16(), in.string());
+        return new Referrer(in.i64(), Kind.read(in), in.i64(), in.i32(), in.u16(), in.string());
     }
 }

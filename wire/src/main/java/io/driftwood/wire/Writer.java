@@ -56,9 +56,8 @@ public final class Writer {
         return u8(value ? 1 : 0);
     }
 
-    /** An enum's code is its ordinal, so the enums of the protocol only ever grow at the end. */
-    public Writer code(Enum<?> value) {
-        return u8(value.ordinal());
+    public Writer code(Coded value) {
+        return u8(value.code());
     }
 
     public Writer u16(int value) {

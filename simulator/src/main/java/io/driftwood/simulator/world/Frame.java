@@ -7,11 +7,11 @@ import java.util.HexFormat;
 
 /** A frame on its way. Do not change the bytes. */
 public record Frame(Host from, Host to, byte[] bytes) {
-    private static final Message[] TYPES = Message.values();
+
     private static final int HEADER_BYTES = 3;
 
     public Message type() {
-        return TYPES[bytes[0]];
+        return Message.of(bytes[0]);
     }
 
     public int group() {
