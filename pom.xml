@@ -23,7 +23,11 @@
     <module>simulator</module>
     <module>freight</module>
     <module>torture</module>
+    <module>admin</module>
+    <module>bench</module>
     <module>cli</module>
+    <module>build</module>
+    <module>system-tests</module>
   </modules>
 
   <properties>
@@ -69,6 +73,11 @@
         <groupId>com.code-intelligence</groupId>
         <artifactId>jazzer-junit</artifactId>
         <version>0.30.0</version>
+      </dependency>
+      <dependency>
+        <groupId>info.picocli</groupId>
+        <artifactId>picocli</artifactId>
+        <version>4.7.7</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

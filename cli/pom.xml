@@ -27,7 +27,12 @@
     </dependency>
     <dependency>
       <groupId>io.driftwood</groupId>
-      <artifactId>driftwood-freight</artifactId>
+      <artifactId>driftwood-admin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.driftwood</groupId>
+      <artifactId>driftwood-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -38,7 +43,6 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-      <version>4.7.7</version>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
@@ -49,12 +53,6 @@
       <artifactId>slf4j-simple</artifactId>
       <version>2.0.20</version>
       <scope>runtime</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <version>1.5.1</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 

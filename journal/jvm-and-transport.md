@@ -72,7 +72,7 @@ Wrong guesses, in order:
 2. *Then no soft limit.* An idle node reached 227 MB without ever collecting.
 3. *Then a larger one.* With 192 MB the heap took up to 310 MB, for 42 MB of live data.
 
-Now the hard limit is just under 1 GiB, which halves those pages. The soft limit starts at 128 MB, and `JavaHeap` raises
+Now the hard limit is just under 1 GiB, which halves those pages. The soft limit starts at 128 MB, and `SoftHeapLimit` raises
 it with the live data, so the first mistake cannot come back under load. A node with 5.3 million live objects, and up
 to 6.4 million stored, peaked at 845 MB, down from 895.
 

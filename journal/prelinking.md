@@ -22,7 +22,7 @@ log, at 36 to 43 s, and when it first sheds a spare file, at 162 s. Two in one t
 `./driftwood` passes a node's jars, and MicroRaft's, through `Prelinker`. Each lambda gets an ordinary class, which `Preloader` loads at the start with the rest. Records' methods,
 pattern switches and MicroRaft's joining of strings become plain methods. The sources don't change. The client's published jars are not rewritten, though `bench` and `torture` give their programs the rewritten `wire` and `transport`.
 
-That left the JDK's own classes. The first `asLongBuffer` cost two turns 3.8 and 4.8 ms. `JdkIdioms` now uses such things once, off the loop.
+That left the JDK's own classes. The first `asLongBuffer` cost two turns 3.8 and 4.8 ms. `JdkWarmup` now uses such things once, off the loop.
 
 | turns of over 3 ms in calm spells | seconds | loaded a class | after a phase of ZGC | lost their core | other | the host's |
 |---|---|---|---|---|---|---|
@@ -39,7 +39,7 @@ The code that runs is no longer just what javac made. Every rewritten class is v
 and requires three of the simulator's traces to be the same, byte for byte, both ways. That first failed, because the trace printed two kinds of object by their addresses.
 Those cover `wire`, `core` and MicroRaft. `./driftwood simulate` and `torture` run the rewritten jars. Maven's other tests run the plain classes.
 
-`JdkIdioms` is a list made by hand, and will fall behind the code. What it misses costs one slow turn in a node's life.
+`JdkWarmup` is a list made by hand, and will fall behind the code. What it misses costs one slow turn in a node's life.
 
 ## Wrong guesses
 

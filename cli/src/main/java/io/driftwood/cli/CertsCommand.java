@@ -1,7 +1,7 @@
 package io.driftwood.cli;
 
-import io.driftwood.cli.admin.CommandException;
-import io.driftwood.cli.admin.Table;
+import io.driftwood.admin.CommandException;
+import io.driftwood.admin.Table;
 import io.driftwood.server.Certificates;
 import java.io.IOException;
 import java.nio.file.Path;

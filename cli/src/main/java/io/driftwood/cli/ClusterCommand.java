@@ -1,10 +1,10 @@
 package io.driftwood.cli;
 
-import io.driftwood.cli.admin.ClusterOptions;
-import io.driftwood.cli.admin.StatusText;
-import io.driftwood.cli.admin.Units;
-import io.driftwood.cli.local.ClusterPlan;
-import io.driftwood.cli.local.LocalCluster;
+import io.driftwood.admin.ClusterOptions;
+import io.driftwood.admin.StatusText;
+import io.driftwood.admin.Units;
+import io.driftwood.admin.local.ClusterPlan;
+import io.driftwood.admin.local.LocalCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

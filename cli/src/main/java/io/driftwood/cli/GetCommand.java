@@ -1,10 +1,10 @@
 package io.driftwood.cli;
 
-import io.driftwood.cli.admin.ClusterOptions;
-import io.driftwood.cli.admin.CommandException;
-import io.driftwood.cli.admin.ObjectText;
-import io.driftwood.cli.admin.Table;
-import io.driftwood.cli.admin.Types;
+import io.driftwood.admin.ClusterOptions;
+import io.driftwood.admin.CommandException;
+import io.driftwood.admin.ObjectText;
+import io.driftwood.admin.Table;
+import io.driftwood.admin.Types;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Ref;

@@ -1,9 +1,9 @@
 package io.driftwood.cli;
 
-import io.driftwood.cli.admin.CommandException;
-import io.driftwood.cli.admin.Units;
-import io.driftwood.cli.bench.BenchCommand;
-import io.driftwood.cli.bench.DemoCommand;
+import io.driftwood.admin.CommandException;
+import io.driftwood.admin.Units;
+import io.driftwood.bench.BenchCommand;
+import io.driftwood.bench.DemoCommand;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.storage.StorageException;
 import io.driftwood.transport.Address;
@@ -61,7 +61,7 @@ public final class Main {
         System.exit(commandLine(new Main()).execute(args));
     }
 
-    static CommandLine commandLine(Object command) {
+    public static CommandLine commandLine(Object command) {
         var line = new CommandLine(command);
         line.getCommandSpec().version("driftwood " + Main.class.getPackage().getImplementationVersion());
         addHelp(line);

@@ -1,8 +1,8 @@
 package io.driftwood.cli;
 
-import io.driftwood.cli.admin.CommandException;
-import io.driftwood.cli.admin.Units;
-import io.driftwood.cli.local.ClusterPlan;
+import io.driftwood.admin.CommandException;
+import io.driftwood.admin.Units;
+import io.driftwood.admin.local.ClusterPlan;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.server.Server;

@@ -1,9 +1,9 @@
 package io.driftwood.cli;
 
-import io.driftwood.cli.admin.ClusterOptions;
-import io.driftwood.cli.admin.CommandException;
-import io.driftwood.cli.admin.StatusText;
-import io.driftwood.cli.admin.Units;
+import io.driftwood.admin.ClusterOptions;
+import io.driftwood.admin.CommandException;
+import io.driftwood.admin.StatusText;
+import io.driftwood.admin.Units;
 import io.driftwood.client.Operator;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Reader;

@@ -1,6 +1,6 @@
 package io.driftwood.cli;
 
-import io.driftwood.cli.local.NodeProcess;
+import io.driftwood.admin.local.NodeProcess;
 import io.driftwood.torture.Plan;
 import io.driftwood.torture.Summary;
 import io.driftwood.torture.Torture;

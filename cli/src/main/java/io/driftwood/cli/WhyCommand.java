@@ -1,8 +1,8 @@
 package io.driftwood.cli;
 
-import io.driftwood.cli.admin.ClusterOptions;
-import io.driftwood.cli.admin.Types;
-import io.driftwood.cli.admin.Why;
+import io.driftwood.admin.ClusterOptions;
+import io.driftwood.admin.Types;
+import io.driftwood.admin.Why;
 import io.driftwood.client.Operator;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;

@@ -28,7 +28,7 @@ public final class Ledger {
     /** A compare-and-set whose outcome the planner never learned. */
     private record Doubt(int account, long fingerprint) {}
 
-    void add(long order, long plans, long fingerprints) {
+    public void add(long order, long plans, long fingerprints) {
         wins.addAndGet(account(order), plans);
         sums.addAndGet(account(order), fingerprints);
     }
@@ -65,7 +65,7 @@ public final class Ledger {
     }
 
     /** Describes each account in which the heap's history is not one that this ledger allows. */
-    synchronized List<String> differences(Ledger heap) {
+    public synchronized List<String> differences(Ledger heap) {
         List<String> differences = new ArrayList<>();
         for (int account = 0; account < ACCOUNTS; account++) {
             long extraWins = heap.wins.get(account) - wins.get(account);

@@ -22,7 +22,7 @@ import java.util.random.RandomGenerator;
  */
 public final class OrderBook implements AutoCloseable {
     /** The terminal that most legs point to: about one in eight. */
-    static final int HUB = 0;
+    public static final int HUB = 0;
 
     /** Enough that pages of unequal popularity even out over the shards. */
     private static final int PAGES_PER_SHARD = 32;
@@ -155,7 +155,7 @@ public final class OrderBook implements AutoCloseable {
         return terminal(HUB).ref().homeShard();
     }
 
-    HeapList<Order> orders() {
+    public HeapList<Order> orders() {
         return orders;
     }
 

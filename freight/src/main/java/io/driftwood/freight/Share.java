@@ -5,12 +5,12 @@ public record Share(int index, int of) {
     public static final Share ALL = new Share(0, 1);
 
     /** How many of some pieces of work are this share's. */
-    long count(long pieces) {
+    public long count(long pieces) {
         return first(index + 1, pieces) - first(index, pieces);
     }
 
     /** The number of this share's {@code nth} piece. */
-    long piece(long nth, long pieces) {
+    public long piece(long nth, long pieces) {
         return first(index, pieces) + nth;
     }
 

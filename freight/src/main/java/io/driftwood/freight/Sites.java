@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
  * <p>Those other nodes are a few neighbours on the ring of nodes, so that a planner's writes share packets. Whoever
  * makes a {@code Sites} moves it round the ring now and then. A scattering workload uses them all.
  */
-final class Sites {
+public final class Sites {
     private static final int FEW = 4;
 
     /** One shard on each of the nodes in use. */
@@ -40,7 +40,7 @@ final class Sites {
         }
     }
 
-    Sites(List<Node> nodes, long turn, boolean scatter) {
+    public Sites(List<Node> nodes, long turn, boolean scatter) {
         List<Node> serving = new ArrayList<>(nodes);
         serving.removeIf(node -> node.shards().isEmpty());
         shards = new int[scatter ? serving.size() : Math.min(FEW, serving.size())];
@@ -66,7 +66,7 @@ final class Sites {
     }
 
     /** A shard on another node, if there is one. */
-    int awayFrom(int shard, RandomGenerator random) {
+    public int awayFrom(int shard, RandomGenerator random) {
         if (shards.length < 2) return shards[0];
         while (true) {
             int other = shards[random.nextInt(shards.length)];

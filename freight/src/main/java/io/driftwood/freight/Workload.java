@@ -18,7 +18,7 @@ public record Workload(long seed, long orders, double zipf, boolean plain, boole
     public static final int MIGRATE_ONE_IN = 1000;
 
     /** The chance that an object goes on its parent's node. */
-    static final double LOCALITY = 0.7;
+    public static final double LOCALITY = 0.7;
 
     static final double TERMINAL_ZIPF = 0.99;
 

@@ -10,7 +10,7 @@ public final class WrongAnswerException extends DriftwoodException {
         super("order " + order + ": " + what);
     }
 
-    WrongAnswerException(String what) {
+    public WrongAnswerException(String what) {
         super(what);
     }
 }

@@ -2,6 +2,7 @@ package io.driftwood.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.driftwood.node.Host;
+import io.driftwood.server.jvm.Safepoints;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.transport.Traffic;
 import io.driftwood.wire.Longest;
@@ -38,7 +39,7 @@ final class ProcessMeter implements Host {
             loop.aside(() -> residentBytes = readResidentBytes(), () -> isReading = false);
         }
         Traffic traffic = loop.traffic();
-        Longest pauses = safepoints.pauses;
+        Longest pauses = safepoints.pauses();
         return new ProcessStats(
                 Math.max(0, system.getProcessCpuTime()),
                 residentBytes,

@@ -2,6 +2,9 @@ package io.driftwood.server;
 
 import io.driftwood.node.Node;
 import io.driftwood.server.disk.FileDisk;
+import io.driftwood.server.jvm.Preloader;
+import io.driftwood.server.jvm.SoftHeapLimit;
+import io.driftwood.server.jvm.ThreadPriorities;
 import io.driftwood.shard.Witness;
 import io.driftwood.transport.EventLoop;
 import java.util.Objects;
@@ -19,10 +22,10 @@ public final class Server implements AutoCloseable {
 
     private final EventLoop loop;
     private final FileDisk disk;
-    private final JavaHeap javaHeap = new JavaHeap();
+    private final SoftHeapLimit softHeapLimit = new SoftHeapLimit();
     private @Nullable Node node;
     private @Nullable Endpoints endpoints;
-    private @Nullable RightOfWay rightOfWay;
+    private @Nullable ThreadPriorities priorities;
 
     private Server(ServerSettings settings) {
         loop = EventLoop.forNode(settings.listen(), settings.node().address(), settings.credentials());
@@ -44,7 +47,7 @@ public final class Server implements AutoCloseable {
     private void serve(ServerSettings settings) {
         Preloader.start();
         var meter = new ProcessMeter(loop);
-        rightOfWay = new RightOfWay(settings.loopCore());
+        priorities = new ThreadPriorities(settings.loopCore());
         loop.start(() -> {
             var made = new Node(settings.node(), loop, loop, disk, meter, Witness.NONE);
             made.start();
@@ -83,8 +86,8 @@ public final class Server implements AutoCloseable {
 
     private void release() {
         if (endpoints != null) endpoints.close();
-        if (rightOfWay != null) rightOfWay.close();
-        javaHeap.close();
+        if (priorities != null) priorities.close();
+        softHeapLimit.close();
         loop.close();
         disk.close();
         if (node != null) node.close();

@@ -1,0 +1,77 @@
+package io.driftwood.admin;
+
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Options;
+import io.driftwood.server.Certificates;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Which cluster a command is for: the one that its seeds name, or else the one that {@code cluster up} started. */
+public final class ClusterOptions {
+    public static final String DEFAULT_DIRECTORY = ".driftwood/cluster";
+    /** In a local cluster's directory. */
+    public static final String SEEDS_FILE = "seeds";
+
+    public static final String CREDENTIALS_DIRECTORY = "credentials";
+
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    @Option(
+            names = "--seeds",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            defaultValue = "${env:DRIFTWOOD_SEEDS}",
+            description = "Any nodes of the cluster. Default: DRIFTWOOD_SEEDS, or the local cluster.")
+    private @Nullable List<String> seeds;
+
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            defaultValue = "${env:DRIFTWOOD_CREDENTIALS}",
+            description = "The operator directory from `certs`. Default: DRIFTWOOD_CREDENTIALS.")
+    private @Nullable Path credentials;
+
+    @Option(names = "--dir", paramLabel = "DIR", description = "Of a local cluster. Default: ${DEFAULT-VALUE}.")
+    private Path directory = Path.of(DEFAULT_DIRECTORY);
+
+    public List<String> seeds() {
+        if (seeds != null) return seeds;
+        Path file = directory.resolve(SEEDS_FILE);
+        if (!Files.exists(file))
+            throw new CommandException(
+                    "there is no cluster in " + directory + ". Give --seeds, or start one with `driftwood cluster up`");
+        try {
+            return Files.readAllLines(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Null if the cluster is not secured. */
+    public @Nullable Path credentials() {
+        if (credentials != null || seeds != null) return credentials;
+        Path local = directory.resolve(CREDENTIALS_DIRECTORY).resolve(Certificates.OPERATOR);
+        return Files.exists(local) ? local : null;
+    }
+
+    public Options options() {
+        return options(seeds(), credentials());
+    }
+
+    /** Joins as a program, with a lease so short that a command which is killed holds nothing up for long. */
+    public Driftwood visit() {
+        return Driftwood.connect(
+                options().name("driftwood command").lease(PATIENCE).connectTimeout(PATIENCE));
+    }
+
+    public static Options options(List<String> seeds, @Nullable Path credentials) {
+        Options options = Options.seeds(seeds).deadline(PATIENCE);
+        return credentials == null ? options : options.credentials(credentials);
+    }
+}

@@ -1,0 +1,101 @@
+package io.driftwood.admin;
+
+import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.Operator;
+import io.driftwood.client.typed.Declaration.Component;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Verb;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** An object for a person, as its shard's leader has it. Looking holds nothing, so garbage can be looked at too. */
+public final class ObjectText {
+    private static final int MAX_FIELDS = 200;
+    private static final int MAX_BYTES = 64;
+
+    private ObjectText() {}
+
+    public static String of(Operator operator, Types types, long ref) {
+        ClusterStatus status = operator.status();
+        var text = new StringBuilder();
+        while (true) {
+            byte[] image = image(operator, status, ref);
+            long header = Bytes.i64(image, 0);
+            text.append(Refs.format(ref));
+            int type = Image.type(header);
+            if (type != Image.FORWARDER) {
+                List<Component> components = types.components(type);
+                return text + " is " + kind(types, type) + " of " + Units.bytes(image.length) + ", at "
+                        + Leaders.address(status, Refs.shard(ref)) + ".\n"
+                        + (components.isEmpty() ? fields(image, header) : named(components, image, header));
+            }
+            text.append(" has migrated.\n");
+            ref = Bytes.i64(image, Image.refOffset(0));
+        }
+    }
+
+    /** @throws BadArgumentException if there is no such object */
+    static byte[] image(Operator operator, ClusterStatus status, long ref) {
+        int shard = Refs.shard(ref);
+        return operator.askNode(Leaders.address(status, shard), Verb.OBJECT, String.valueOf(shard), Refs.format(ref));
+    }
+
+    private static String kind(Types types, int type) {
+        return switch (type) {
+            case Image.BLANK -> "a reserved blank";
+            case Image.CHANNEL -> "a channel (first cell, last cell; length, capacity)";
+            case Image.CELL -> "a cell of a channel (next cell, message)";
+            default -> "an object of type " + Table.printable(types.name(type)) + ",";
+        };
+    }
+
+    private static Table named(List<Component> components, byte[] image, long header) {
+        var table = new Table("FIELD", "VALUE");
+        for (Component component : components) table.row(component.name(), value(component, image, header));
+        return table;
+    }
+
+    private static Object value(Component component, byte[] image, long header) {
+        Class<?> type = component.type();
+        int field = component.number();
+        String unset = "(added since this object was written)";
+        if (Types.isReference(component))
+            return field < Image.refs(header) ? Refs.format(Bytes.i64(image, Image.refOffset(field))) : unset;
+        if (!type.isPrimitive()) return field < Image.blobs(header) ? blob(image, field, type == String.class) : unset;
+        if (field >= Image.longs(header)) return unset;
+        long bits = Bytes.i64(image, Image.longOffset(header, field));
+        if (type == boolean.class) return bits != 0;
+        if (type == double.class) return Double.longBitsToDouble(bits);
+        return bits;
+    }
+
+    private static Table fields(byte[] image, long header) {
+        var table = new Table("FIELD", "VALUE");
+        rows(table, "ref", Image.refs(header), field -> Refs.format(Bytes.i64(image, Image.refOffset(field))));
+        rows(table, "long", Image.longs(header), field -> Bytes.i64(image, Image.longOffset(header, field)));
+        rows(table, "bytes", Image.blobs(header), field -> blob(image, field, false));
+        return table;
+    }
+
+    private static void rows(Table table, String kind, int count, IntFunction<Object> value) {
+        for (int field = 0; field < Math.min(count, MAX_FIELDS); field++)
+            table.row(kind + " " + field, value.apply(field));
+        if (count > MAX_FIELDS) table.row(kind + " ...", "and " + Units.count(count - MAX_FIELDS) + " more");
+    }
+
+    private static String blob(byte[] image, int field, boolean isText) {
+        int start = Image.blobOffset(image, 0, field);
+        int length = Image.blobOffset(image, 0, field + 1) - start;
+        int shown = Math.min(length, MAX_BYTES);
+        String text = new String(image, start, shown, StandardCharsets.UTF_8);
+        String value = isText || text.matches("\\p{Print}*")
+                ? '"' + text + '"'
+                : "0x" + HexFormat.of().formatHex(image, start, start + shown);
+        return shown < length ? value + "... (" + Units.bytes(length) + ")" : value;
+    }
+}

@@ -1,0 +1,136 @@
+package io.driftwood.admin;
+
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.ClusterStatus.MemberState;
+import io.driftwood.wire.ClusterStatus.NodeState;
+import io.driftwood.wire.CycleStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** A cluster's status for a person. What is wrong comes last, where a long listing leaves it on the screen. */
+public final class StatusText {
+    private StatusText() {}
+
+    public static String of(ClusterStatus status) {
+        return nodes(status) + "\n" + groups(status) + "\n" + summary(status);
+    }
+
+    public static String summary(ClusterStatus status) {
+        long up = status.nodes().stream().filter(node -> !isSilent(node)).count();
+        var text = new StringBuilder();
+        if (status.coordinator() == 0) {
+            text.append("No coordinator was found, so this is only what one node knows.\n");
+        } else {
+            text.append("%d of %d nodes up, %s, %s (%s), %s.\n"
+                    .formatted(
+                            up,
+                            status.nodes().size(),
+                            Units.count(status.shards().size(), "shard"),
+                            Units.count(status.objects(), "object"),
+                            Units.bytes(status.bytes()),
+                            Units.count(status.programs().size(), "program")));
+            text.append(cycle(status));
+        }
+        for (String problem : status.problems())
+            text.append("! ").append(problem).append('\n');
+        if (status.problems().isEmpty() && status.coordinator() != 0)
+            text.append(status.settled() ? "All is well.\n" : "Nothing is wrong, but shards are still being placed.\n");
+        return text.toString();
+    }
+
+    private static String cycle(ClusterStatus status) {
+        CycleStatus cycle = status.cycle();
+        String now = cycle.phase().equals("IDLE")
+                ? "idle"
+                : "cycle %d has been in %s for %s".formatted(cycle.cycle(), cycle.phase(), Units.time(cycle.phaseMs()));
+        return "Collector: %s; %s full and %s partial cycles so far, the latest in %s.\n"
+                .formatted(
+                        now,
+                        Units.count(status.fullCycles()),
+                        Units.count(status.partialCycles()),
+                        Units.time(cycle.lastCycleMs()));
+    }
+
+    private static Table nodes(ClusterStatus status) {
+        Map<Integer, Integer> leads = new HashMap<>();
+        Map<Integer, Integer> members = new HashMap<>();
+        for (var shard : status.shards()) {
+            leads.merge(shard.leader(), 1, Integer::sum);
+            for (var member : shard.members()) members.merge(member.node(), 1, Integer::sum);
+        }
+        var table = new Table(
+                "NODE", "ADDRESS", "HOST", "STATE", "LEADS", "SHARDS", "HEAP LIMIT", "RESIDENT", "UP", "JVM PAUSE");
+        for (var node : status.nodes()) {
+            boolean silent = isSilent(node);
+            // Only a coordinator has been listening all along.
+            boolean timed = silent && status.coordinator() != 0;
+            table.row(
+                    node.id(),
+                    node.address(),
+                    node.host(),
+                    word(node.state()) + (timed ? " for " + Units.time(node.silentMs()) : ""),
+                    leads.getOrDefault(node.id(), 0),
+                    members.getOrDefault(node.id(), 0),
+                    Units.bytes(node.memoryLimitBytes()),
+                    silent ? "-" : Units.bytes(node.process().residentBytes()),
+                    silent ? "-" : Units.time(node.uptimeMs()),
+                    silent ? "-" : Units.time(node.process().longestJvmPauseNs() / 1_000_000));
+        }
+        return table;
+    }
+
+    private static boolean isSilent(ClusterStatus.Node node) {
+        return node.state() == NodeState.SILENT || node.state() == NodeState.DEAD;
+    }
+
+    private static Table groups(ClusterStatus status) {
+        var table = new Table("SHARD", "LEADER", "TERM", "OBJECTS", "SIZE", "LIMIT", "MEMBERS");
+        var directory = status.directory();
+        table.row("directory", leader(directory), directory.term(), "-", "-", "-", members(directory));
+        for (var shard : status.shards()) {
+            table.row(
+                    shard.id() + (shard.open() ? "" : " (opening)"),
+                    leader(shard),
+                    shard.term(),
+                    Units.count(shard.objects()),
+                    Units.bytes(shard.bytes()),
+                    Units.bytes(shard.limitBytes()),
+                    members(shard));
+        }
+        return table;
+    }
+
+    public static String programs(List<ClusterStatus.Program> programs) {
+        if (programs.isEmpty()) return "No programs are connected.\n";
+        var table = new Table("PROGRAM", "NAME", "HOLDS", "SILENT FOR", "LEASE");
+        for (var program : programs) {
+            String lease = program.leaseMs() < 0 ? "never ends" : Units.time(program.leaseMs());
+            table.row(
+                    program.id(),
+                    program.name(),
+                    Units.count(program.handles()),
+                    Units.time(program.silentMs()),
+                    lease);
+        }
+        return table.toString();
+    }
+
+    private static String leader(ClusterStatus.Group group) {
+        return group.leader() == 0 ? "none" : String.valueOf(group.leader());
+    }
+
+    private static String members(ClusterStatus.Group group) {
+        return group.members().stream()
+                .map(member -> member.state() == MemberState.LEADER || member.state() == MemberState.FOLLOWER
+                        ? String.valueOf(member.node())
+                        : member.node() + " (" + word(member.state()) + ")")
+                .collect(Collectors.joining(", "));
+    }
+
+    private static String word(Enum<?> state) {
+        return state.name().toLowerCase(Locale.ROOT);
+    }
+}

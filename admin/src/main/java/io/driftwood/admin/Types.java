@@ -1,0 +1,67 @@
+package io.driftwood.admin;
+
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.client.typed.Declaration;
+import io.driftwood.client.typed.Handle;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The names that programs have given to types and their fields. Where there are none, numbers are shown. */
+public final class Types {
+    /** Numbers below this are for untyped objects. */
+    private static final int FIRST_RESERVED = 0xF000;
+
+    /** The first of the others, in order. */
+    private static final List<String> COLLECTIONS =
+            List.of("HeapList", "HeapList branch", "HeapList page", "HeapMap", "HeapMap branch", "HeapMap bucket");
+
+    private final ClusterOptions cluster;
+    private @Nullable Map<Integer, Declaration> declared;
+
+    public Types(ClusterOptions cluster) {
+        this.cluster = cluster;
+    }
+
+    String name(int type) {
+        Declaration declaration = declaration(type);
+        return declaration == null ? String.valueOf(type) : declaration.name();
+    }
+
+    List<Declaration.Component> components(int type) {
+        Declaration declaration = declaration(type);
+        return declaration == null ? List.of() : declaration.components();
+    }
+
+    String referenceName(int type, int field) {
+        return components(type).stream()
+                .filter(component -> isReference(component) && component.number() == field)
+                .map(component -> "field " + component.name())
+                .findAny()
+                .orElse("reference " + field);
+    }
+
+    static boolean isReference(Declaration.Component component) {
+        return component.type() == Handle.class || component.type() == Ref.class;
+    }
+
+    private @Nullable Declaration declaration(int type) {
+        if (type < FIRST_RESERVED) return null;
+        if (type < FIRST_RESERVED + COLLECTIONS.size())
+            return new Declaration(COLLECTIONS.get(type - FIRST_RESERVED), List.of());
+        if (declared == null) declared = fetch();
+        return declared.get(type);
+    }
+
+    private Map<Integer, Declaration> fetch() {
+        try (Driftwood heap = cluster.visit();
+                Scope scope = heap.scope()) {
+            return Declaration.inHeap(scope);
+        } catch (DriftwoodException outOfReach) {
+            return Map.of();
+        }
+    }
+}

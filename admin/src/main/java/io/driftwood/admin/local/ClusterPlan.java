@@ -1,0 +1,114 @@
+package io.driftwood.admin.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.driftwood.admin.CommandException;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** How to start a {@link LocalCluster}. Each node takes two ports in a row: its own, and one for HTTP. */
+public final class ClusterPlan {
+    private static final int MOST_FULL_SIZE_NODES = 16;
+
+    /** Saves 130 MB of an idle node, which gets its Java heap as it needs it, at the price of stalls while that grows. */
+    private static final List<String> SMALL_NODE =
+            List.of("-Xms32m", "-XX:SoftMaxHeapSize=128m", "-XX:ZCollectionIntervalMajor=30", "-XX:ZUncommitDelay=30");
+
+    public static final int DEFAULT_PORT = 7400;
+    private static final int SPARE_NODES = 2;
+
+    final Path directory;
+    final int nodes;
+    final List<String> nodeOptions = new ArrayList<>();
+    final List<String> jvmOptions = new ArrayList<>();
+    int basePort = DEFAULT_PORT;
+    long memoryBytes;
+    boolean tls;
+    boolean detached;
+    IntFunction<String> cores = _ -> "";
+    boolean coresAreExclusive;
+
+    public ClusterPlan(Path directory, int nodes) {
+        if (nodes < 3) throw new IllegalArgumentException("a cluster needs at least 3 nodes");
+        this.directory = directory.toAbsolutePath();
+        this.nodes = nodes;
+        if (nodes > MOST_FULL_SIZE_NODES) jvmOptions.addAll(SMALL_NODE);
+        memoryBytes = Math.clamp(machineBytes() * 3 / 4 / nodes, 512L << 20, 8L << 30);
+    }
+
+    /** The machine's memory, or the container's. */
+    public static long machineBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+
+    public ClusterPlan basePort(int port) {
+        if (port < 1 || port + 2 * nodes > 65_536)
+            throw new IllegalArgumentException("the ports must be from 1 to 65535");
+        basePort = port;
+        return this;
+    }
+
+    public int basePort() {
+        return basePort;
+    }
+
+    /** Takes ports that are free now, at a random place in the range, with room to add a node or two. */
+    public ClusterPlan freePorts(int lowest, int highest) {
+        int count = 2 * (nodes + SPARE_NODES);
+        for (int tries = 0; tries < 100 && highest - lowest >= count; tries++) {
+            int first = ThreadLocalRandom.current().nextInt(lowest, highest - count + 1);
+            if (IntStream.range(first, first + count).allMatch(ClusterPlan::isFree)) return basePort(first);
+        }
+        throw new CommandException("there are not " + count + " free ports in a row from " + lowest + " to " + highest);
+    }
+
+    private static boolean isFree(int port) {
+        try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /** Each node's limit. By default they share three quarters of the machine. */
+    public ClusterPlan memory(long bytes) {
+        memoryBytes = bytes;
+        return this;
+    }
+
+    public ClusterPlan tls(boolean on) {
+        tls = on;
+        return this;
+    }
+
+    /** More options of {@code driftwood node}, for every node. */
+    public ClusterPlan nodeOptions(String... options) {
+        nodeOptions.addAll(List.of(options));
+        return this;
+    }
+
+    public ClusterPlan jvmOptions(String... options) {
+        jvmOptions.addAll(List.of(options));
+        return this;
+    }
+
+    /** From a node's number to the cores that it may use, as {@code taskset -c} takes them, or "" for any. If no two nodes share any, each keeps one for its loop. */
+    public ClusterPlan cores(IntFunction<String> coresOfNode, boolean exclusive) {
+        coresAreExclusive = exclusive;
+        cores = coresOfNode;
+        return this;
+    }
+
+    /** Lets the nodes outlive this process. */
+    public ClusterPlan detached() {
+        detached = true;
+        return this;
+    }
+}

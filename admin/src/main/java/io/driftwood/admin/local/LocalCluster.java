@@ -1,0 +1,323 @@
+package io.driftwood.admin.local;
+
+import io.driftwood.admin.ClusterOptions;
+import io.driftwood.admin.CommandException;
+import io.driftwood.admin.StatusText;
+import io.driftwood.client.Operator;
+import io.driftwood.client.Options;
+import io.driftwood.client.RefusedException;
+import io.driftwood.server.Certificates;
+import io.driftwood.transport.Address;
+import io.driftwood.wire.ClusterStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of real processes on loopback. Nodes are <em>numbered</em> from 1 in the order of their ports. The first
+ * three are the seeds, and only theirs are sure to be their ids too. Each has a host label of its own, so shards are
+ * placed as they would be on separate machines.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final int SEEDS = 3;
+    private static final Duration START_PATIENCE = Duration.ofMinutes(3);
+
+    private final ClusterPlan plan;
+    private final Operator operator;
+    /** Those that should be running, so that one that dies by itself is noticed. */
+    private final Set<Integer> started = ConcurrentHashMap.newKeySet();
+
+    private volatile int size;
+
+    private LocalCluster(ClusterPlan plan) throws IOException {
+        this.plan = plan;
+        if (nodesIn(plan.directory).stream().anyMatch(node -> node.handle().isPresent()))
+            throw new CommandException("a cluster is already running in " + plan.directory);
+        Path seedsFile = plan.directory.resolve(ClusterOptions.SEEDS_FILE);
+        if (Files.exists(seedsFile)
+                && (!Files.readAllLines(seedsFile).equals(seeds())
+                        || nodesIn(plan.directory).size() > plan.nodes))
+            throw new CommandException(plan.directory + " has the data of a cluster with other ports or more nodes."
+                    + " Start it as it was, or remove it with `driftwood cluster down --wipe`");
+        Files.createDirectories(plan.directory);
+        Files.write(seedsFile, seeds());
+        if (plan.tls && !isSecured())
+            Certificates.make(plan.directory.resolve(ClusterOptions.CREDENTIALS_DIRECTORY), Duration.ofDays(3650));
+        operator = Operator.connect(ClusterOptions.options(seeds(), credentials(Certificates.OPERATOR)));
+    }
+
+    /** Starts every node, on whatever data the directory has, and returns when the cluster has settled. */
+    public static LocalCluster start(ClusterPlan plan) {
+        LocalCluster cluster;
+        try {
+            cluster = new LocalCluster(plan);
+        } catch (IOException e) {
+            throw new CommandException("cannot use " + plan.directory + ": " + e);
+        }
+        if (!plan.detached) Runtime.getRuntime().addShutdownHook(new Thread(cluster::killAll));
+        try {
+            for (int i = 0; i < plan.nodes; i++) cluster.addNode();
+            cluster.awaitSettled(START_PATIENCE);
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+        return cluster;
+    }
+
+    /** How many nodes have left their data in a directory, or else the fewest that make a cluster. */
+    public static int earlierSize(Path directory) {
+        return Math.max(SEEDS, nodesIn(directory).size());
+    }
+
+    /** The first port of the cluster that ran in a directory, or else the default. */
+    public static int earlierPort(Path directory) {
+        try {
+            return Address.parse(Files.readAllLines(directory.resolve(ClusterOptions.SEEDS_FILE))
+                            .getFirst())
+                    .port();
+        } catch (IOException neverRan) {
+            return ClusterPlan.DEFAULT_PORT;
+        }
+    }
+
+    /** Gracefully stops whatever runs in a cluster's directory, whoever started it. Returns how many nodes that was. */
+    public static int stopAll(Path directory) {
+        List<NodeProcess> running = nodesIn(directory).stream()
+                .filter(node -> node.handle().isPresent())
+                .toList();
+        running.forEach(NodeProcess::terminate);
+        running.forEach(NodeProcess::awaitEnd);
+        return running.size();
+    }
+
+    /** Removes what a stopped cluster keeps in its directory, and the directory if nothing else is in it. */
+    public static void wipe(Path directory) {
+        if (!Files.exists(directory.resolve(ClusterOptions.SEEDS_FILE))) return;
+        for (int number = nodesIn(directory).size(); number >= 1; number--) delete(nodeDirectory(directory, number));
+        delete(directory.resolve(ClusterOptions.CREDENTIALS_DIRECTORY));
+        delete(directory.resolve(ClusterOptions.SEEDS_FILE));
+        directory.toFile().delete();
+    }
+
+    public static void delete(Path tree) {
+        if (!Files.exists(tree)) return;
+        try (Stream<Path> paths = Files.walk(tree)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Path nodeDirectory(Path directory, int number) {
+        return directory.resolve("node-" + number);
+    }
+
+    private static List<NodeProcess> nodesIn(Path directory) {
+        return Stream.iterate(1, number -> number + 1)
+                .map(number -> nodeDirectory(directory, number))
+                .takeWhile(Files::isDirectory)
+                .map(NodeProcess::new)
+                .toList();
+    }
+
+    private NodeProcess node(int number) {
+        return new NodeProcess(nodeDirectory(plan.directory, number));
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public List<String> seeds() {
+        return IntStream.rangeClosed(1, SEEDS).mapToObj(this::address).toList();
+    }
+
+    public String address(int number) {
+        return "127.0.0.1:" + (plan.basePort + 2 * (number - 1));
+    }
+
+    public String httpAddress(int number) {
+        return "127.0.0.1:" + (plan.basePort + 2 * (number - 1) + 1);
+    }
+
+    /** The number of the node that has this id in {@link #status}. */
+    public int numberOf(int id) {
+        String address = status().nodes().stream()
+                .filter(node -> node.id() == id)
+                .findAny()
+                .orElseThrow()
+                .address();
+        return IntStream.rangeClosed(1, size)
+                .filter(number -> address(number).equals(address))
+                .findAny()
+                .orElseThrow();
+    }
+
+    public Path data(int number) {
+        return node(number).data();
+    }
+
+    public Path log(int number) {
+        return node(number).log();
+    }
+
+    public long pid(int number) {
+        return node(number).handle().orElseThrow().pid();
+    }
+
+    /** The directory that a program connects with, or null if the cluster is not secured. */
+    public @Nullable Path programCredentials() {
+        return credentials(Certificates.PROGRAM);
+    }
+
+    /** How a program connects to it. */
+    public Options options() {
+        Options options = Options.seeds(seeds());
+        Path credentials = programCredentials();
+        return credentials == null ? options : options.credentials(credentials);
+    }
+
+    private boolean isSecured() {
+        return Files.exists(plan.directory.resolve(ClusterOptions.CREDENTIALS_DIRECTORY));
+    }
+
+    private @Nullable Path credentials(String whose) {
+        return isSecured()
+                ? plan.directory.resolve(ClusterOptions.CREDENTIALS_DIRECTORY).resolve(whose)
+                : null;
+    }
+
+    /** Starts one more node, and returns its number. */
+    public synchronized int addNode() {
+        int number = size + 1;
+        size = number;
+        start(number);
+        return number;
+    }
+
+    /** Starts a node that was stopped or killed, on whatever its directory now holds. It does not wait. */
+    public void start(int number) {
+        List<String> command = new ArrayList<>();
+        // In a session of its own, a node does not get the signals that are meant for this terminal.
+        if (plan.detached && Files.isExecutable(Path.of("/usr/bin/setsid"))) command.add("/usr/bin/setsid");
+        String cores = plan.cores.apply(number);
+        if (!cores.isEmpty()) command.addAll(List.of("taskset", "-c", cores));
+        command.addAll(NodeProcess.command(plan.jvmOptions.toArray(String[]::new)));
+        command.addAll(
+                List.of("--listen", address(number), "--http", httpAddress(number), "--host", "local-" + number));
+        command.addAll(List.of(
+                "--seeds", String.join(",", seeds()), "--data", data(number).toString()));
+        command.addAll(List.of("--memory", String.valueOf(plan.memoryBytes)));
+        if (isSecured()) command.add("--credentials=" + credentials(Certificates.NODE));
+        if (plan.coresAreExclusive && cores.contains(","))
+            command.add("--loop-core=" + cores.substring(0, cores.indexOf(',')));
+        command.addAll(plan.nodeOptions);
+        node(number).start(command);
+        started.add(number);
+    }
+
+    /** SIGTERM, and waits for it to end. */
+    public void stop(int number) {
+        started.remove(number);
+        node(number).terminate();
+        node(number).awaitEnd();
+    }
+
+    /** SIGKILL, and waits for it to end. */
+    public void kill(int number) {
+        started.remove(number);
+        node(number).kill();
+        node(number).awaitEnd();
+    }
+
+    /** Signals every node before it waits for any. */
+    public void killAll() {
+        List<Integer> numbers = List.copyOf(started);
+        for (int number : numbers) node(number).kill();
+        for (int number : numbers) kill(number);
+    }
+
+    public void pause(int number) {
+        node(number).signal("STOP");
+    }
+
+    public void resume(int number) {
+        node(number).signal("CONT");
+    }
+
+    public Operator operator() {
+        return operator;
+    }
+
+    public ClusterStatus status() {
+        return operator.status();
+    }
+
+    /** Waits until every running node has been heard from since this call, and every group is as it should be. */
+    public ClusterStatus awaitSettled(Duration patience) {
+        long beganNs = System.nanoTime();
+        return await("settle", patience, status -> {
+            long waitedMs = (System.nanoTime() - beganNs) / 1_000_000;
+            List<String> heard = status.nodes().stream()
+                    .filter(node -> node.state() != ClusterStatus.NodeState.SILENT
+                            && node.state() != ClusterStatus.NodeState.DEAD)
+                    .filter(node -> node.silentMs() < waitedMs - 100)
+                    .map(ClusterStatus.Node::address)
+                    .toList();
+            return status.ready()
+                    && status.settled()
+                    && started.stream().map(this::address).allMatch(heard::contains);
+        });
+    }
+
+    /**
+     * @param what completes "the cluster did not..."
+     * @throws CommandException if time runs out, or a node dies by itself
+     */
+    public ClusterStatus await(String what, Duration patience, Predicate<ClusterStatus> condition) {
+        long deadlineNs = System.nanoTime() + patience.toNanos();
+        while (true) {
+            checkAlive();
+            String seen;
+            try {
+                ClusterStatus status = status();
+                if (condition.test(status)) return status;
+                seen = StatusText.of(status);
+            } catch (RefusedException e) {
+                seen = e.getMessage();
+            }
+            if (System.nanoTime() - deadlineNs > 0)
+                throw new CommandException(
+                        "the cluster did not " + what + " within " + patience.toSeconds() + " s:\n" + seen);
+            NodeProcess.sleep(100 + 2L * size);
+        }
+    }
+
+    /** Throws, with the end of its log, if a node has ended that was not told to. */
+    public void checkAlive() {
+        for (int number : started) {
+            if (node(number).handle().isEmpty() && started.contains(number))
+                throw new CommandException("node " + number + " has ended. " + log(number) + " says:\n"
+                        + node(number).logTail());
+        }
+    }
+
+    /** Kills the nodes. Their data and logs stay. */
+    @Override
+    public void close() {
+        operator.close();
+        killAll();
+    }
+}

@@ -1,0 +1,228 @@
+package io.driftwood.bench;
+
+import io.driftwood.admin.CommandException;
+import java.io.PrintWriter;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Its exit status is 0 unless an answer was wrong or the job could not be done, whether or not the run qualifies. */
+@Command(name = "bench", description = "Measures replans a second on the freight workload. See docs/benchmark.md.")
+public final class BenchCommand implements Callable<Integer> {
+    private static final int LEAST_SECONDS = 20;
+    private static final int MOST_SECONDS = 900;
+    private static final int PROBE_WARM_UP_S = 1;
+    private static final int CONFIRMATIONS = 6;
+    private static final double BACK_OFF = 0.88;
+    private static final double FIRST_RATE_PER_NODE = 1500;
+    private static final double UNLOADED_RATE_PER_NODE = 50;
+
+    @Option(names = "--rate", paramLabel = "R", description = "Replans a second. Default: the highest that qualifies.")
+    private double rate;
+
+    @Option(
+            names = "--seconds",
+            paramLabel = "S",
+            description = "How long to measure. Default: 20 s, or more to span ten cycles.")
+    private int seconds;
+
+    @Option(names = "--warm-up", paramLabel = "S", description = "Unmeasured seconds first. Default: ${DEFAULT-VALUE}.")
+    private int warmUpS = 15;
+
+    @Option(
+            names = "--probe",
+            paramLabel = "S",
+            description = "Seconds for each step of the search. Default: ${DEFAULT-VALUE}.")
+    private int probeS = 4;
+
+    @Option(names = "--search-from", paramLabel = "R", description = "The first rate that the search tries.")
+    private double searchFrom;
+
+    @Option(
+            names = "--ramp",
+            paramLabel = "R",
+            split = ",",
+            description = "Probes these rates until one fails twice, in place of the search.")
+    private List<Double> ramp = new ArrayList<>();
+
+    @Option(
+            names = "--step",
+            paramLabel = "WORDS",
+            description = "A trial before the main run, such as rate=50000,seconds=60,scatter. May be repeated.")
+    private List<String> stepTexts = new ArrayList<>();
+
+    @Option(
+            names = "--p99-limit",
+            paramLabel = "MS",
+            description = "What a probe must meet, on a network too slow for the 10 ms that qualifies.")
+    private double limitMs = Trial.P99_LIMIT_MS;
+
+    @Option(names = "--json", paramLabel = "FILE", description = "Default: bench.json, under --dir.")
+    private @Nullable Path json;
+
+    @Option(names = "--chart", paramLabel = "FILE", description = "Default: the JSON's name, with .svg.")
+    private @Nullable Path chart;
+
+    @Option(names = "--kill-at", paramLabel = "S", description = "With --rate: kills a node after S measured seconds.")
+    private int killAt;
+
+    @Option(names = "--restart-at", paramLabel = "S", description = "Starts that node again after S measured seconds.")
+    private int restartAt;
+
+    @Option(names = "--kill-node", paramLabel = "N", description = "Which node that is. Default: ${DEFAULT-VALUE}.")
+    private int killNode = 1;
+
+    @Option(names = "--join", description = "With --seeds: only runs planners, for a bench on another machine.")
+    private boolean join;
+
+    @Mixin
+    private final JobOptions options = new JobOptions();
+
+    private final PrintWriter out = new PrintWriter(System.out, true, Charset.defaultCharset());
+    private final List<Trial> trials = new ArrayList<>();
+
+    @Override
+    public Integer call() throws InterruptedException {
+        check();
+        if (join) {
+            try (Planners planners = new Planners(options, options.seeds, options.credentials)) {
+                return planners.join() ? 0 : 1;
+            }
+        }
+        Report report = Job.run(options, out, this::measure);
+        Path jsonFile = jsonFile();
+        Path chartFile = chart != null ? chart : besideJson(".svg");
+        report.write(jsonFile, chartFile);
+        out.printf("Wrote %s and %s.%n%n", jsonFile, chartFile);
+        report.summarize(out);
+        return report.verdict().wrong() == 0 ? 0 : 1;
+    }
+
+    private Path jsonFile() {
+        return json != null ? json : options.directory.resolve("bench.json");
+    }
+
+    private Path besideJson(String ending) {
+        return Path.of(jsonFile().toString().replaceFirst("(\\.json)?$", ending));
+    }
+
+    private void check() {
+        stepTexts.forEach(Step::parse);
+        require(
+                rate >= 0 && seconds >= 0 && warmUpS >= 0 && probeS > 0 && searchFrom >= 0,
+                "rates and times can't be negative");
+        require(limitMs > 0 && ramp.stream().allMatch(step -> step > 0), "--ramp and --p99-limit must be positive");
+        require(!join || !options.startsCluster(), "--join needs --seeds");
+        require(options.remotePlanners == 0 || !options.startsCluster(), "--remote-planners needs --seeds");
+        require(
+                killAt == 0 || rate > 0 && options.startsCluster(),
+                "--kill-at needs --rate, and can't go with --seeds");
+        require(restartAt == 0 || killAt > 0 && restartAt > killAt, "--restart-at must come after --kill-at");
+        require(killNode >= 1 && killNode <= options.nodes, "there is no node " + killNode + " to kill");
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) throw new CommandException(otherwise);
+    }
+
+    private Report measure(Job job, Outages outages) throws InterruptedException {
+        int nodes = job.nodes();
+        for (int i = 0; i < stepTexts.size(); i++) take(job, i + 1, Step.parse(stepTexts.get(i)));
+        if (!ramp.isEmpty()) {
+            double passed = climb(job);
+            fullRun(job, outages, rate > 0 ? rate : passed, false);
+        } else if (rate > 0) {
+            fullRun(job, outages, rate, false);
+        } else {
+            double found = search(job);
+            for (int left = CONFIRMATIONS - 1; !fullRun(job, outages, found, left > 0) && left > 0; left--)
+                found *= BACK_OFF;
+        }
+        Trial last = trials.removeLast();
+        return new Report(job.workload(), nodes, options, limitMs, trials, last, job.finish());
+    }
+
+    /** Its figures are written at once, so that a later failure does not lose them. */
+    private void take(Job job, int number, Step step) throws InterruptedException {
+        job.recover();
+        out.printf("Step %d, at %s: %s.%n%s%n", number, Instant.now(), step.text(), Moment.heading());
+        Trial trial = job.trial(step, moment -> {
+            out.println(moment.line());
+            return step.goesOnAfter(moment);
+        });
+        out.printf("Step %d: %s%n", number, trial.line());
+        Figures figures = new Figures(trial, job.nodes());
+        String name = "-step-" + number;
+        figures.write(
+                figures.json().put("step", step.text()),
+                besideJson(name + ".json"),
+                besideJson(name + ".svg"),
+                limitMs);
+    }
+
+    /** Returns the last rate of the ramp that passed, or else its first. */
+    private double climb(Job job) throws InterruptedException {
+        out.printf("Warming up for %d s, then probing rates until p99 is over %.0f ms.%n", warmUpS, limitMs);
+        job.trial(ramp.get(Math.min(1, ramp.size() - 1)), warmUpS, _ -> false);
+        double passed = ramp.getFirst();
+        for (double step : ramp) {
+            boolean atOnce = probe(job, step);
+            if (!atOnce && !probe(job, step)) break;
+            passed = step;
+        }
+        return passed;
+    }
+
+    private double search(Job job) throws InterruptedException {
+        double unloaded = UNLOADED_RATE_PER_NODE * job.nodes();
+        double first = Math.max(unloaded, searchFrom > 0 ? searchFrom : FIRST_RATE_PER_NODE * job.nodes());
+        out.printf("Warming up for %d s, then searching for the highest rate with p99 <= %.0f ms.%n", warmUpS, limitMs);
+        job.trial(first, warmUpS, _ -> false);
+        OptionalDouble found = RateSearch.highest(first, unloaded, next -> probe(job, next));
+        if (found.isPresent()) return found.getAsDouble();
+        limitMs = Math.max(limitMs, 2 * trials.getLast().p99Ms());
+        out.printf("MISS: no rate meets 10 ms. Searching again with twice the unloaded p99: %.1f ms.%n", limitMs);
+        return RateSearch.highest(first, unloaded, next -> probe(job, next)).orElse(unloaded);
+    }
+
+    private boolean probe(Job job, double probeRate) throws InterruptedException {
+        job.recover();
+        Trial trial = job.trial(
+                probeRate, PROBE_WARM_UP_S, moment -> moment.second() < PROBE_WARM_UP_S + probeS && !isSwamped(moment));
+        trials.add(trial);
+        boolean passed = trial.strains(limitMs).isEmpty();
+        out.println((passed ? "  pass " : "  fail ") + trial.line());
+        return passed;
+    }
+
+    /** @param mayGiveUp whether to stop as soon as it is plain that a lower rate will have to be tried */
+    private boolean fullRun(Job job, Outages outages, double runRate, boolean mayGiveUp) throws InterruptedException {
+        job.recover();
+        out.printf("Running at %,.0f replans/s.%n%s%n", runRate, Moment.heading());
+        Trial trial = job.trial(runRate, warmUpS, moment -> {
+            out.println(moment.line());
+            int measuredS = moment.second() - warmUpS;
+            if (measuredS == killAt && killAt > 0) outages.kill(killNode);
+            if (measuredS == restartAt && restartAt > 0) outages.restart(killNode);
+            if (mayGiveUp && isSwamped(moment)) return false;
+            if (seconds > 0) return measuredS < seconds;
+            return measuredS < LEAST_SECONDS || moment.cycles() < Trial.MIN_CYCLES && measuredS < MOST_SECONDS;
+        });
+        trials.add(trial);
+        out.println(trial.line());
+        return trial.strains(limitMs).isEmpty()
+                && !(mayGiveUp && isSwamped(trial.timeline().getLast()));
+    }
+
+    private boolean isSwamped(Moment moment) {
+        return moment.p50Ms() > 20 * limitMs || moment.stored() > Trial.MAX_STORED_OVER_LIVE * moment.live();
+    }
+}

@@ -1,0 +1,290 @@
+package io.driftwood.bench;
+
+import io.driftwood.admin.CommandException;
+import io.driftwood.admin.local.LocalCluster;
+import io.driftwood.bench.audit.Audit;
+import io.driftwood.bench.audit.Chain;
+import io.driftwood.bench.audit.Findings;
+import io.driftwood.bench.audit.ShellGame;
+import io.driftwood.bench.audit.ShellGame.Census;
+import io.driftwood.bench.load.Fleet;
+import io.driftwood.bench.load.Task;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.Scope;
+import io.driftwood.freight.OrderBook;
+import io.driftwood.freight.Patience;
+import io.driftwood.freight.Workload;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Refs;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The freight workload on a cluster, from start to finish: load it, run some trials, audit it, and see it drain. */
+final class Job implements Fleet.Observer {
+    /** Garbage goes within three cycles of its death, and one may be under way. */
+    private static final int DRAIN_CYCLES = 4;
+
+    private static final Duration DRAIN_PATIENCE = Duration.ofMinutes(5);
+    private static final Duration POLL = Duration.ofMillis(200);
+
+    /** Longer than any node's figures take to reach the status. */
+    private static final Duration STATUS_LAG = Duration.ofSeconds(2);
+
+    private final JobOptions options;
+    private final PrintWriter out;
+    private final Runnable checkNodes;
+    private final Driftwood heap;
+    private final Planners planners;
+    private final Monitor monitor;
+    private final Fleet fleet;
+    private final OrderBook book;
+    private long live;
+    private boolean dismissed;
+
+    /** What to do with a job once it is loaded. */
+    interface Script<T> {
+        T run(Job job, Outages outages) throws InterruptedException;
+    }
+
+    private Job(
+            JobOptions options,
+            PrintWriter out,
+            Runnable checkNodes,
+            Driftwood heap,
+            Planners planners,
+            Monitor monitor) {
+        this.options = options;
+        this.out = out;
+        this.checkNodes = checkNodes;
+        this.heap = heap;
+        this.planners = planners;
+        this.monitor = monitor;
+        fleet = new Fleet(heap, this);
+        book = OrderBook.create(heap, options.name, options.workload(nodes()));
+    }
+
+    /** Starts whatever is needed, runs the script, and cleans up. After a failure, the nodes' logs are left. */
+    static <T> T run(JobOptions options, PrintWriter out, Script<T> script) throws InterruptedException {
+        options.allPlanners();
+        if (!options.startsCluster())
+            return run(options, out, options.seeds, options.credentials, new Outages(null, out), script);
+        Path directory =
+                options.directory.resolve("bench-" + ProcessHandle.current().pid());
+        out.printf("Starting %d nodes in %s.%n", options.nodes, directory);
+        T result;
+        try (LocalCluster cluster = LocalCluster.start(options.clusterPlan(directory))) {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> removeData(cluster)));
+            result =
+                    run(options, out, cluster.seeds(), cluster.programCredentials(), new Outages(cluster, out), script);
+            // A profiler writes its recording when its JVM ends in good order.
+            if (!options.nodeJvm.isEmpty()) LocalCluster.stopAll(directory);
+        }
+        LocalCluster.wipe(directory);
+        return result;
+    }
+
+    private static void removeData(LocalCluster cluster) {
+        cluster.killAll();
+        for (int number = 1; number <= cluster.size(); number++) LocalCluster.delete(cluster.data(number));
+    }
+
+    private static <T> T run(
+            JobOptions options,
+            PrintWriter out,
+            List<String> seeds,
+            @Nullable Path credentials,
+            Outages outages,
+            Script<T> script)
+            throws InterruptedException {
+        try (Planners planners = new Planners(options, seeds, credentials);
+                Driftwood heap = Driftwood.connect(
+                        Planners.connection(seeds, credentials).name("bench"));
+                Monitor monitor = new Monitor(heap.operator())) {
+            Job job = new Job(options, out, outages::checkAlive, heap, planners, monitor);
+            try (job.fleet;
+                    job.book) {
+                job.load();
+                return script.run(job, outages);
+            } finally {
+                job.removeRoots();
+            }
+        } catch (DriftwoodException e) {
+            outages.checkAlive();
+            throw new CommandException(e.toString());
+        }
+    }
+
+    int nodes() {
+        return (int)
+                heap.nodes().stream().filter(node -> !node.shards().isEmpty()).count();
+    }
+
+    Workload workload() {
+        return book.workload();
+    }
+
+    private void load() throws InterruptedException {
+        if (options.remotePlanners > 0)
+            out.printf("Waiting for %d planners on other machines.%n", options.remotePlanners);
+        fleet.muster(options.name, options.allPlanners());
+        long orders = workload().orders();
+        out.printf("Loading %,d orders with %d planners, from seed %d.%n", orders, options.allPlanners(), options.seed);
+        long beganNs = System.nanoTime();
+        fleet.load(progress());
+        live = orders * Workload.OBJECTS_PER_ORDER + Audit.countTheRest(book) + options.chain;
+        if (options.chain > 0) Patience.run(() -> Chain.add(heap, chainRoot(), options.chain, options.seed));
+        out.printf("Loaded %,d objects in %.1f s.%n", live, (System.nanoTime() - beganNs) / 1e9);
+    }
+
+    /** @param goOn is shown each second as it ends, and says whether the trial goes on */
+    Trial trial(double rate, int warmUpS, Predicate<Moment> goOn) throws InterruptedException {
+        return trial(Task.replans(rate, warmUpS), live, goOn);
+    }
+
+    Trial trial(Step step, Predicate<Moment> goOn) throws InterruptedException {
+        monitor.hurry(step.hurry());
+        Trial trial =
+                step.task().kind() == Task.Kind.SHELL_GAME ? play(step.task(), goOn) : trial(step.task(), live, goOn);
+        monitor.hurry(false);
+        return trial;
+    }
+
+    private Trial play(Task task, Predicate<Moment> goOn) throws InterruptedException {
+        String root = options.name + "/shell-game";
+        try {
+            Census laid = ShellGame.lay(heap, root);
+            fleet.joinGame(root);
+            Trial trial = trial(task, live + laid.objects(), goOn);
+            Census found = fleet.leaveGame(laid);
+            if (found.equals(laid)) out.printf("All %,d peas are there, once each, and whole.%n", laid.peas());
+            else trouble("the peas that were found are not those that were laid: " + found + " against " + laid);
+            return trial;
+        } finally {
+            removeRoot(root);
+        }
+    }
+
+    private Trial trial(Task task, long live, Predicate<Moment> goOn) throws InterruptedException {
+        try (Control control = new Control(options.directory)) {
+            return trial(task, live, control, goOn);
+        }
+    }
+
+    private Trial trial(Task task, long live, Control control, Predicate<Moment> goOn) throws InterruptedException {
+        int warmUpS = task.warmUpS();
+        List<Moment> timeline = new ArrayList<>();
+        List<Usage> ended = new ArrayList<>();
+        if (warmUpS == 0) monitor.begin();
+        Fleet.Totals totals = fleet.work(task, (second, tally) -> {
+            if (second == warmUpS) monitor.begin();
+            timeline.add(Moment.of(
+                    second, second <= warmUpS, tally, live, monitor.cycles(), monitor.latest(), control.take()));
+            waiting();
+            if (goOn.test(timeline.getLast()) || second <= warmUpS) return true;
+            ended.add(monitor.end());
+            return false;
+        });
+        return new Trial(task.ratePerS(), warmUpS, totals, ended.getFirst(), live, book.hubShard(), timeline);
+    }
+
+    /** Lets the collector catch up after an overload, so that one trial is not blamed for another's garbage. */
+    void recover() throws InterruptedException {
+        collectUntil(stored -> stored <= Trial.MAX_STORED_OVER_LIVE * live);
+    }
+
+    /** Audits the book, sends the planners away, and waits for the heap to hold just what is reachable. */
+    Verdict finish() throws InterruptedException {
+        out.println("Auditing every order with fresh clients.");
+        Findings findings = fleet.audit(leaders(), progress());
+        if (findings.wrong() > 0) trouble(findings.firstWrong());
+        fleet.close();
+        dismissed = true;
+        planners.awaitExit();
+        removeRoot(chainRoot());
+        long reachable = findings.objects() + Audit.countTheRest(book);
+        out.printf("Waiting for the heap to drain to the %,d objects that are reachable.%n", reachable);
+        long stored = collectUntil(count -> count <= reachable);
+        return new Verdict(fleet.wrong(), findings, reachable, stored);
+    }
+
+    /** Returns how many objects are stored once that is few enough, or once all garbage should long have gone. */
+    private long collectUntil(LongPredicate fewEnough) throws InterruptedException {
+        long firstCycle = monitor.latest().fullCycles();
+        long deadlineNs = System.nanoTime() + DRAIN_PATIENCE.toNanos();
+        while (System.nanoTime() - deadlineNs < 0) {
+            ClusterStatus status = monitor.latest();
+            if (status.ready() && fewEnough.test(status.objects())) return status.objects();
+            // A planner on another machine may have been slow to leave, so the cycles count from when it has.
+            if (status.programs().stream().anyMatch(program -> program.name().startsWith("planner-")) && dismissed)
+                firstCycle = status.fullCycles();
+            if (status.fullCycles() - firstCycle >= DRAIN_CYCLES) break;
+            checkNodes.run();
+            Patience.run(heap.operator()::collect);
+            Thread.sleep(POLL);
+        }
+        Thread.sleep(STATUS_LAG);
+        return monitor.latest().objects();
+    }
+
+    /** By shard, the node that leads it now. */
+    private int[] leaders() {
+        List<ClusterStatus.Group> shards = monitor.latest().shards();
+        int[] leaders = new int[Refs.MAX_SHARD + 1];
+        for (ClusterStatus.Group shard : shards)
+            leaders[shard.id()] = shard.leader() != 0 ? shard.leader() : heap.nodeOf(shard.id());
+        return leaders;
+    }
+
+    /** Prints how far a pass over the orders has got, if it takes long. */
+    private LongConsumer progress() {
+        return new LongConsumer() {
+            private long done;
+            private long printedNs = System.nanoTime();
+
+            @Override
+            public void accept(long orders) {
+                done += orders;
+                if (System.nanoTime() - printedNs < 5_000_000_000L) return;
+                printedNs = System.nanoTime();
+                out.printf("  %d%%%n", 100 * done / workload().orders());
+            }
+        };
+    }
+
+    private String chainRoot() {
+        return options.name + "/chain";
+    }
+
+    private void removeRoots() {
+        if (options.startsCluster()) return;
+        removeRoot(chainRoot());
+        removeRoot(options.name);
+    }
+
+    private void removeRoot(String name) {
+        try (Scope scope = heap.scope()) {
+            scope.removeRoot(name);
+        } catch (DriftwoodException e) {
+            trouble("the root " + name + " could not be removed: " + e.getMessage());
+        }
+    }
+
+    @Override
+    public void waiting() {
+        checkNodes.run();
+        planners.checkAlive();
+    }
+
+    @Override
+    public void trouble(String what) {
+        out.println("  ! " + what);
+    }
+}

@@ -1,0 +1,132 @@
+package io.driftwood.bench.audit;
+
+import io.driftwood.bench.audit.Findings.Count;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.client.View;
+import io.driftwood.client.typed.Snapshot;
+import io.driftwood.client.typed.TypedScope;
+import io.driftwood.freight.Ledger;
+import io.driftwood.freight.Leg;
+import io.driftwood.freight.OrderBook;
+import io.driftwood.freight.Parallel;
+import io.driftwood.freight.Patience;
+import io.driftwood.freight.Plan;
+import io.driftwood.freight.Share;
+import io.driftwood.freight.WrongAnswerException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
+
+/** Reads a whole book back, in a fixed amount of memory. No replan may be running. Use a fresh client. */
+public final class Audit {
+    private static final int READS_AT_ONCE = 1024;
+    private static final int ROOTS_AT_ONCE = 1000;
+
+    private Audit() {}
+
+    /** Checks every order and plan, and that together they show exactly the replans that were acknowledged. */
+    public static Findings run(OrderBook book, Ledger acknowledged) {
+        Findings findings = inspect(book, Share.ALL, shard -> shard, _ -> {});
+        findings.balance(acknowledged);
+        return findings;
+    }
+
+    /**
+     * Checks a share of the orders. Merge all the shares' findings, and then balance them.
+     *
+     * @param nodeOfShard says where a shard's objects are, for telling which links cross nodes
+     * @param checked is told, from any thread, of each number of orders that are done
+     */
+    public static Findings inspect(OrderBook book, Share share, IntUnaryOperator nodeOfShard, LongConsumer checked) {
+        Findings findings = new Findings();
+        long orders = book.workload().orders();
+        Parallel.forEach(share.count(orders), READS_AT_ONCE, nth -> {
+            long number = share.piece(nth, orders);
+            try (TypedScope scope = book.scope()) {
+                note(Patience.get(() -> book.read(scope, number)), nodeOfShard, findings);
+            } catch (WrongAnswerException e) {
+                findings.wrong(String.valueOf(e.getMessage()));
+            }
+            checked.accept(1);
+        });
+        return findings;
+    }
+
+    private static void note(Plan plan, IntUnaryOperator node, Findings findings) {
+        int remote = link(plan.order(), plan.shipment(), node, findings)
+                + link(plan.shipment(), plan.route(), node, findings)
+                + link(plan.shipment(), plan.hold(), node, findings);
+        for (Snapshot<Leg> leg : plan.legs()) remote += link(plan.route(), leg, node, findings);
+        for (Snapshot<Leg> leg : plan.legs()) {
+            if (leg.value().terminalNumber() == OrderBook.HUB) findings.add(Count.HUB_REFERRERS, 1);
+        }
+        findings.add(Count.PLANS, 1);
+        findings.add(Count.REMOTE_LINKS, remote);
+        findings.add(Count.SPANNING_PLANS, Math.min(1, remote));
+        if (plan.version() == 0) return;
+        findings.add(Count.NEW_PLANS, 1);
+        findings.add(Count.NEW_REMOTE_LINKS, remote);
+        findings.add(Count.NEW_SPANNING_PLANS, Math.min(1, remote));
+        findings.history.add(
+                plan.order().value().number(),
+                plan.version(),
+                plan.shipment().value().history());
+    }
+
+    /** One if the link crosses nodes. */
+    private static int link(Snapshot<?> parent, Snapshot<?> child, IntUnaryOperator node, Findings findings) {
+        if (child.shard() != child.handle().ref().homeShard()) findings.add(Count.FORWARDERS, 1);
+        return node.applyAsInt(parent.shard()) == node.applyAsInt(child.shard()) ? 0 : 1;
+    }
+
+    /**
+     * Counts everything that the heap's named roots lead to, except this book's orders and their plans, which are in
+     * the {@link Findings}. Its memory grows with that count.
+     */
+    public static long countTheRest(OrderBook book) {
+        return Patience.get(() -> {
+            Set<Long> seen = ConcurrentHashMap.newKeySet();
+            seen.add(book.orders().ref().id());
+            AtomicLong count = new AtomicLong(book.orders().findPages());
+            try (Scope scope = book.heap().scope()) {
+                List<Ref> level = roots(scope).stream()
+                        .filter(root -> seen.add(root.id()))
+                        .toList();
+                while (!level.isEmpty()) level = nextLevel(scope, level, seen, count);
+            }
+            return count.get();
+        });
+    }
+
+    private static List<Ref> nextLevel(Scope scope, List<Ref> level, Set<Long> seen, AtomicLong count) {
+        Queue<Ref> next = new ConcurrentLinkedQueue<>();
+        Parallel.forEach(level.size(), READS_AT_ONCE, i -> {
+            View view = scope.read(level.get((int) i));
+            count.addAndGet(view.shard() == view.ref().homeShard() ? 1 : 2);
+            for (int field = 0; field < view.refCount(); field++) {
+                Ref target = view.getRef(field);
+                if (target != null && seen.add(target.id())) next.add(target);
+            }
+        });
+        return List.copyOf(next);
+    }
+
+    private static List<Ref> roots(Scope scope) {
+        List<Ref> roots = new ArrayList<>();
+        List<String> names = scope.listRoots("", ROOTS_AT_ONCE);
+        for (; !names.isEmpty(); names = scope.listRoots(names.getLast(), ROOTS_AT_ONCE)) {
+            for (String name : names) {
+                Ref root = scope.getRoot(name);
+                if (root != null) roots.add(root);
+            }
+        }
+        return roots;
+    }
+}

@@ -1,0 +1,93 @@
+package io.driftwood.bench.load;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.Histogram;
+
+/** What became of some replans, and how long they took from their intended starts. Tallies add up. */
+public final class Tally {
+    /** A miss counts as a replan that took this long. */
+    public static final double MISS_MS = 60_000;
+
+    static final int DIGITS = 3;
+    static final long LONGEST_US = 3_600_000_000L;
+
+    /** A replan is offered, and ends as won, lost, missed or wrong. */
+    public enum Count {
+        OFFERED,
+        WON,
+        /** It did all the work, and another replan of the order published first. */
+        LOST,
+        /** It was refused, its outcome was unknown at the deadline, or the planner was too far behind to begin it. */
+        MISSED,
+        WRONG,
+        HANDED_OFF,
+        MIGRATED
+    }
+
+    private final long[] counts;
+    private final Histogram latenciesUs;
+
+    public Tally() {
+        this(new long[Count.values().length], new Histogram(DIGITS));
+    }
+
+    Tally(long[] counts, Histogram latenciesUs) {
+        this.counts = counts;
+        this.latenciesUs = latenciesUs;
+    }
+
+    public long get(Count count) {
+        return counts[count.ordinal()];
+    }
+
+    public long acknowledged() {
+        return get(Count.WON) + get(Count.LOST);
+    }
+
+    long ended() {
+        return acknowledged() + get(Count.MISSED) + get(Count.WRONG);
+    }
+
+    public void add(Tally other) {
+        Arrays.setAll(counts, i -> counts[i] + other.counts[i]);
+        latenciesUs.add(other.latenciesUs);
+    }
+
+    /** Once the load has stopped, whatever was offered and never heard of again is a miss too. */
+    void settle() {
+        counts[Count.MISSED.ordinal()] = get(Count.OFFERED) - acknowledged() - get(Count.WRONG);
+    }
+
+    /** A percentile of all the replans that ended, with the misses and the wrong answers as the slowest. */
+    public double percentileMs(double percent) {
+        long answered = latenciesUs.getTotalCount();
+        long failed = get(Count.MISSED) + get(Count.WRONG);
+        double rank = percent / 100 * (answered + failed);
+        if (rank > answered) return MISS_MS;
+        return answered == 0 ? 0 : latenciesUs.getValueAtPercentile(100 * rank / answered) / 1e3;
+    }
+
+    public double slowestAcknowledgedMs() {
+        return latenciesUs.getMaxValue() / 1e3;
+    }
+
+    byte[] toBytes() {
+        ByteBuffer out = ByteBuffer.allocate(8 * counts.length + latenciesUs.getNeededByteBufferCapacity());
+        for (long count : counts) out.putLong(count);
+        latenciesUs.encodeIntoCompressedByteBuffer(out, 1);
+        return Arrays.copyOf(out.array(), out.position());
+    }
+
+    static Tally fromBytes(byte[] bytes) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        long[] counts = new long[Count.values().length];
+        Arrays.setAll(counts, _ -> in.getLong());
+        try {
+            return new Tally(counts, Histogram.decodeFromCompressedByteBuffer(in, 0));
+        } catch (DataFormatException e) {
+            throw new IllegalArgumentException("a planner's tally is damaged", e);
+        }
+    }
+}

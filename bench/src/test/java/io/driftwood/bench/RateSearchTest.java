@@ -1,0 +1,30 @@
+package io.driftwood.bench;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RateSearchTest {
+    @Test
+    void itEndsJustUnderTheLimitFromEitherSide() throws InterruptedException {
+        for (double limit : new double[] {150, 5_000, 6_000, 333_333}) {
+            double found = RateSearch.highest(6_000, 100, rate -> rate <= limit).orElseThrow();
+            assertTrue(found <= limit && found > 0.94 * limit, found + " for " + limit);
+        }
+    }
+
+    @Test
+    void oneHiccupDoesNotHalveTheAnswer() throws InterruptedException {
+        Set<Double> tried = new HashSet<>();
+        double found = RateSearch.highest(1_000, 100, rate -> rate <= 50_000 && !(rate == 4_000 && tried.add(rate)))
+                .orElseThrow();
+        assertTrue(found > 45_000);
+    }
+
+    @Test
+    void itSaysWhenNothingPasses() throws InterruptedException {
+        assertTrue(RateSearch.highest(6_000, 100, _ -> false).isEmpty());
+    }
+}

@@ -1,2 +1,0 @@
-/** Finding a running cluster, asking it things, and putting its answers into words. */
-package io.driftwood.cli.admin;

@@ -1,6 +1,0 @@
-/**
- * The {@code bench} and {@code demo} commands. A {@link io.driftwood.cli.bench.Job} is the freight workload from load to
- * audit; a {@link io.driftwood.cli.bench.Trial} is one spell of it at one rate; and a {@link
- * io.driftwood.cli.bench.Report} defines every figure. See docs/benchmark.md.
- */
-package io.driftwood.cli.bench;

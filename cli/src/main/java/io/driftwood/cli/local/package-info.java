@@ -1,2 +1,0 @@
-/** Clusters of real processes on this machine, for {@code cluster up}, the demo, the benchmark and tests. */
-package io.driftwood.cli.local;

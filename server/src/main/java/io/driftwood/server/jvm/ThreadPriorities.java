@@ -1,0 +1,107 @@
+package io.driftwood.server.jvm;
+
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On Linux, lets the threads that requests wait for go ahead of the JIT and the JVM's collector. Otherwise one that
+ * wakes on a busy core waits for the scheduler's next tick, which may be 4 ms away.
+ */
+public final class ThreadPriorities implements AutoCloseable {
+    private static final String LOOP = "driftwood-node";
+    private static final String KEEPER = "right-of-way";
+    private static final long LOOK_EVERY_NS = 500_000_000;
+    private static final long USUAL_SLICE_NS = 1_000_000;
+
+    private static final long LEAST_SLICE_NS = 100_000;
+
+    /**
+     * The JVM's threads that run for microseconds, and that the loop waits for in a pause or at ZGC's lock. They share the
+     * loop's core, which is free whenever it waits. On another, they would queue behind the JIT or ZGC's worker.
+     */
+    private static final Set<String> BRIEF = Set.of("VM Thread", "ZDirector", "ZDriverMinor", "ZDriverMajor");
+
+    /** A pause of the JVM lasts until every running Java thread has had a core. */
+    private static final Map<String, Long> SLICES_NS =
+            Map.of("disk-log", LEAST_SLICE_NS, KEEPER, LEAST_SLICE_NS, LOOP, 400_000L, "driftwood-aside", 700_000L);
+
+    /**
+     * A short slice lets the log's thread in only until it has had its share of a busy core. So on cores of the node's
+     * own, these take less. The JIT takes least, since it works on through a pause, ahead of the threads that the pause
+     * is waiting for. But no less: a thread that calls code which the JIT is replacing spins until it has finished, and
+     * at 19 the log's thread once did so for 340 ms.
+     */
+    private static final Map<String, Integer> NICENESS =
+            Map.of("driftwood-aside", 3, "disk-bulk", 3, "ZWorker", 3, "C1 Compiler", 10, "C2 Compiler", 10);
+
+    /**
+     * Linux ends a slice only at a tick, or when a thread wakes. While the loop waits for a lock or in a pause, nothing
+     * else wakes on the other core, and the thread that it waits for would queue there for a tick for each one ahead.
+     */
+    private static final long NUDGE_EVERY_NS = 1_000_000;
+
+    private final BitSet own = new BitSet();
+    private final BitSet others = new BitSet();
+    private volatile boolean closed;
+
+    /**
+     * @param loopCore a core for the loop alone
+     * @throws IllegalArgumentException unless this process may use that core and at least one more
+     */
+    public ThreadPriorities(@Nullable Integer loopCore) {
+        if (!LinuxThreads.areVisible()) {
+            if (loopCore != null)
+                throw new IllegalArgumentException("only on Linux can the loop have a core to itself");
+            return;
+        }
+        LinuxThreads threads = new LinuxThreads();
+        if (loopCore != null) divide(threads.allowedCores(), loopCore);
+        Thread.ofPlatform().name(KEEPER).daemon().start(() -> keep(threads));
+    }
+
+    private void divide(BitSet allowed, int core) {
+        if (core < 0 || !allowed.get(core) || allowed.cardinality() < 2)
+            throw new IllegalArgumentException(
+                    "the loop can't have core " + core + " to itself: this process may use " + allowed);
+        own.set(core);
+        others.or(allowed);
+        others.clear(core);
+    }
+
+    /** A new thread inherits its parent's cores, its slice, and for a moment its name. So each is placed twice. */
+    private void keep(LinuxThreads threads) {
+        for (Set<Integer> seen = Set.of(), settled = Set.of(); !closed; rest()) {
+            Set<Integer> ids = threads.ids();
+            for (int thread : ids) if (!settled.contains(thread)) place(threads, thread);
+            settled = seen;
+            seen = ids;
+        }
+    }
+
+    private void rest() {
+        long stepNs = own.isEmpty() ? LOOK_EVERY_NS : NUDGE_EVERY_NS;
+        for (long restedNs = 0; restedNs < LOOK_EVERY_NS; restedNs += stepNs) LockSupport.parkNanos(stepNs);
+    }
+
+    private void place(LinuxThreads threads, int thread) {
+        String name = threads.name(thread);
+        boolean isBrief = BRIEF.contains(name);
+        int niceness = own.isEmpty() ? 0 : niceness(name);
+        threads.schedule(thread, isBrief ? LEAST_SLICE_NS : SLICES_NS.getOrDefault(name, USUAL_SLICE_NS), niceness);
+        if (own.isEmpty()) return;
+        threads.confine(thread, isBrief || name.equals(LOOP) ? own : others);
+    }
+
+    private static int niceness(String name) {
+        for (var kind : NICENESS.entrySet()) if (name.startsWith(kind.getKey())) return kind.getValue();
+        return 0;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+}

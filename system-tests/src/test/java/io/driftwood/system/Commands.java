@@ -1,0 +1,73 @@
+package io.driftwood.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.admin.local.NodeProcess;
+import io.driftwood.cli.Main;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Runs {@code driftwood} as a user would: in a process of its own, with arguments that are split at spaces. */
+record Commands(Path workingDirectory) {
+    private record Ended(int code, String output) {}
+
+    /** Expects success, and output that has each of the pieces. */
+    String succeeds(String line, String... pieces) {
+        Ended ended = run(line, pieces);
+        assertEquals(0, ended.code(), ended.output());
+        return ended.output();
+    }
+
+    /** For a command that is turned down until the cluster is ready for it. */
+    void eventuallySucceeds(String line, String... pieces) {
+        long deadlineNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
+        Ended ended = run(line);
+        while (ended.code() != 0 && System.nanoTime() - deadlineNs < 0) ended = run(line);
+        assertEquals(0, ended.code(), ended.output());
+        for (String piece : pieces) assertTrue(ended.output().contains(piece), ended.output());
+    }
+
+    /** Expects a failure that is explained without a stack trace. */
+    void fails(String line, String... pieces) {
+        Ended ended = run(line, pieces);
+        assertNotEquals(0, ended.code(), ended.output());
+        assertTrue(!ended.output().contains("\tat "), ended.output());
+    }
+
+    /** As {@code driftwood run} does. */
+    void runs(Path source, String arguments, String... pieces) {
+        Ended ended = start(source.toString(), arguments, pieces);
+        assertEquals(0, ended.code(), ended.output());
+    }
+
+    private Ended run(String line, String... pieces) {
+        return start(Main.class.getName(), line, pieces);
+    }
+
+    private Ended start(String main, String line, String... pieces) {
+        List<String> command = new ArrayList<>(NodeProcess.command("-XX:TieredStopAtLevel=1"));
+        command.removeLast();
+        command.set(command.size() - 1, main);
+        command.addAll(List.of(line.split(" ", -1)));
+        try {
+            var builder = new ProcessBuilder(command)
+                    .directory(workingDirectory.toFile())
+                    .redirectErrorStream(true);
+            builder.environment().keySet().removeAll(List.of("DRIFTWOOD_SEEDS", "DRIFTWOOD_CREDENTIALS"));
+            Process process = builder.start();
+            String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+            for (String piece : pieces)
+                assertTrue(output.contains(piece), "`" + line + "` did not say '" + piece + "':\n" + output);
+            return new Ended(process.onExit().join().exitValue(), output);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package io.driftwood.system;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Options;
+import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
+import io.driftwood.client.collections.HeapList;
+import io.driftwood.client.collections.HeapMap;
+import io.driftwood.client.typed.Field;
+import io.driftwood.client.typed.Graph;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.TypedBatch;
+import io.driftwood.client.typed.TypedScope;
+import io.driftwood.platform.Link;
+import io.driftwood.transport.Credentials;
+import io.driftwood.transport.EventLoop;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Message;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+
+/** After "unknown", the outcome is that of the call that was made, and not of some batch inside it (R6). */
+class LateOutcomesTest extends SmallCluster {
+    record Item(long value) {
+        static final Field<Item, Long> VALUE = Field.of(Item::value);
+    }
+
+    private final Set<Integer> deafShards = ConcurrentHashMap.newKeySet();
+    private final EventLoop loop = EventLoop.forClient("late", Link.Role.PROGRAM, Credentials.NONE);
+    private Driftwood late;
+    private TypedScope scope;
+
+    /** Loses the writes to some shards. Reads get through, so no write is refused. */
+    private final class Lossy implements Link {
+        private final Link link;
+
+        Lossy(Link link) {
+            this.link = link;
+        }
+
+        @Override
+        public boolean send(byte[] frame, int at, int length) {
+            boolean lost = frame[at] == Message.WRITE.code() && deafShards.contains(Bytes.u16(frame, at + 1));
+            return lost || link.send(frame, at, length);
+        }
+
+        @Override
+        public Role role() {
+            return link.role();
+        }
+
+        @Override
+        public boolean isConnected() {
+            return link.isConnected();
+        }
+
+        @Override
+        public int queuedBytes() {
+            return link.queuedBytes();
+        }
+    }
+
+    @BeforeAll
+    void embed() {
+        Map<String, Link> links = new HashMap<>();
+        var embedded = Driftwood.embed(
+                Options.seeds(cluster.seeds()).deadline(Duration.ofSeconds(4)),
+                loop,
+                address -> links.computeIfAbsent(address, _ -> new Lossy(loop.link(address))),
+                loop::wake);
+        loop.start(embedded::actor);
+        late = embedded.connected().join();
+        scope = Schema.declare(late, Item.class).scope();
+    }
+
+    @AfterAll
+    void leave() {
+        late.closeAsync().join();
+        loop.close();
+    }
+
+    /** Makes the calls at once, while no write gets through. */
+    private List<CompletableFuture<?>> outcomesOf(Executable... calls) {
+        deafShards.addAll(List.of(1, 2, 3));
+        List<CompletableFuture<OutcomeUnknownException>> thrown = new ArrayList<>();
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Executable call : calls)
+                thrown.add(CompletableFuture.supplyAsync(
+                        () -> assertThrows(OutcomeUnknownException.class, call), threads));
+        }
+        return thrown.stream()
+                .<CompletableFuture<?>>map(each -> each.join().outcome())
+                .toList();
+    }
+
+    private Handle<Item> item(long value) {
+        return scope.allocate(Item.class, new Item(value));
+    }
+
+    private HeapMap<Item> mapWith(Handle<Item> value) {
+        HeapMap<Item> map = HeapMap.create(late, Item.class);
+        map.put(scope, "key", value);
+        return map;
+    }
+
+    private static void assertRefused(CompletableFuture<?> outcome) {
+        assertInstanceOf(
+                RefusedException.class,
+                assertThrows(CompletionException.class, outcome::join).getCause());
+    }
+
+    @Test
+    void collectionsGiveTheirOwnResultsOrARefusal() {
+        Handle<Item> old = item(1);
+        Handle<Item> next = item(2);
+        List<HeapMap<Item>> maps = List.of(mapWith(old), mapWith(old), mapWith(old));
+        HeapList<Item> list = HeapList.create(late, Item.class, 3, 2);
+        list.setAll(0, List.of(old, old, old));
+        List<CompletableFuture<?>> outcomes = outcomesOf(
+                () -> maps.get(0).put(scope, "key", next),
+                () -> maps.get(1).compareAndSet(scope, "key", old, next),
+                () -> list.add(next),
+                () -> list.setAll(0, List.of(next, next, next)),
+                () -> maps.get(2).remove(scope, "key"),
+                () -> maps.get(2).remove(scope, "key"));
+        deafShards.clear();
+        assertEquals(old, outcomes.get(0).join());
+        assertEquals(true, outcomes.get(1).join());
+        assertEquals(3L, outcomes.get(2).join());
+        assertRefused(outcomes.get(3));
+        int loser = outcomes.get(4).handle((_, failure) -> failure != null).join() ? 4 : 5;
+        assertRefused(outcomes.get(loser));
+        assertEquals(old, outcomes.get(9 - loser).join());
+    }
+
+    @Test
+    void typedCallsGiveTypedResults() {
+        Handle<Item> counter = item(5);
+        Handle<Item> flag = item(0);
+        Ref channel = scope.raw().openChannel(Place.anywhere(), 4);
+        scope.send(channel, new Item(9));
+        List<CompletableFuture<?>> outcomes = outcomesOf(
+                () -> scope.getAndAdd(counter, Item.VALUE, 1),
+                () -> scope.compareAndSet(flag, Item.VALUE, 1L, 2L),
+                () -> item(7),
+                () -> scope.receive(channel, Item.class, Duration.ZERO));
+        deafShards.clear();
+        assertEquals(5L, outcomes.get(0).join());
+        assertEquals(false, outcomes.get(1).join());
+        assertEquals(new Item(7), scope.get((Handle<?>) outcomes.get(2).join()));
+        assertEquals(Optional.of(new Item(9)), outcomes.get(3).join());
+    }
+
+    @Test
+    void severalBatchesAreDoneOnlyWhenAllAreAndAGraphIsRefused() {
+        List<TypedBatch> batches = List.of(scope.batch(Place.onShard(1)), scope.batch(Place.onShard(2)));
+        for (TypedBatch batch : batches) batch.allocate(Item.class, new Item(1));
+        Graph graph = scope.graph();
+        graph.define(graph.declare(Item.class, 3), new Item(1));
+        List<CompletableFuture<?>> outcomes = outcomesOf(() -> {
+            CompletableFuture<Void> made = graph.commitAsync();
+            CompletableFuture<Void> all = TypedBatch.commitAll(batches);
+            assertRefused(made);
+            late.await(all);
+        });
+        deafShards.remove(1);
+        late.scope(PATIENCE).allocate(Place.onShard(1), Draft.of()); // Writes to a shard run in order.
+        assertFalse(outcomes.getFirst().isDone());
+        deafShards.clear();
+        outcomes.getFirst().join();
+    }
+}

@@ -1,0 +1,149 @@
+package io.driftwood.system.processes;
+
+import io.driftwood.admin.local.ClusterPlan;
+import io.driftwood.admin.local.LocalCluster;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Options;
+import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.RefusedException;
+import io.driftwood.wire.ClusterStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Gives each test a cluster of its own. After a failure its directory, with the nodes' logs, is kept. */
+@Timeout(value = 8, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Execution(ExecutionMode.CONCURRENT)
+abstract class ClusterCase {
+    /** Far more than anything should take, even on two cores. It only turns a hang into a failure. */
+    static final Duration PATIENCE = Duration.ofSeconds(90);
+
+    /** Tests that run together each take a range of ports, since a killed node's port looks free. */
+    private static final AtomicInteger NEXT_PORTS =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(20));
+
+    private final List<AutoCloseable> toClose = new ArrayList<>();
+    private @Nullable LocalCluster cluster;
+    private Path directory = Path.of("");
+
+    @BeforeEach
+    void useDirectory(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path temporary) {
+        directory = temporary;
+    }
+
+    @AfterEach
+    void closeAll() throws Exception {
+        try {
+            for (AutoCloseable each : toClose.reversed()) each.close();
+            if (cluster != null) cluster.checkAlive();
+        } finally {
+            if (cluster != null) cluster.close();
+        }
+    }
+
+    Path directory() {
+        return directory;
+    }
+
+    ClusterPlan plan(int nodes) {
+        int lowest = 11_000 + NEXT_PORTS.getAndIncrement() % 20 * 50;
+        return new ClusterPlan(directory.resolve("cluster"), nodes)
+                .freePorts(lowest, lowest + 49)
+                .memory(1L << 30);
+    }
+
+    LocalCluster start(ClusterPlan plan) {
+        cluster = LocalCluster.start(plan);
+        return cluster;
+    }
+
+    LocalCluster cluster() {
+        return Objects.requireNonNull(cluster);
+    }
+
+    Driftwood connect() {
+        return closing(Driftwood.connect(Options.seeds(cluster().seeds()).connectTimeout(PATIENCE)));
+    }
+
+    <T extends AutoCloseable> T closing(T resource) {
+        toClose.add(resource);
+        return resource;
+    }
+
+    String logOf(int number) throws IOException {
+        return Files.readString(cluster().log(number));
+    }
+
+    /** Waits until every member of every shard is in place and counts the same objects as its peers. */
+    ClusterStatus awaitMembersAgree() {
+        cluster().awaitSettled(PATIENCE);
+        return cluster().await("agree", PATIENCE, status -> status.settled() && membersAgree(status));
+    }
+
+    static boolean membersAgree(ClusterStatus status) {
+        return status.shards().stream()
+                .allMatch(shard -> shard.members().size() == 3
+                        && shard.members().stream()
+                                .allMatch(each -> each.stats().objects() == shard.objects()));
+    }
+
+    static List<Integer> shardsOf(Driftwood heap) {
+        return heap.nodes().stream()
+                .flatMap(node -> node.shards().stream())
+                .sorted()
+                .toList();
+    }
+
+    /** Makes a call take effect exactly once, as a program should: it repeats a refusal and awaits an unknown. */
+    static void insist(Runnable call) {
+        await("a call to succeed", () -> {
+            try {
+                call.run();
+                return true;
+            } catch (OutcomeUnknownException unknown) {
+                return tookEffect(unknown);
+            } catch (RefusedException refused) {
+                return false;
+            }
+        });
+    }
+
+    static boolean tookEffect(OutcomeUnknownException unknown) {
+        try {
+            unknown.outcome()
+                    .copy()
+                    .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                    .join();
+            return true;
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof RefusedException) return false;
+            throw e;
+        }
+    }
+
+    static void await(String what, BooleanSupplier condition) {
+        long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadlineNs > 0) throw new AssertionError("waited in vain for " + what);
+            LockSupport.parkNanos(10_000_000);
+        }
+    }
+}
