@@ -32,7 +32,7 @@ compared. In a profile of the futures, a quarter of the time was in the kernel, 
 which the loader, the audit and the tests use. A planner process is now one busy thread, so `bench` at first started one for each core.
 
 **What it costs.** Nothing chained to a future may block, so the planner must know where the index's pages are before it starts.
-A failure that nobody waits for is silent, so the planner process turns each into a crash (`Clerk.orDie`). More planner processes
+A failure that nobody waits for is silent, so the planner process turns each into a crash (`ReplanRunner.orDie`). More planner processes
 mean smaller frames at the nodes, so where the nodes are the limit, fewer planners may do better.
 
 **The pacer's tick.** Waking for every arrival would be a turn of the loop, and a packet, for almost every replan. It woke at

@@ -17,8 +17,8 @@ import picocli.CommandLine.Option;
 /** Its exit status is 0 unless an answer was wrong or the job could not be done, whether or not the run qualifies. */
 @Command(name = "bench", description = "Measures replans a second on the freight workload. See docs/benchmark.md.")
 public final class BenchCommand implements Callable<Integer> {
-    private static final int LEAST_SECONDS = 20;
-    private static final int MOST_SECONDS = 900;
+    private static final int MIN_SECONDS = 20;
+    private static final int MAX_SECONDS = 900;
     private static final int PROBE_WARM_UP_S = 1;
     private static final int CONFIRMATIONS = 6;
     private static final double BACK_OFF = 0.88;
@@ -93,17 +93,17 @@ public final class BenchCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         check();
         if (join) {
-            try (Planners planners = new Planners(options, options.seeds, options.credentials)) {
+            try (PlannerProcesses planners = new PlannerProcesses(options, options.seeds, options.credentials)) {
                 return planners.join() ? 0 : 1;
             }
         }
-        Report report = Job.run(options, out, this::measure);
+        BenchReport report = Job.run(options, out, this::measure);
         Path jsonFile = jsonFile();
         Path chartFile = chart != null ? chart : besideJson(".svg");
         report.write(jsonFile, chartFile);
         out.printf("Wrote %s and %s.%n%n", jsonFile, chartFile);
         report.summarize(out);
-        return report.verdict().wrong() == 0 ? 0 : 1;
+        return report.result().wrong() == 0 ? 0 : 1;
     }
 
     private Path jsonFile() {
@@ -115,7 +115,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private void check() {
-        stepTexts.forEach(Step::parse);
+        stepTexts.forEach(BenchStep::parse);
         require(
                 rate >= 0 && seconds >= 0 && warmUpS >= 0 && probeS > 0 && searchFrom >= 0,
                 "rates and times can't be negative");
@@ -133,33 +133,33 @@ public final class BenchCommand implements Callable<Integer> {
         if (!holds) throw new CommandException(otherwise);
     }
 
-    private Report measure(Job job, Outages outages) throws InterruptedException {
+    private BenchReport measure(Job job, NodeKiller killer) throws InterruptedException {
         int nodes = job.nodes();
-        for (int i = 0; i < stepTexts.size(); i++) take(job, i + 1, Step.parse(stepTexts.get(i)));
+        for (int i = 0; i < stepTexts.size(); i++) take(job, i + 1, BenchStep.parse(stepTexts.get(i)));
         if (!ramp.isEmpty()) {
             double passed = climb(job);
-            fullRun(job, outages, rate > 0 ? rate : passed, false);
+            fullRun(job, killer, rate > 0 ? rate : passed, false);
         } else if (rate > 0) {
-            fullRun(job, outages, rate, false);
+            fullRun(job, killer, rate, false);
         } else {
             double found = search(job);
-            for (int left = CONFIRMATIONS - 1; !fullRun(job, outages, found, left > 0) && left > 0; left--)
+            for (int left = CONFIRMATIONS - 1; !fullRun(job, killer, found, left > 0) && left > 0; left--)
                 found *= BACK_OFF;
         }
         Trial last = trials.removeLast();
-        return new Report(job.workload(), nodes, options, limitMs, trials, last, job.finish());
+        return new BenchReport(job.workload(), nodes, options, limitMs, trials, last, job.finish());
     }
 
     /** Its figures are written at once, so that a later failure does not lose them. */
-    private void take(Job job, int number, Step step) throws InterruptedException {
+    private void take(Job job, int number, BenchStep step) throws InterruptedException {
         job.recover();
-        out.printf("Step %d, at %s: %s.%n%s%n", number, Instant.now(), step.text(), Moment.heading());
-        Trial trial = job.trial(step, moment -> {
-            out.println(moment.line());
-            return step.goesOnAfter(moment);
+        out.printf("Step %d, at %s: %s.%n%s%n", number, Instant.now(), step.text(), SecondStats.heading());
+        Trial trial = job.trial(step, stats -> {
+            out.println(stats.line());
+            return step.goesOnAfter(stats);
         });
         out.printf("Step %d: %s%n", number, trial.line());
-        Figures figures = new Figures(trial, job.nodes());
+        TrialFigures figures = new TrialFigures(trial, job.nodes());
         String name = "-step-" + number;
         figures.write(
                 figures.json().put("step", step.text()),
@@ -196,7 +196,7 @@ public final class BenchCommand implements Callable<Integer> {
     private boolean probe(Job job, double probeRate) throws InterruptedException {
         job.recover();
         Trial trial = job.trial(
-                probeRate, PROBE_WARM_UP_S, moment -> moment.second() < PROBE_WARM_UP_S + probeS && !isSwamped(moment));
+                probeRate, PROBE_WARM_UP_S, stats -> stats.second() < PROBE_WARM_UP_S + probeS && !isSwamped(stats));
         trials.add(trial);
         boolean passed = trial.strains(limitMs).isEmpty();
         out.println((passed ? "  pass " : "  fail ") + trial.line());
@@ -204,17 +204,17 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     /** @param mayGiveUp whether to stop as soon as it is plain that a lower rate will have to be tried */
-    private boolean fullRun(Job job, Outages outages, double runRate, boolean mayGiveUp) throws InterruptedException {
+    private boolean fullRun(Job job, NodeKiller killer, double runRate, boolean mayGiveUp) throws InterruptedException {
         job.recover();
-        out.printf("Running at %,.0f replans/s.%n%s%n", runRate, Moment.heading());
-        Trial trial = job.trial(runRate, warmUpS, moment -> {
-            out.println(moment.line());
-            int measuredS = moment.second() - warmUpS;
-            if (measuredS == killAt && killAt > 0) outages.kill(killNode);
-            if (measuredS == restartAt && restartAt > 0) outages.restart(killNode);
-            if (mayGiveUp && isSwamped(moment)) return false;
+        out.printf("Running at %,.0f replans/s.%n%s%n", runRate, SecondStats.heading());
+        Trial trial = job.trial(runRate, warmUpS, stats -> {
+            out.println(stats.line());
+            int measuredS = stats.second() - warmUpS;
+            if (measuredS == killAt && killAt > 0) killer.kill(killNode);
+            if (measuredS == restartAt && restartAt > 0) killer.restart(killNode);
+            if (mayGiveUp && isSwamped(stats)) return false;
             if (seconds > 0) return measuredS < seconds;
-            return measuredS < LEAST_SECONDS || moment.cycles() < Trial.MIN_CYCLES && measuredS < MOST_SECONDS;
+            return measuredS < MIN_SECONDS || stats.cycles() < Trial.MIN_CYCLES && measuredS < MAX_SECONDS;
         });
         trials.add(trial);
         out.println(trial.line());
@@ -222,7 +222,7 @@ public final class BenchCommand implements Callable<Integer> {
                 && !(mayGiveUp && isSwamped(trial.timeline().getLast()));
     }
 
-    private boolean isSwamped(Moment moment) {
-        return moment.p50Ms() > 20 * limitMs || moment.stored() > Trial.MAX_STORED_OVER_LIVE * moment.live();
+    private boolean isSwamped(SecondStats stats) {
+        return stats.p50Ms() > 20 * limitMs || stats.stored() > Trial.MAX_STORED_OVER_LIVE * stats.live();
     }
 }

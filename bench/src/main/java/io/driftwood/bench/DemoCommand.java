@@ -55,28 +55,28 @@ public final class DemoCommand implements Callable<Integer> {
         return passed ? 0 : 1;
     }
 
-    private boolean show(Job job, Outages outages) throws InterruptedException {
-        out.println(Moment.heading());
-        Trial trial = job.trial(smallMachine ? 300 : 3_000, 0, moment -> {
-            out.println(moment.line());
-            if (moment.second() == seconds / 3) outages.kill(VICTIM);
-            if (moment.second() == 2 * seconds / 3) outages.restart(VICTIM);
-            return moment.second() < seconds;
+    private boolean show(Job job, NodeKiller killer) throws InterruptedException {
+        out.println(SecondStats.heading());
+        Trial trial = job.trial(smallMachine ? 300 : 3_000, 0, stats -> {
+            out.println(stats.line());
+            if (stats.second() == seconds / 3) killer.kill(VICTIM);
+            if (stats.second() == 2 * seconds / 3) killer.restart(VICTIM);
+            return stats.second() < seconds;
         });
-        outages.awaitSettled();
-        Verdict verdict = job.finish();
+        killer.awaitSettled();
+        AuditResult result = job.finish();
         Tally tally = trial.tally();
         out.printf(
                 "%n  Replans:    %,d acknowledged and %,d refused, through the death and return of a node%n",
                 tally.acknowledged(), tally.get(Count.MISSED));
         out.printf(
                 "  Audit:      %,d orders checked, %,d wrong answers%n",
-                verdict.findings().plans(),
-                verdict.wrongReads() + verdict.findings().wrong());
-        out.printf("  Plans:      %.0f%% span nodes%n", 100 * verdict.findings().spanningShare());
+                result.findings().plans(),
+                result.wrongReads() + result.findings().wrong());
+        out.printf("  Plans:      %.0f%% span nodes%n", 100 * result.findings().spanningShare());
         out.printf(
                 "  Collector:  %,d objects stored at the end, and %,d reachable%n%n",
-                verdict.stored(), verdict.reachable());
-        return verdict.wrong() == 0 && tally.get(Count.WON) > 0;
+                result.stored(), result.reachable());
+        return result.wrong() == 0 && tally.get(Count.WON) > 0;
     }
 }

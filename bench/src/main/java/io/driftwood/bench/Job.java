@@ -3,18 +3,18 @@ package io.driftwood.bench;
 import io.driftwood.admin.CommandException;
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.bench.audit.Audit;
-import io.driftwood.bench.audit.Chain;
-import io.driftwood.bench.audit.Findings;
-import io.driftwood.bench.audit.ShellGame;
-import io.driftwood.bench.audit.ShellGame.Census;
-import io.driftwood.bench.load.Fleet;
-import io.driftwood.bench.load.Task;
+import io.driftwood.bench.audit.AuditFindings;
+import io.driftwood.bench.audit.LongChain;
+import io.driftwood.bench.audit.ShellGameLoad;
+import io.driftwood.bench.audit.ShellGameLoad.Census;
+import io.driftwood.bench.load.LoadDriver;
+import io.driftwood.bench.load.LoadSpec;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Scope;
+import io.driftwood.freight.FreightWorkload;
 import io.driftwood.freight.OrderBook;
-import io.driftwood.freight.Patience;
-import io.driftwood.freight.Workload;
+import io.driftwood.freight.Retry;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;
 import java.io.PrintWriter;
@@ -28,7 +28,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The freight workload on a cluster, from start to finish: load it, run some trials, audit it, and see it drain. */
-final class Job implements Fleet.Observer {
+final class Job implements LoadDriver.Observer {
     /** Garbage goes within three cycles of its death, and one may be under way. */
     private static final int DRAIN_CYCLES = 4;
 
@@ -42,16 +42,16 @@ final class Job implements Fleet.Observer {
     private final PrintWriter out;
     private final Runnable checkNodes;
     private final Driftwood heap;
-    private final Planners planners;
-    private final Monitor monitor;
-    private final Fleet fleet;
+    private final PlannerProcesses planners;
+    private final StatusSampler monitor;
+    private final LoadDriver driver;
     private final OrderBook book;
     private long live;
     private boolean dismissed;
 
     /** What to do with a job once it is loaded. */
     interface Script<T> {
-        T run(Job job, Outages outages) throws InterruptedException;
+        T run(Job job, NodeKiller killer) throws InterruptedException;
     }
 
     private Job(
@@ -59,15 +59,15 @@ final class Job implements Fleet.Observer {
             PrintWriter out,
             Runnable checkNodes,
             Driftwood heap,
-            Planners planners,
-            Monitor monitor) {
+            PlannerProcesses planners,
+            StatusSampler monitor) {
         this.options = options;
         this.out = out;
         this.checkNodes = checkNodes;
         this.heap = heap;
         this.planners = planners;
         this.monitor = monitor;
-        fleet = new Fleet(heap, this);
+        driver = new LoadDriver(heap, this);
         book = OrderBook.create(heap, options.name, options.workload(nodes()));
     }
 
@@ -75,15 +75,15 @@ final class Job implements Fleet.Observer {
     static <T> T run(JobOptions options, PrintWriter out, Script<T> script) throws InterruptedException {
         options.allPlanners();
         if (!options.startsCluster())
-            return run(options, out, options.seeds, options.credentials, new Outages(null, out), script);
+            return run(options, out, options.seeds, options.credentials, new NodeKiller(null, out), script);
         Path directory =
                 options.directory.resolve("bench-" + ProcessHandle.current().pid());
         out.printf("Starting %d nodes in %s.%n", options.nodes, directory);
         T result;
         try (LocalCluster cluster = LocalCluster.start(options.clusterPlan(directory))) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> removeData(cluster)));
-            result =
-                    run(options, out, cluster.seeds(), cluster.programCredentials(), new Outages(cluster, out), script);
+            result = run(
+                    options, out, cluster.seeds(), cluster.programCredentials(), new NodeKiller(cluster, out), script);
             // A profiler writes its recording when its JVM ends in good order.
             if (!options.nodeJvm.isEmpty()) LocalCluster.stopAll(directory);
         }
@@ -101,23 +101,23 @@ final class Job implements Fleet.Observer {
             PrintWriter out,
             List<String> seeds,
             @Nullable Path credentials,
-            Outages outages,
+            NodeKiller killer,
             Script<T> script)
             throws InterruptedException {
-        try (Planners planners = new Planners(options, seeds, credentials);
+        try (PlannerProcesses planners = new PlannerProcesses(options, seeds, credentials);
                 Driftwood heap = Driftwood.connect(
-                        Planners.connection(seeds, credentials).name("bench"));
-                Monitor monitor = new Monitor(heap.operator())) {
-            Job job = new Job(options, out, outages::checkAlive, heap, planners, monitor);
-            try (job.fleet;
+                        PlannerProcesses.connection(seeds, credentials).name("bench"));
+                StatusSampler monitor = new StatusSampler(heap.operator())) {
+            Job job = new Job(options, out, killer::checkAlive, heap, planners, monitor);
+            try (job.driver;
                     job.book) {
                 job.load();
-                return script.run(job, outages);
+                return script.run(job, killer);
             } finally {
                 job.removeRoots();
             }
         } catch (DriftwoodException e) {
-            outages.checkAlive();
+            killer.checkAlive();
             throw new CommandException(e.toString());
         }
     }
@@ -127,43 +127,44 @@ final class Job implements Fleet.Observer {
                 heap.nodes().stream().filter(node -> !node.shards().isEmpty()).count();
     }
 
-    Workload workload() {
+    FreightWorkload workload() {
         return book.workload();
     }
 
     private void load() throws InterruptedException {
         if (options.remotePlanners > 0)
             out.printf("Waiting for %d planners on other machines.%n", options.remotePlanners);
-        fleet.muster(options.name, options.allPlanners());
+        driver.muster(options.name, options.allPlanners());
         long orders = workload().orders();
         out.printf("Loading %,d orders with %d planners, from seed %d.%n", orders, options.allPlanners(), options.seed);
         long beganNs = System.nanoTime();
-        fleet.load(progress());
-        live = orders * Workload.OBJECTS_PER_ORDER + Audit.countTheRest(book) + options.chain;
-        if (options.chain > 0) Patience.run(() -> Chain.add(heap, chainRoot(), options.chain, options.seed));
+        driver.load(progress());
+        live = orders * FreightWorkload.OBJECTS_PER_ORDER + Audit.countTheRest(book) + options.chain;
+        if (options.chain > 0) Retry.run(() -> LongChain.add(heap, chainRoot(), options.chain, options.seed));
         out.printf("Loaded %,d objects in %.1f s.%n", live, (System.nanoTime() - beganNs) / 1e9);
     }
 
     /** @param goOn is shown each second as it ends, and says whether the trial goes on */
-    Trial trial(double rate, int warmUpS, Predicate<Moment> goOn) throws InterruptedException {
-        return trial(Task.replans(rate, warmUpS), live, goOn);
+    Trial trial(double rate, int warmUpS, Predicate<SecondStats> goOn) throws InterruptedException {
+        return trial(LoadSpec.replans(rate, warmUpS), live, goOn);
     }
 
-    Trial trial(Step step, Predicate<Moment> goOn) throws InterruptedException {
+    Trial trial(BenchStep step, Predicate<SecondStats> goOn) throws InterruptedException {
         monitor.hurry(step.hurry());
-        Trial trial =
-                step.task().kind() == Task.Kind.SHELL_GAME ? play(step.task(), goOn) : trial(step.task(), live, goOn);
+        Trial trial = step.task().kind() == LoadSpec.Kind.SHELL_GAME
+                ? play(step.task(), goOn)
+                : trial(step.task(), live, goOn);
         monitor.hurry(false);
         return trial;
     }
 
-    private Trial play(Task task, Predicate<Moment> goOn) throws InterruptedException {
+    private Trial play(LoadSpec task, Predicate<SecondStats> goOn) throws InterruptedException {
         String root = options.name + "/shell-game";
         try {
-            Census laid = ShellGame.lay(heap, root);
-            fleet.joinGame(root);
+            Census laid = ShellGameLoad.lay(heap, root);
+            driver.joinGame(root);
             Trial trial = trial(task, live + laid.objects(), goOn);
-            Census found = fleet.leaveGame(laid);
+            Census found = driver.leaveGame(laid);
             if (found.equals(laid)) out.printf("All %,d peas are there, once each, and whole.%n", laid.peas());
             else trouble("the peas that were found are not those that were laid: " + found + " against " + laid);
             return trial;
@@ -172,20 +173,21 @@ final class Job implements Fleet.Observer {
         }
     }
 
-    private Trial trial(Task task, long live, Predicate<Moment> goOn) throws InterruptedException {
-        try (Control control = new Control(options.directory)) {
+    private Trial trial(LoadSpec task, long live, Predicate<SecondStats> goOn) throws InterruptedException {
+        try (HostStallMonitor control = new HostStallMonitor(options.directory)) {
             return trial(task, live, control, goOn);
         }
     }
 
-    private Trial trial(Task task, long live, Control control, Predicate<Moment> goOn) throws InterruptedException {
+    private Trial trial(LoadSpec task, long live, HostStallMonitor control, Predicate<SecondStats> goOn)
+            throws InterruptedException {
         int warmUpS = task.warmUpS();
-        List<Moment> timeline = new ArrayList<>();
-        List<Usage> ended = new ArrayList<>();
+        List<SecondStats> timeline = new ArrayList<>();
+        List<ClusterUsage> ended = new ArrayList<>();
         if (warmUpS == 0) monitor.begin();
-        Fleet.Totals totals = fleet.work(task, (second, tally) -> {
+        LoadDriver.Totals totals = driver.work(task, (second, tally) -> {
             if (second == warmUpS) monitor.begin();
-            timeline.add(Moment.of(
+            timeline.add(SecondStats.of(
                     second, second <= warmUpS, tally, live, monitor.cycles(), monitor.latest(), control.take()));
             waiting();
             if (goOn.test(timeline.getLast()) || second <= warmUpS) return true;
@@ -201,18 +203,18 @@ final class Job implements Fleet.Observer {
     }
 
     /** Audits the book, sends the planners away, and waits for the heap to hold just what is reachable. */
-    Verdict finish() throws InterruptedException {
+    AuditResult finish() throws InterruptedException {
         out.println("Auditing every order with fresh clients.");
-        Findings findings = fleet.audit(leaders(), progress());
+        AuditFindings findings = driver.audit(leaders(), progress());
         if (findings.wrong() > 0) trouble(findings.firstWrong());
-        fleet.close();
+        driver.close();
         dismissed = true;
         planners.awaitExit();
         removeRoot(chainRoot());
         long reachable = findings.objects() + Audit.countTheRest(book);
         out.printf("Waiting for the heap to drain to the %,d objects that are reachable.%n", reachable);
         long stored = collectUntil(count -> count <= reachable);
-        return new Verdict(fleet.wrong(), findings, reachable, stored);
+        return new AuditResult(driver.wrong(), findings, reachable, stored);
     }
 
     /** Returns how many objects are stored once that is few enough, or once all garbage should long have gone. */
@@ -227,7 +229,7 @@ final class Job implements Fleet.Observer {
                 firstCycle = status.fullCycles();
             if (status.fullCycles() - firstCycle >= DRAIN_CYCLES) break;
             checkNodes.run();
-            Patience.run(heap.operator()::collect);
+            Retry.run(heap.operator()::collect);
             Thread.sleep(POLL);
         }
         Thread.sleep(STATUS_LAG);

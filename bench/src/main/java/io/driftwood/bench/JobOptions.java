@@ -3,7 +3,7 @@ package io.driftwood.bench;
 import io.driftwood.admin.CommandException;
 import io.driftwood.admin.Units;
 import io.driftwood.admin.local.ClusterPlan;
-import io.driftwood.freight.Workload;
+import io.driftwood.freight.FreightWorkload;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,7 +115,7 @@ final class JobOptions {
         if (planners >= 0) return planners;
         int cores = plannerCores.isEmpty()
                 ? Runtime.getRuntime().availableProcessors() / (startsCluster() ? 8 : 1)
-                : Cores.parse(plannerCores).size() / 2;
+                : CoreSet.parse(plannerCores).size() / 2;
         return Math.max(2, cores);
     }
 
@@ -126,8 +126,8 @@ final class JobOptions {
         return all;
     }
 
-    Workload workload(int servingNodes) {
-        return new Workload(seed, ordersPerNode * servingNodes, zipf, plain, scatter);
+    FreightWorkload workload(int servingNodes) {
+        return new FreightWorkload(seed, ordersPerNode * servingNodes, zipf, plain, scatter);
     }
 
     ClusterPlan clusterPlan(Path in) {
@@ -140,8 +140,8 @@ final class JobOptions {
                 .nodeOptions(nodeOptions.toArray(String[]::new))
                 .jvmOptions(nodeJvm.toArray(String[]::new))
                 .cores(
-                        number -> Cores.parse(nodeCores).share(number - 1, nodes),
-                        Cores.parse(nodeCores).size() % nodes == 0);
+                        number -> CoreSet.parse(nodeCores).share(number - 1, nodes),
+                        CoreSet.parse(nodeCores).size() % nodes == 0);
         return nodeMemory.isEmpty() ? plan : plan.memory(Units.parseBytes(nodeMemory));
     }
 }

@@ -1,6 +1,6 @@
 package io.driftwood.bench;
 
-import io.driftwood.bench.load.Fleet;
+import io.driftwood.bench.load.LoadDriver;
 import io.driftwood.bench.load.Tally;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,11 +14,11 @@ import java.util.List;
 record Trial(
         double rate,
         int warmUpS,
-        Fleet.Totals planners,
-        Usage cluster,
+        LoadDriver.Totals planners,
+        ClusterUsage cluster,
         long live,
         int hubShard,
-        List<Moment> timeline) {
+        List<SecondStats> timeline) {
     static final double P99_LIMIT_MS = 10;
     static final double MAX_STORED_OVER_LIVE = 1.5;
     static final int MIN_CYCLES = 10;
@@ -40,14 +40,14 @@ record Trial(
     }
 
     /** The machine's worst, in any measured second. */
-    Control.Hiccups machine() {
-        List<Control.Hiccups> each = timeline.stream()
-                .filter(moment -> !moment.warmUp())
-                .map(Moment::machine)
+    HostStallMonitor.Stalls machine() {
+        List<HostStallMonitor.Stalls> each = timeline.stream()
+                .filter(stats -> !stats.warmUp())
+                .map(SecondStats::machine)
                 .toList();
-        return new Control.Hiccups(
-                each.stream().mapToDouble(Control.Hiccups::syncMs).max().orElse(0),
-                each.stream().mapToLong(Control.Hiccups::stolenMs).max().orElse(0));
+        return new HostStallMonitor.Stalls(
+                each.stream().mapToDouble(HostStallMonitor.Stalls::syncMs).max().orElse(0),
+                each.stream().mapToLong(HostStallMonitor.Stalls::stolenMs).max().orElse(0));
     }
 
     /** The ways in which the rate was too much for the cluster. */

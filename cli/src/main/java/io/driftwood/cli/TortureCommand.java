@@ -1,6 +1,6 @@
 package io.driftwood.cli;
 
-import io.driftwood.admin.local.NodeProcess;
+import io.driftwood.admin.local.LocalNode;
 import io.driftwood.torture.Plan;
 import io.driftwood.torture.Summary;
 import io.driftwood.torture.Torture;
@@ -102,7 +102,7 @@ final class TortureCommand implements Callable<Integer> {
                 nodes,
                 programs,
                 intensity,
-                NodeProcess.command(),
+                LocalNode.command(),
                 only,
                 !noMounts,
                 keepGoing,

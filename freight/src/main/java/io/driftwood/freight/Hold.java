@@ -4,8 +4,15 @@ import io.driftwood.client.typed.Handle;
 
 /** Room set aside for a shipment on a vessel. */
 public record Hold(
-        Handle<Shipment> shipment, long plan, long vessel, long bay, long grams, long cents, long expires, long seal) {
-    long expectedSeal(long seed) {
-        return Seal.of(seed, plan, vessel, bay, grams, cents, expires);
+        Handle<Shipment> shipment,
+        long plan,
+        long vessel,
+        long bay,
+        long grams,
+        long cents,
+        long expires,
+        long checksum) {
+    long expectedChecksum(long seed) {
+        return Checksum.of(seed, plan, vessel, bay, grams, cents, expires);
     }
 }

@@ -11,8 +11,8 @@ public record Leg(
         int terminalNumber,
         long departs,
         long arrives,
-        long seal) {
-    long expectedSeal(long seed) {
-        return Seal.of(seed, plan, stage, terminalNumber, departs, arrives, 0);
+        long checksum) {
+    long expectedChecksum(long seed) {
+        return Checksum.of(seed, plan, stage, terminalNumber, departs, arrives, 0);
     }
 }

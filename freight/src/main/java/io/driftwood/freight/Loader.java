@@ -29,31 +29,32 @@ public final class Loader {
         long pages = Math.ceilDiv(orders, pageSize);
         Parallel.forEach(share.count(pages), PAGES_AT_ONCE, nth -> {
             long page = share.piece(nth, pages);
-            Sites sites = new Sites(
+            ShardPicker picker = new ShardPicker(
                     book.heap().nodes(),
-                    Seal.mix(0, page) >>> 1,
+                    Checksum.mix(0, page) >>> 1,
                     book.workload().scatter());
             long end = Math.min(orders, (page + 1) * pageSize);
             for (long first = page * pageSize; first < end; first += ORDERS_PER_GRAPH) {
                 long from = first;
                 long to = Math.min(end, first + ORDERS_PER_GRAPH);
-                Patience.run(() -> load(book, sites, from, to));
+                Retry.run(() -> load(book, picker, from, to));
                 loaded.accept(to - from);
             }
         });
     }
 
-    private static void load(OrderBook book, Sites sites, long from, long to) {
+    private static void load(OrderBook book, ShardPicker picker, long from, long to) {
         int shard = book.shardOf(from);
-        RandomGenerator random = new SplittableRandom(Seal.mix(book.workload().seed(), ~from));
+        RandomGenerator random =
+                new SplittableRandom(Checksum.mix(book.workload().seed(), ~from));
         try (TypedScope scope = book.scope()) {
             Graph graph = scope.graph();
             List<Handle<Order>> orders = new ArrayList<>();
             for (long number = from; number < to; number++) {
                 Handle<Order> order = graph.declare(Order.class, shard);
-                Blueprint blueprint = Blueprint.first(book, number, random);
-                Blueprint.Parts parts = blueprint.draw(new InSteps(graph, sites.choose(shard, random)), order);
-                graph.define(order, blueprint.order(parts.shipment()));
+                PlanDraft draft = PlanDraft.first(book, number, random);
+                PlanDraft.Parts parts = draft.draw(new TwoRoundBuilder(graph, picker.choose(shard, random)), order);
+                graph.define(order, draft.order(parts.shipment()));
                 orders.add(order);
             }
             graph.commit();

@@ -12,10 +12,10 @@ public record Order(
         long destination,
         long grams,
         long due,
-        long seal) {
+        long checksum) {
     static final Field<Order, Handle<Shipment>> SHIPMENT = Field.of(Order::shipment);
 
-    long expectedSeal(long seed) {
-        return Seal.of(seed, number, customer, origin, destination, grams, due);
+    long expectedChecksum(long seed) {
+        return Checksum.of(seed, number, customer, origin, destination, grams, due);
     }
 }

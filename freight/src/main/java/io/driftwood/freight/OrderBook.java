@@ -31,11 +31,11 @@ public final class OrderBook implements AutoCloseable {
 
     private final String name;
     private final Schema schema;
-    private final Workload workload;
+    private final FreightWorkload workload;
     private final TypedScope kept;
     private final HeapList<Order> orders;
     private final List<Handle<Terminal>> terminals = new ArrayList<>();
-    private final Zipf terminalZipf = new Zipf(Workload.TERMINALS, Workload.TERMINAL_ZIPF);
+    private final Zipf terminalZipf = new Zipf(FreightWorkload.TERMINALS, FreightWorkload.TERMINAL_ZIPF);
 
     /** What the root points to. */
     record Cover(Ref orders, Ref terminals, long seed, long size, double zipf, boolean plain, boolean scatter) {}
@@ -43,7 +43,7 @@ public final class OrderBook implements AutoCloseable {
     private OrderBook(String name, Schema schema, Cover cover) {
         this.name = name;
         this.schema = schema;
-        workload = new Workload(cover.seed, cover.size, cover.zipf, cover.plain, cover.scatter);
+        workload = new FreightWorkload(cover.seed, cover.size, cover.zipf, cover.plain, cover.scatter);
         kept = schema.scope();
         orders = HeapList.open(schema.heap(), Order.class, cover.orders);
         try (HeapList<Terminal> list = HeapList.open(schema.heap(), Terminal.class, cover.terminals)) {
@@ -56,8 +56,8 @@ public final class OrderBook implements AutoCloseable {
     }
 
     /** Puts a book under a named root, in place of whatever was there. Its orders are for a {@link Loader} to write. */
-    public static OrderBook create(Driftwood heap, String name, Workload workload) {
-        Patience.run(() -> {
+    public static OrderBook create(Driftwood heap, String name, FreightWorkload workload) {
+        Retry.run(() -> {
             int[] shards = heap.nodes().stream()
                     .flatMap(node -> node.shards().stream())
                     .mapToInt(id -> id)
@@ -65,8 +65,8 @@ public final class OrderBook implements AutoCloseable {
             int pageSize = Math.clamp(workload.orders() / PAGES_PER_SHARD / shards.length, 1, LARGEST_PAGE);
             try (TypedScope scope = declare(heap).scope();
                     HeapList<Order> orders = HeapList.create(heap, Order.class, workload.orders(), pageSize);
-                    HeapList<Terminal> terminals =
-                            HeapList.create(heap, Terminal.class, Workload.TERMINALS, Workload.TERMINALS)) {
+                    HeapList<Terminal> terminals = HeapList.create(
+                            heap, Terminal.class, FreightWorkload.TERMINALS, FreightWorkload.TERMINALS)) {
                 terminals.setAll(0, makeTerminals(scope.graph(), shards));
                 Cover cover = new Cover(
                         orders.ref(),
@@ -83,7 +83,7 @@ public final class OrderBook implements AutoCloseable {
     }
 
     public static OrderBook open(Driftwood heap, String name) {
-        return Patience.get(() -> {
+        return Retry.get(() -> {
             Schema schema = declare(heap);
             try (TypedScope scope = schema.scope()) {
                 Handle<Cover> cover = scope.getRoot(name, Cover.class);
@@ -99,7 +99,7 @@ public final class OrderBook implements AutoCloseable {
 
     private static List<Handle<Terminal>> makeTerminals(Graph graph, int[] shards) {
         List<Handle<Terminal>> terminals = new ArrayList<>();
-        for (int number = 0; number < Workload.TERMINALS; number++) {
+        for (int number = 0; number < FreightWorkload.TERMINALS; number++) {
             terminals.add(graph.declare(Terminal.class, shards[number % shards.length]));
             graph.define(terminals.getLast(), new Terminal(number, "Terminal " + number));
         }
@@ -112,7 +112,7 @@ public final class OrderBook implements AutoCloseable {
         return name;
     }
 
-    public Workload workload() {
+    public FreightWorkload workload() {
         return workload;
     }
 
@@ -136,7 +136,7 @@ public final class OrderBook implements AutoCloseable {
     CompletableFuture<Plan> readAsync(TypedScope scope, long number) {
         return orders.readAsync(scope, number, Plan.WHOLE).handle((order, failure) -> {
             try {
-                if (failure != null) throw Patience.cause(failure);
+                if (failure != null) throw Retry.cause(failure);
                 if (order == null) throw new WrongAnswerException(number, "it is missing from the index");
                 return Plan.checked(this, number, order);
             } catch (FreedException | WrongTypeException e) {

@@ -6,7 +6,7 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Snapshot;
 import java.util.List;
 
-/** An order and its plan, as they were read. Every seal and every link has been checked. */
+/** An order and its plan, as they were read. Every checksum and every link has been checked. */
 public record Plan(
         Snapshot<Order> order,
         Snapshot<Shipment> shipment,
@@ -51,30 +51,30 @@ public record Plan(
     private void check(OrderBook book, long number) {
         long seed = book.workload().seed();
         Order o = order.value();
-        require(number, order, o.seal() == o.expectedSeal(seed) && o.number() == number);
+        require(number, order, o.checksum() == o.expectedChecksum(seed) && o.number() == number);
         Shipment s = shipment.value();
         require(
                 number,
                 shipment,
-                s.seal() == s.expectedSeal(seed) && order.handle().equals(s.order()));
+                s.checksum() == s.expectedChecksum(seed) && order.handle().equals(s.order()));
         Route r = route.value();
         require(
                 number,
                 route,
-                r.seal() == r.expectedSeal(seed)
+                r.checksum() == r.expectedChecksum(seed)
                         && r.plan() == id()
                         && shipment.handle().equals(r.shipment()));
         Hold h = hold.value();
         require(
                 number,
                 hold,
-                h.seal() == h.expectedSeal(seed)
+                h.checksum() == h.expectedChecksum(seed)
                         && h.plan() == id()
                         && shipment.handle().equals(h.shipment()));
         for (int stage = 0; stage < legs.size(); stage++) {
             Snapshot<Leg> leg = legs.get(stage);
             Leg l = leg.value();
-            require(number, leg, l.seal() == l.expectedSeal(seed) && l.plan() == id() && l.stage() == stage);
+            require(number, leg, l.checksum() == l.expectedChecksum(seed) && l.plan() == id() && l.stage() == stage);
             require(
                     number,
                     leg,

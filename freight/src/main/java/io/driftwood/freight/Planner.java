@@ -20,12 +20,12 @@ import java.util.random.RandomGenerator;
  * journal/planner-threads.md. Each call has a blocking form too.
  */
 public final class Planner {
-    private static final long SITES_LAST_NS = 5_000_000_000L;
+    private static final long PICKER_LASTS_NS = 5_000_000_000L;
     private static final int REMEMBERED_ORDERS = 1 << 16;
 
     private final OrderBook book;
     private final Share seat;
-    private final Ledger ledger = new Ledger();
+    private final AckedWrites ackedWrites = new AckedWrites();
     private final AtomicLong plansMade = new AtomicLong();
     private final long startNs = System.nanoTime();
     private volatile Rotation rotation;
@@ -37,18 +37,18 @@ public final class Planner {
     /** @param won false if another replan of the order published first, so that this one's plan is garbage */
     public record Replan(long order, long seenPlan, long newPlan, boolean won) {}
 
-    private record Rotation(long turn, Sites sites) {}
+    private record Rotation(long turn, ShardPicker picker) {}
 
     /** A new plan, which its builder has yet to commit. */
-    private record Drawn(Plan old, Blueprint blueprint, Blueprint.Parts parts, ReservedAhead builder) {
+    private record Drawn(Plan old, PlanDraft draft, PlanDraft.Parts parts, OneRoundBuilder builder) {
         Proposal proposal(int tag, long startNs) {
             return new Proposal(
                     old.order().handle(),
                     old.shipment().handle(),
                     parts.shipment(),
-                    blueprint.orderNumber,
-                    blueprint.id,
-                    blueprint.version,
+                    draft.orderNumber,
+                    draft.id,
+                    draft.version,
                     tag,
                     startNs);
         }
@@ -68,8 +68,8 @@ public final class Planner {
     }
 
     /** Every race that it has been told it won. */
-    public Ledger ledger() {
-        return ledger;
+    public AckedWrites ackedWrites() {
+        return ackedWrites;
     }
 
     /** A plan id that is this planner's alone. It decides all of the plan's data, and where its objects go. */
@@ -125,16 +125,16 @@ public final class Planner {
     }
 
     private CompletableFuture<Drawn> draw(TypedScope scope, long order, long plan, RandomGenerator random) {
-        Sites.Layout layout = sites().choose(book.shardOf(order), random);
-        ReservedAhead builder = new ReservedAhead(scope, layout);
+        ShardPicker.Layout layout = picker().choose(book.shardOf(order), random);
+        OneRoundBuilder builder = new OneRoundBuilder(scope, layout);
         long seen = versionsSeen.get((int) (order % REMEMBERED_ORDERS));
         return book.readAsync(scope, order).thenCombine(builder.ready(), (old, _) -> {
             if (seen >>> 32 == order && old.version() < (int) seen)
                 throw new WrongAnswerException(
                         order, "version " + old.version() + " was read after version " + (int) seen);
             saw(order, old.version());
-            Blueprint blueprint = Blueprint.after(book, old, plan, random);
-            return new Drawn(old, blueprint, blueprint.draw(builder, old.order().handle()), builder);
+            PlanDraft draft = PlanDraft.after(book, old, plan, random);
+            return new Drawn(old, draft, draft.draw(builder, old.order().handle()), builder);
         });
     }
 
@@ -142,9 +142,9 @@ public final class Planner {
         Result<Boolean> won =
                 batch.compareAndSet(proposal.order(), Order.SHIPMENT, proposal.replaces(), proposal.shipment());
         return batch.commitAsync().handle((_, failure) -> {
-            if (failure != null) throw noteDoubt(Patience.cause(failure), proposal, won);
+            if (failure != null) throw noteDoubt(Retry.cause(failure), proposal, won);
             if (!won.get()) return false;
-            ledger.add(proposal.orderNumber(), 1, proposal.fingerprint());
+            ackedWrites.add(proposal.orderNumber(), 1, proposal.fingerprint());
             saw(proposal.orderNumber(), proposal.version());
             return true;
         });
@@ -152,16 +152,16 @@ public final class Planner {
 
     private RuntimeException noteDoubt(RuntimeException failure, Proposal proposal, Result<Boolean> won) {
         if (failure instanceof DriftwoodException e && e.mayHaveTakenEffect())
-            ledger.doubt(proposal.orderNumber(), proposal.fingerprint());
+            ackedWrites.doubt(proposal.orderNumber(), proposal.fingerprint());
         if (failure instanceof OutcomeUnknownException unknown) {
             var _ = unknown.outcome()
-                    .thenRun(() -> ledger.resolve(proposal.orderNumber(), proposal.fingerprint(), won.get()));
+                    .thenRun(() -> ackedWrites.resolve(proposal.orderNumber(), proposal.fingerprint(), won.get()));
         }
         return failure;
     }
 
     private CompletableFuture<Void> migrate(TypedScope scope, Handle<?> object, RandomGenerator random) {
-        int destination = sites().awayFrom(object.ref().homeShard(), random);
+        int destination = picker().awayFrom(object.ref().homeShard(), random);
         return scope.raw().async().migrate(object.ref(), Place.onShard(destination));
     }
 
@@ -171,13 +171,13 @@ public final class Planner {
     }
 
     private RandomGenerator randomFor(long plan) {
-        return new SplittableRandom(Seal.mix(book.workload().seed(), plan));
+        return new SplittableRandom(Checksum.mix(book.workload().seed(), plan));
     }
 
-    private Sites sites() {
-        long turn = (System.nanoTime() - startNs) / SITES_LAST_NS;
+    private ShardPicker picker() {
+        long turn = (System.nanoTime() - startNs) / PICKER_LASTS_NS;
         if (rotation.turn != turn) rotation = rotate(turn);
-        return rotation.sites;
+        return rotation.picker;
     }
 
     /** The planners start evenly spaced round the nodes, and move at the same pace. */
@@ -185,6 +185,6 @@ public final class Planner {
         var nodes = book.heap().nodes();
         long place = (long) seat.index() * Math.max(nodes.size(), seat.of()) / seat.of() + turn;
         return new Rotation(
-                turn, new Sites(nodes, place, scatters || book.workload().scatter()));
+                turn, new ShardPicker(nodes, place, scatters || book.workload().scatter()));
     }
 }

@@ -18,6 +18,6 @@ public record Proposal(
         int tag,
         long startNs) {
     long fingerprint() {
-        return Blueprint.fingerprint(orderNumber, version, plan);
+        return PlanDraft.fingerprint(orderNumber, version, plan);
     }
 }

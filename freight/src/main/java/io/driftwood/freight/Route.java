@@ -12,12 +12,12 @@ public record Route(
         long plan,
         long metres,
         long minutes,
-        long seal) {
+        long checksum) {
     static final Field<Route, Handle<Leg>> PICKUP = Field.of(Route::pickup);
     static final Field<Route, Handle<Leg>> HAUL = Field.of(Route::haul);
     static final Field<Route, Handle<Leg>> DELIVERY = Field.of(Route::delivery);
 
-    long expectedSeal(long seed) {
-        return Seal.of(seed, plan, metres, minutes, 0, 0, 0);
+    long expectedChecksum(long seed) {
+        return Checksum.of(seed, plan, metres, minutes, 0, 0, 0);
     }
 }

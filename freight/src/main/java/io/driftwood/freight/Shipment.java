@@ -8,7 +8,7 @@ import io.driftwood.client.typed.Handle;
  *
  * @param plan unique to these six objects
  * @param version how many plans the order had before this one
- * @param history the sum of their fingerprints and this one's: see {@link Ledger}
+ * @param history the sum of their fingerprints and this one's: see {@link AckedWrites}
  */
 public record Shipment(
         Handle<Order> order,
@@ -18,11 +18,11 @@ public record Shipment(
         long version,
         long history,
         long cents,
-        long seal) {
+        long checksum) {
     static final Field<Shipment, Handle<Route>> ROUTE = Field.of(Shipment::route);
     static final Field<Shipment, Handle<Hold>> HOLD = Field.of(Shipment::hold);
 
-    long expectedSeal(long seed) {
-        return Seal.of(seed, plan, version, history, cents, 0, 0);
+    long expectedChecksum(long seed) {
+        return Checksum.of(seed, plan, version, history, cents, 0, 0);
     }
 }

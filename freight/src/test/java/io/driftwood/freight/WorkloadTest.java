@@ -22,12 +22,12 @@ class WorkloadTest {
     @Test
     void threeLinksInTenCrossNodesOfWhichAPlannerUsesFewUnlessItScatters() {
         for (boolean scatter : new boolean[] {false, true}) {
-            Sites sites = new Sites(NODES, 7, scatter);
+            ShardPicker picker = new ShardPicker(NODES, 7, scatter);
             Set<Integer> used = new HashSet<>();
             double remote = 0;
             for (int i = 0; i < DRAWS; i++) {
-                Sites.Layout layout = sites.choose(2, random);
-                for (Part part : Part.NEW) {
+                ShardPicker.Layout layout = picker.choose(2, random);
+                for (PlanPart part : PlanPart.NEW) {
                     used.add(layout.shard(part) / 2);
                     if (layout.shard(part) / 2 == layout.shard(part.parent()) / 2) continue;
                     assertTrue(layout.hasRemoteLink(part) && layout.hasRemoteLink(part.parent()));
@@ -53,11 +53,11 @@ class WorkloadTest {
 
     @Test
     void aDoubtMayHaveGoneEitherWayUntilItIsResolved() {
-        Ledger told = new Ledger();
+        AckedWrites told = new AckedWrites();
         told.add(5, 1, 100);
         told.doubt(5, 20);
         told.doubt(5, 3);
-        Ledger copy = Ledger.fromBytes(told.toBytes());
+        AckedWrites copy = AckedWrites.fromBytes(told.toBytes());
         assertTrue(allows(copy, 1, 100) && allows(copy, 2, 120) && allows(copy, 2, 103) && allows(copy, 3, 123));
         assertTrue(!allows(copy, 1, 20) && !allows(copy, 2, 123) && !allows(copy, 0, 0));
         told.resolve(5, 20, false);
@@ -65,8 +65,8 @@ class WorkloadTest {
         assertTrue(allows(told, 2, 103) && !allows(told, 3, 123) && !allows(told, 1, 100));
     }
 
-    private static boolean allows(Ledger told, long plans, long fingerprints) {
-        Ledger heap = new Ledger();
+    private static boolean allows(AckedWrites told, long plans, long fingerprints) {
+        AckedWrites heap = new AckedWrites();
         heap.add(5, plans, fingerprints);
         return told.differences(heap).isEmpty();
     }

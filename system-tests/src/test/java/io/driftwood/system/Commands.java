@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.admin.local.NodeProcess;
+import io.driftwood.admin.local.LocalNode;
 import io.driftwood.cli.Main;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,7 +52,7 @@ record Commands(Path workingDirectory) {
     }
 
     private Ended start(String main, String line, String... pieces) {
-        List<String> command = new ArrayList<>(NodeProcess.command("-XX:TieredStopAtLevel=1"));
+        List<String> command = new ArrayList<>(LocalNode.command("-XX:TieredStopAtLevel=1"));
         command.removeLast();
         command.set(command.size() - 1, main);
         command.addAll(List.of(line.split(" ", -1)));

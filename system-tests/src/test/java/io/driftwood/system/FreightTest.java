@@ -5,11 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.bench.audit.Audit;
-import io.driftwood.bench.audit.Findings;
+import io.driftwood.bench.audit.AuditFindings;
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.TypedScope;
-import io.driftwood.freight.Ledger;
+import io.driftwood.freight.AckedWrites;
+import io.driftwood.freight.FreightWorkload;
 import io.driftwood.freight.Leg;
 import io.driftwood.freight.Loader;
 import io.driftwood.freight.Order;
@@ -18,7 +19,6 @@ import io.driftwood.freight.Plan;
 import io.driftwood.freight.Planner;
 import io.driftwood.freight.Share;
 import io.driftwood.freight.Shipment;
-import io.driftwood.freight.Workload;
 import io.driftwood.freight.WrongAnswerException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -33,12 +33,12 @@ class FreightTest extends SmallCluster {
     private static final Field<Order, Handle<Shipment>> SHIPMENT = Field.of(Order::shipment);
 
     private OrderBook load(String name) {
-        OrderBook book = OrderBook.create(heap, name, Workload.of(1, 500));
+        OrderBook book = OrderBook.create(heap, name, FreightWorkload.of(1, 500));
         Loader.load(book);
         return book;
     }
 
-    private Findings audit(OrderBook book, Ledger ledger) {
+    private AuditFindings audit(OrderBook book, AckedWrites ledger) {
         try (OrderBook fresh = OrderBook.open(other, book.name())) {
             return Audit.run(fresh, ledger);
         }
@@ -54,10 +54,10 @@ class FreightTest extends SmallCluster {
                 for (int i = 0; i < 40; i++)
                     if (planner.replan(i % 5, planner.nextPlan(), i % 10 == 0).won()) won.incrementAndGet();
             });
-            Ledger both = new Ledger();
-            planners.forEach(planner -> both.merge(planner.ledger()));
+            AckedWrites both = new AckedWrites();
+            planners.forEach(planner -> both.merge(planner.ackedWrites()));
             assertEquals(won.get(), both.wins());
-            Findings findings = audit(book, both);
+            AuditFindings findings = audit(book, both);
             assertEquals("", findings.firstWrong());
             assertEquals(500, findings.plans());
         }
@@ -70,10 +70,10 @@ class FreightTest extends SmallCluster {
             Planner planner = new Planner(book, Share.ALL);
             Plan before = book.read(scope, 3);
             assertTrue(planner.replan(3).won());
-            assertEquals(1, audit(book, new Ledger()).wrong(), "a write that nobody was told of");
+            assertEquals(1, audit(book, new AckedWrites()).wrong(), "a write that nobody was told of");
             scope.set(before.order().handle(), SHIPMENT, before.shipment().handle());
             assertThrows(WrongAnswerException.class, () -> planner.replan(3));
-            assertEquals(1, audit(book, planner.ledger()).wrong());
+            assertEquals(1, audit(book, planner.ackedWrites()).wrong());
         }
     }
 
@@ -91,7 +91,7 @@ class FreightTest extends SmallCluster {
                     SHIPMENT,
                     book.read(scope, 5).shipment().handle());
             scope.set(book.read(scope, 6).order().handle(), SHIPMENT, null);
-            assertEquals(4, audit(book, new Ledger()).wrong());
+            assertEquals(4, audit(book, new AckedWrites()).wrong());
         }
     }
 

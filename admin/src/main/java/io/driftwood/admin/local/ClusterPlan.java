@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /** How to start a {@link LocalCluster}. Each node takes two ports in a row: its own, and one for HTTP. */
 public final class ClusterPlan {
-    private static final int MOST_FULL_SIZE_NODES = 16;
+    private static final int MAX_FULL_SIZE_NODES = 16;
 
     /** Saves 130 MB of an idle node, which gets its Java heap as it needs it, at the price of stalls while that grows. */
     private static final List<String> SMALL_NODE =
@@ -39,7 +39,7 @@ public final class ClusterPlan {
         if (nodes < 3) throw new IllegalArgumentException("a cluster needs at least 3 nodes");
         this.directory = directory.toAbsolutePath();
         this.nodes = nodes;
-        if (nodes > MOST_FULL_SIZE_NODES) jvmOptions.addAll(SMALL_NODE);
+        if (nodes > MAX_FULL_SIZE_NODES) jvmOptions.addAll(SMALL_NODE);
         memoryBytes = Math.clamp(machineBytes() * 3 / 4 / nodes, 512L << 20, 8L << 30);
     }
 

@@ -94,11 +94,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Gracefully stops whatever runs in a cluster's directory, whoever started it. Returns how many nodes that was. */
     public static int stopAll(Path directory) {
-        List<NodeProcess> running = nodesIn(directory).stream()
+        List<LocalNode> running = nodesIn(directory).stream()
                 .filter(node -> node.handle().isPresent())
                 .toList();
-        running.forEach(NodeProcess::terminate);
-        running.forEach(NodeProcess::awaitEnd);
+        running.forEach(LocalNode::terminate);
+        running.forEach(LocalNode::awaitEnd);
         return running.size();
     }
 
@@ -124,16 +124,16 @@ public final class LocalCluster implements AutoCloseable {
         return directory.resolve("node-" + number);
     }
 
-    private static List<NodeProcess> nodesIn(Path directory) {
+    private static List<LocalNode> nodesIn(Path directory) {
         return Stream.iterate(1, number -> number + 1)
                 .map(number -> nodeDirectory(directory, number))
                 .takeWhile(Files::isDirectory)
-                .map(NodeProcess::new)
+                .map(LocalNode::new)
                 .toList();
     }
 
-    private NodeProcess node(int number) {
-        return new NodeProcess(nodeDirectory(plan.directory, number));
+    private LocalNode node(int number) {
+        return new LocalNode(nodeDirectory(plan.directory, number));
     }
 
     public int size() {
@@ -214,7 +214,7 @@ public final class LocalCluster implements AutoCloseable {
         if (plan.detached && Files.isExecutable(Path.of("/usr/bin/setsid"))) command.add("/usr/bin/setsid");
         String cores = plan.cores.apply(number);
         if (!cores.isEmpty()) command.addAll(List.of("taskset", "-c", cores));
-        command.addAll(NodeProcess.command(plan.jvmOptions.toArray(String[]::new)));
+        command.addAll(LocalNode.command(plan.jvmOptions.toArray(String[]::new)));
         command.addAll(
                 List.of("--listen", address(number), "--http", httpAddress(number), "--host", "local-" + number));
         command.addAll(List.of(
@@ -301,7 +301,7 @@ public final class LocalCluster implements AutoCloseable {
             if (System.nanoTime() - deadlineNs > 0)
                 throw new CommandException(
                         "the cluster did not " + what + " within " + patience.toSeconds() + " s:\n" + seen);
-            NodeProcess.sleep(100 + 2L * size);
+            LocalNode.sleep(100 + 2L * size);
         }
     }
 

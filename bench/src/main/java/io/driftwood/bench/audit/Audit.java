@@ -1,17 +1,17 @@
 package io.driftwood.bench.audit;
 
-import io.driftwood.bench.audit.Findings.Count;
+import io.driftwood.bench.audit.AuditFindings.Count;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
-import io.driftwood.freight.Ledger;
+import io.driftwood.freight.AckedWrites;
 import io.driftwood.freight.Leg;
 import io.driftwood.freight.OrderBook;
 import io.driftwood.freight.Parallel;
-import io.driftwood.freight.Patience;
 import io.driftwood.freight.Plan;
+import io.driftwood.freight.Retry;
 import io.driftwood.freight.Share;
 import io.driftwood.freight.WrongAnswerException;
 import java.util.ArrayList;
@@ -32,8 +32,8 @@ public final class Audit {
     private Audit() {}
 
     /** Checks every order and plan, and that together they show exactly the replans that were acknowledged. */
-    public static Findings run(OrderBook book, Ledger acknowledged) {
-        Findings findings = inspect(book, Share.ALL, shard -> shard, _ -> {});
+    public static AuditFindings run(OrderBook book, AckedWrites acknowledged) {
+        AuditFindings findings = inspect(book, Share.ALL, shard -> shard, _ -> {});
         findings.balance(acknowledged);
         return findings;
     }
@@ -44,13 +44,14 @@ public final class Audit {
      * @param nodeOfShard says where a shard's objects are, for telling which links cross nodes
      * @param checked is told, from any thread, of each number of orders that are done
      */
-    public static Findings inspect(OrderBook book, Share share, IntUnaryOperator nodeOfShard, LongConsumer checked) {
-        Findings findings = new Findings();
+    public static AuditFindings inspect(
+            OrderBook book, Share share, IntUnaryOperator nodeOfShard, LongConsumer checked) {
+        AuditFindings findings = new AuditFindings();
         long orders = book.workload().orders();
         Parallel.forEach(share.count(orders), READS_AT_ONCE, nth -> {
             long number = share.piece(nth, orders);
             try (TypedScope scope = book.scope()) {
-                note(Patience.get(() -> book.read(scope, number)), nodeOfShard, findings);
+                note(Retry.get(() -> book.read(scope, number)), nodeOfShard, findings);
             } catch (WrongAnswerException e) {
                 findings.wrong(String.valueOf(e.getMessage()));
             }
@@ -59,7 +60,7 @@ public final class Audit {
         return findings;
     }
 
-    private static void note(Plan plan, IntUnaryOperator node, Findings findings) {
+    private static void note(Plan plan, IntUnaryOperator node, AuditFindings findings) {
         int remote = link(plan.order(), plan.shipment(), node, findings)
                 + link(plan.shipment(), plan.route(), node, findings)
                 + link(plan.shipment(), plan.hold(), node, findings);
@@ -81,17 +82,17 @@ public final class Audit {
     }
 
     /** One if the link crosses nodes. */
-    private static int link(Snapshot<?> parent, Snapshot<?> child, IntUnaryOperator node, Findings findings) {
+    private static int link(Snapshot<?> parent, Snapshot<?> child, IntUnaryOperator node, AuditFindings findings) {
         if (child.shard() != child.handle().ref().homeShard()) findings.add(Count.FORWARDERS, 1);
         return node.applyAsInt(parent.shard()) == node.applyAsInt(child.shard()) ? 0 : 1;
     }
 
     /**
      * Counts everything that the heap's named roots lead to, except this book's orders and their plans, which are in
-     * the {@link Findings}. Its memory grows with that count.
+     * the {@link AuditFindings}. Its memory grows with that count.
      */
     public static long countTheRest(OrderBook book) {
-        return Patience.get(() -> {
+        return Retry.get(() -> {
             Set<Long> seen = ConcurrentHashMap.newKeySet();
             seen.add(book.orders().ref().id());
             AtomicLong count = new AtomicLong(book.orders().findPages());

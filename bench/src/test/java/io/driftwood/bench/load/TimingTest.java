@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class TimingTest {
     @Test
     void missesAndReplansThatNeverEndedAreTheSlowest() {
-        Meter meter = new Meter();
+        TallyRecorder meter = new TallyRecorder();
         for (int i = 0; i < 1000; i++) meter.count(Count.OFFERED);
         for (int i = 0; i < 989; i++) meter.acknowledged(true, System.nanoTime());
         for (int i = 0; i < 5; i++) meter.count(Count.MISSED);

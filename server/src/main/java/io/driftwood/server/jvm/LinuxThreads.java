@@ -88,9 +88,9 @@ final class LinuxThreads {
     /**
      * Since Linux 6.12, a thread that asks for shorter slices takes the core when it wakes. It gets no more time.
      *
-     * @param leastNiceness a thread that is nicer already stays so
+     * @param minNiceness a thread that is nicer already stays so
      */
-    void schedule(int thread, long sliceNs, int leastNiceness) {
+    void schedule(int thread, long sliceNs, int minNiceness) {
         Long set = SET_ATTRIBUTES.get(System.getProperty("os.arch"));
         if (set == null) return;
         try (Arena arena = Arena.ofConfined()) {
@@ -98,9 +98,9 @@ final class LinuxThreads {
             boolean isNormal = call(syscall, set + 1, thread, attributes, ATTRIBUTES_BYTES, 0) == 0
                     && attributes.get(JAVA_INT, 4) == 0;
             attributes.set(JAVA_LONG, RUNTIME_OFFSET, sliceNs);
-            if (leastNiceness > 0)
+            if (minNiceness > 0)
                 attributes.set(
-                        JAVA_INT, NICENESS_OFFSET, Math.max(leastNiceness, attributes.get(JAVA_INT, NICENESS_OFFSET)));
+                        JAVA_INT, NICENESS_OFFSET, Math.max(minNiceness, attributes.get(JAVA_INT, NICENESS_OFFSET)));
             if (isNormal) call(syscall, set, thread, attributes, 0, 0);
         }
     }

@@ -15,7 +15,7 @@ public final class SoftHeapLimit implements AutoCloseable {
     private static final long LOOK_EVERY_NS = 1_000_000_000;
 
     private final HotSpotDiagnosticMXBean flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    private final long leastLimitBytes =
+    private final long minLimitBytes =
             Long.parseLong(flags.getVMOption(SOFT_LIMIT).getValue());
     private volatile boolean closed;
 
@@ -29,10 +29,10 @@ public final class SoftHeapLimit implements AutoCloseable {
     }
 
     private void follow(MemoryPoolMXBean old) {
-        for (long limitBytes = leastLimitBytes; !closed; LockSupport.parkNanos(LOOK_EVERY_NS)) {
+        for (long limitBytes = minLimitBytes; !closed; LockSupport.parkNanos(LOOK_EVERY_NS)) {
             long wantedBytes = Math.clamp(
                     old.getCollectionUsage().getUsed() * 3 / 2 + SPARE_BYTES,
-                    leastLimitBytes,
+                    minLimitBytes,
                     Runtime.getRuntime().maxMemory());
             if (wantedBytes != limitBytes) flags.setVMOption(SOFT_LIMIT, String.valueOf(wantedBytes));
             limitBytes = wantedBytes;

@@ -16,7 +16,7 @@ public final class ThreadPriorities implements AutoCloseable {
     private static final long LOOK_EVERY_NS = 500_000_000;
     private static final long USUAL_SLICE_NS = 1_000_000;
 
-    private static final long LEAST_SLICE_NS = 100_000;
+    private static final long MIN_SLICE_NS = 100_000;
 
     /**
      * The JVM's threads that run for microseconds, and that the loop waits for in a pause or at ZGC's lock. They share the
@@ -26,7 +26,7 @@ public final class ThreadPriorities implements AutoCloseable {
 
     /** A pause of the JVM lasts until every running Java thread has had a core. */
     private static final Map<String, Long> SLICES_NS =
-            Map.of("disk-log", LEAST_SLICE_NS, KEEPER, LEAST_SLICE_NS, LOOP, 400_000L, "driftwood-aside", 700_000L);
+            Map.of("disk-log", MIN_SLICE_NS, KEEPER, MIN_SLICE_NS, LOOP, 400_000L, "driftwood-aside", 700_000L);
 
     /**
      * A short slice lets the log's thread in only until it has had its share of a busy core. So on cores of the node's
@@ -90,7 +90,7 @@ public final class ThreadPriorities implements AutoCloseable {
         String name = threads.name(thread);
         boolean isBrief = BRIEF.contains(name);
         int niceness = own.isEmpty() ? 0 : niceness(name);
-        threads.schedule(thread, isBrief ? LEAST_SLICE_NS : SLICES_NS.getOrDefault(name, USUAL_SLICE_NS), niceness);
+        threads.schedule(thread, isBrief ? MIN_SLICE_NS : SLICES_NS.getOrDefault(name, USUAL_SLICE_NS), niceness);
         if (own.isEmpty()) return;
         threads.confine(thread, isBrief || name.equals(LOOP) ? own : others);
     }

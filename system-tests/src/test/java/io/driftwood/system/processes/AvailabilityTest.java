@@ -26,7 +26,7 @@ class AvailabilityTest extends ClusterCase {
     @Test
     void aTenSecondPauseMakesNoCallWaitOverOneSecond() throws InterruptedException {
         LocalCluster cluster = start(plan(3));
-        Ledger ledger = closing(new Ledger(connect())).start();
+        AckedObjects ledger = closing(new AckedObjects(connect())).start();
         int coordinator = cluster.status().coordinator();
         for (int number : List.of(coordinator % 3 + 1, coordinator)) {
             ledger.takeLongestWait();
@@ -46,12 +46,12 @@ class AvailabilityTest extends ClusterCase {
     void anUnreachableShardRefusesInTimeWhileOthersCarryOn() {
         LocalCluster cluster = start(plan(6));
         Driftwood heap = connect();
-        Ledger ledger = closing(new Ledger(heap)).start();
+        AckedObjects ledger = closing(new AckedObjects(heap)).start();
         ClusterStatus status = cluster.status();
         ClusterStatus.Group stuck = status.shards().getFirst();
         List<Integer> paused =
                 Arrays.stream(stuck.nodes()).mapToObj(cluster::numberOf).toList();
-        List<Ledger.Book> bystanders = ledger.books().stream()
+        List<AckedObjects.Book> bystanders = ledger.books().stream()
                 .filter(book -> status.shards().stream()
                         .anyMatch(shard -> shard.id() == book.shard() && sharedNodes(shard, stuck) <= 1))
                 .toList();

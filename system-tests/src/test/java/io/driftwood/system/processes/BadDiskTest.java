@@ -29,14 +29,14 @@ class BadDiskTest extends ClusterCase {
     @Test
     void aCorruptLogIsReportedAndRepaired() throws IOException {
         start(plan(3));
-        corruptAndRepair(closing(new Ledger(connect())).start(), "log-", 2 * 4096 + 60);
+        corruptAndRepair(closing(new AckedObjects(connect())).start(), "log-", 2 * 4096 + 60);
     }
 
     @Test
     void aCorruptCheckpointIsReportedAndRepaired() throws IOException {
         start(plan(3));
         Driftwood heap = connect();
-        Ledger ledger = closing(new Ledger(heap)).start();
+        AckedObjects ledger = closing(new AckedObjects(heap)).start();
         try (Scope scope = heap.scope(PATIENCE)) {
             Ref page = scope.allocate(Place.onShard(shardsOf(heap).getFirst()), Draft.of(0, 0, 0, 1));
             scope.setRoot("page", page);
@@ -51,7 +51,7 @@ class BadDiskTest extends ClusterCase {
         corruptAndRepair(ledger, "checkpoint-", 24);
     }
 
-    private void corruptAndRepair(Ledger ledger, String prefix, int offset) throws IOException {
+    private void corruptAndRepair(AckedObjects ledger, String prefix, int offset) throws IOException {
         cluster().kill(1);
         for (Path file : files(prefix)) {
             try (var bytes = new RandomAccessFile(file.toFile(), "rw")) {
@@ -84,7 +84,7 @@ class BadDiskTest extends ClusterCase {
         assumeTrue(Files.isExecutable(PRLIMIT));
         LocalCluster cluster = start(plan(3));
         Driftwood heap = connect();
-        Ledger ledger = closing(new Ledger(heap)).start();
+        AckedObjects ledger = closing(new AckedObjects(heap)).start();
         Scope scope = closing(heap.scope(Duration.ofSeconds(3)));
         Ref counter = scope.allocate(Place.onNode(1), Draft.of().longs(0));
 

@@ -28,7 +28,7 @@ class BadInputTest extends ClusterCase {
     void malformedAndOversizedFramesHarmNobody() throws IOException {
         start(plan(3));
         Driftwood heap = connect();
-        Ledger ledger = closing(new Ledger(heap)).start();
+        AckedObjects ledger = closing(new AckedObjects(heap)).start();
         byte[] noise = new byte[100_000];
         new SplittableRandom(1).nextBytes(noise);
         List<Writer> attacks = List.of(

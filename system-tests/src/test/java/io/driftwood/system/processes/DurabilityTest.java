@@ -20,7 +20,7 @@ class DurabilityTest extends ClusterCase {
     @Test
     void eachNodeIsKilledInTurn() {
         LocalCluster cluster = start(plan(3));
-        Ledger ledger = closing(new Ledger(connect())).start();
+        AckedObjects ledger = closing(new AckedObjects(connect())).start();
         for (int number = 1; number <= 3; number++) {
             cluster.kill(number);
             ledger.awaitProgress();
@@ -34,7 +34,7 @@ class DurabilityTest extends ClusterCase {
     @Test
     void eachNodeInTurnReturnsWithAnEmptyDisk() {
         LocalCluster cluster = start(plan(3));
-        Ledger ledger = closing(new Ledger(connect())).start();
+        AckedObjects ledger = closing(new AckedObjects(connect())).start();
         for (int number = 1; number <= 3; number++) {
             cluster.kill(number);
             LocalCluster.delete(cluster.data(number));
@@ -50,7 +50,7 @@ class DurabilityTest extends ClusterCase {
     void anOldDiskAndALaggardDoNotOutvoteTheMemberThatHasTheWrites() throws IOException {
         LocalCluster cluster = start(plan(3));
         Driftwood heap = connect();
-        Ledger ledger = closing(new Ledger(heap)).start();
+        AckedObjects ledger = closing(new AckedObjects(heap)).start();
         Path old = directory().resolve("old");
         cluster.pause(1);
         copy(cluster.data(1), old);
@@ -69,14 +69,14 @@ class DurabilityTest extends ClusterCase {
 
         long untilNs = System.nanoTime() + Duration.ofSeconds(10).toNanos();
         while (System.nanoTime() < untilNs) {
-            for (Ledger.Book book : ledger.books()) assertRightOrRefused(heap, book);
+            for (AckedObjects.Book book : ledger.books()) assertRightOrRefused(heap, book);
         }
         cluster.resume(3);
         ledger.start().verify(connect());
         awaitMembersAgree();
     }
 
-    private static void assertRightOrRefused(Driftwood heap, Ledger.Book book) {
+    private static void assertRightOrRefused(Driftwood heap, AckedObjects.Book book) {
         try (Scope scope = heap.scope(Duration.ofMillis(700))) {
             assertEquals(book.acknowledged().get(), scope.getLong(book.head(), 0));
         } catch (RefusedException expected) {
@@ -87,7 +87,7 @@ class DurabilityTest extends ClusterCase {
     @Test
     void everyNodeIsKilledAtOnce() {
         LocalCluster cluster = start(plan(4));
-        Ledger ledger = closing(new Ledger(connect())).start();
+        AckedObjects ledger = closing(new AckedObjects(connect())).start();
         for (int round = 0; round < 2; round++) {
             cluster.killAll();
             for (int number = 1; number <= 4; number++) cluster.start(number);
@@ -100,7 +100,7 @@ class DurabilityTest extends ClusterCase {
     @Test
     void aNodeThatIsGoneForGoodIsReplaced() {
         LocalCluster cluster = start(plan(4).nodeOptions("--grace", "3s"));
-        Ledger ledger = closing(new Ledger(connect())).start();
+        AckedObjects ledger = closing(new AckedObjects(connect())).start();
         cluster.kill(1);
         cluster.await(
                 "replace node 1",

@@ -4,13 +4,13 @@ import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.freight.FreightWorkload;
 import io.driftwood.freight.Loader;
 import io.driftwood.freight.OrderBook;
 import io.driftwood.freight.Plan;
 import io.driftwood.freight.Planner;
 import io.driftwood.freight.Proposal;
 import io.driftwood.freight.Share;
-import io.driftwood.freight.Workload;
 import io.driftwood.freight.Zipf;
 import io.driftwood.torture.record.Loads;
 import io.driftwood.torture.record.Outcome;
@@ -35,7 +35,7 @@ final class Replans {
 
     static void create(Session session, String root, int orders) {
         try (OrderBook book =
-                OrderBook.create(session.heap, root + "/orders", Workload.of(Session.freshValue(), orders))) {
+                OrderBook.create(session.heap, root + "/orders", FreightWorkload.of(Session.freshValue(), orders))) {
             Loader.load(book);
         }
     }

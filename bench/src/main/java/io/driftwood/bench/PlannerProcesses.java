@@ -1,0 +1,133 @@
+package io.driftwood.bench;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import io.driftwood.admin.CommandException;
+import io.driftwood.bench.load.Worker;
+import io.driftwood.client.Options;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** This machine's planner processes. */
+public final class PlannerProcesses implements AutoCloseable {
+    private static final Duration EXIT_PATIENCE = Duration.ofSeconds(20);
+
+    private final List<Process> processes = new ArrayList<>();
+
+    PlannerProcesses(JobOptions options, List<String> seeds, @Nullable Path credentials) {
+        int count = options.localPlanners();
+        // Children of one process read the same monotonic clock. Nothing else is taken as proof of that.
+        String clock = UUID.randomUUID().toString();
+        for (int index = 0; index < count; index++) {
+            List<String> command = new ArrayList<>();
+            String cores = CoreSet.parse(options.plannerCores).share(index, count);
+            if (!cores.isEmpty()) command.addAll(List.of("taskset", "-c", cores));
+            command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+            command.addAll(jvmOptions());
+            if (options.plannerJvm.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC")))
+                command.add(collector());
+            command.addAll(options.plannerJvm);
+            command.addAll(List.of("-cp", System.getProperty("java.class.path"), PlannerProcesses.class.getName()));
+            command.addAll(List.of(String.join(",", seeds), Objects.toString(credentials, ""), options.name, clock));
+            command.add(Integer.toString(options.lingerUs));
+            start(command);
+        }
+    }
+
+    /** One planner. The arguments are the seeds, the credentials' directory or "", the job, the clock, the linger. */
+    public static void main(String[] args) throws InterruptedException {
+        Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> {
+            thrown.printStackTrace();
+            System.exit(1);
+        });
+        Thread.ofPlatform().daemon().start(PlannerProcesses::endWithParent);
+        Options options = connection(List.of(args[0].split(",", -1)), args[1].isEmpty() ? null : Path.of(args[1]));
+        options = options.linger(Duration.of(Integer.parseInt(args[4]), ChronoUnit.MICROS));
+        Worker.serve(options.name("planner-" + ProcessHandle.current().pid()), args[2], args[3]);
+    }
+
+    /** The pipe closes however the parent ends. */
+    private static void endWithParent() {
+        try {
+            System.in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        System.exit(1);
+    }
+
+    static Options connection(List<String> seeds, @Nullable Path credentials) {
+        Options options = Options.seeds(seeds);
+        return credentials == null ? options : options.credentials(credentials);
+    }
+
+    /** Neither pauses for long. Shenandoah costs a planner far less (journal/planner-cpu.md), but some JDKs lack it. */
+    private static String collector() {
+        try {
+            var _ = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                    .getVMOption("ShenandoahGCMode");
+            return "-XX:+UseShenandoahGC";
+        } catch (IllegalArgumentException absent) {
+            return "-XX:+UseZGC";
+        }
+    }
+
+    private static List<String> jvmOptions() {
+        try (InputStream in = Objects.requireNonNull(PlannerProcesses.class.getResourceAsStream("/planner.options"))) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void start(List<String> command) {
+        try {
+            processes.add(new ProcessBuilder(command)
+                    .redirectOutput(ProcessBuilder.Redirect.INHERIT)
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start());
+        } catch (IOException e) {
+            close();
+            throw new CommandException("cannot start a planner: " + e.getMessage());
+        }
+    }
+
+    void checkAlive() {
+        for (Process process : processes) {
+            if (!process.isAlive())
+                throw new CommandException(
+                        "planner " + process.pid() + " has ended, with status " + process.exitValue());
+        }
+    }
+
+    /** Waits for as long as it takes, and says whether they all ended well. */
+    boolean join() throws InterruptedException {
+        boolean well = true;
+        for (Process process : processes) well &= process.waitFor() == 0;
+        return well;
+    }
+
+    /** Gives planners that have been told to leave some time to do it, and to write any profiles. */
+    void awaitExit() throws InterruptedException {
+        for (Process process : processes) process.waitFor(EXIT_PATIENCE);
+    }
+
+    @Override
+    public void close() {
+        processes.forEach(Process::destroyForcibly);
+    }
+}

@@ -1,0 +1,78 @@
+package io.driftwood.bench;
+
+import io.driftwood.bench.load.Tally;
+import io.driftwood.bench.load.Tally.Count;
+import io.driftwood.wire.ClusterStatus;
+
+/**
+ * One second of a run. Its replans are those that ended in it.
+ *
+ * @param second from 1, counting the warm-up
+ * @param cycles full cycles since the warm-up ended
+ */
+record SecondStats(
+        int second,
+        boolean warmUp,
+        long replans,
+        long won,
+        long missed,
+        double p50Ms,
+        double p99Ms,
+        double maxMs,
+        long live,
+        long stored,
+        long cycles,
+        String phase,
+        long nodesUp,
+        long nodeResidentMbMax,
+        HostStallMonitor.Stalls machine) {
+
+    static SecondStats of(
+            int second,
+            boolean warmUp,
+            Tally tally,
+            long live,
+            long cycles,
+            ClusterStatus status,
+            HostStallMonitor.Stalls machine) {
+        return new SecondStats(
+                second,
+                warmUp,
+                tally.acknowledged(),
+                tally.get(Count.WON),
+                tally.get(Count.MISSED),
+                tally.percentileMs(50),
+                tally.percentileMs(99),
+                tally.percentileMs(100),
+                live,
+                status.objects(),
+                cycles,
+                status.cycle().phase(),
+                status.nodes().stream()
+                        .filter(node -> node.state() == ClusterStatus.NodeState.UP)
+                        .count(),
+                ClusterUsage.largestResidentBytes(status) / 1_000_000,
+                machine);
+    }
+
+    static String heading() {
+        return "  second   replans    p50 ms    p99 ms  missed           live         stored  cycles  nodes up  disk ms  stolen ms  phase";
+    }
+
+    String line() {
+        return "%8d %,9d %9.1f %9.1f %7d %,14d %,14d %7s %9d %8.1f %10d  %s"
+                .formatted(
+                        second,
+                        replans,
+                        p50Ms,
+                        p99Ms,
+                        missed,
+                        live,
+                        stored,
+                        warmUp ? "warm-up" : cycles,
+                        nodesUp,
+                        machine.syncMs(),
+                        machine.stolenMs(),
+                        phase);
+    }
+}

@@ -1,0 +1,16 @@
+package io.driftwood.bench.load;
+
+/** What a driver does in one run. */
+public record LoadSpec(Kind kind, double ratePerS, int warmUpS) {
+    public enum Kind {
+        REPLANS,
+        /** As if the workload scattered. The plans that are not replanned stay where they were loaded. */
+        SCATTERED_REPLANS,
+        /** Moves of the {@link io.driftwood.bench.audit.ShellGameLoad}, which are tallied as replans that won. */
+        SHELL_GAME
+    }
+
+    public static LoadSpec replans(double ratePerS, int warmUpS) {
+        return new LoadSpec(Kind.REPLANS, ratePerS, warmUpS);
+    }
+}

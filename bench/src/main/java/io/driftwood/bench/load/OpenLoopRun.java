@@ -1,0 +1,172 @@
+package io.driftwood.bench.load;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.driftwood.bench.audit.ShellGameLoad;
+import io.driftwood.bench.load.Tally.Count;
+import io.driftwood.freight.FreightWorkload;
+import io.driftwood.freight.Zipf;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's open-loop load at one rate. Replans arrive as a Poisson process, whatever has become of the earlier ones,
+ * and each is timed from when it should have begun. They are begun on the client's loop, so no thread need be woken.
+ */
+final class OpenLoopRun {
+    private static final long SECOND_NS = 1_000_000_000;
+    private static final int MAX_IN_FLIGHT = 16_384;
+    /**
+     * A planner that is behind begins only so many in a turn, for each node. With more, what is in flight outgrows the
+     * processor's cache, each replan costs twice as much, and it never catches up.
+     */
+    private static final int AT_ONCE_PER_NODE = 12;
+
+    /** The pacer wakes no more often than this. The wait counts as latency. */
+    private static final long TICK_NS = 50_000;
+
+    /** Nor less often than this, so that it notices the stop. */
+    private static final long LONGEST_SLEEP_NS = 50_000_000;
+
+    /** A replan that could not even begin for this long is given up as a miss. */
+    private static final long PATIENCE_NS = 5 * SECOND_NS;
+
+    /** The same once the run has stopped, so that an overloaded one ends promptly. */
+    private static final long LAST_PATIENCE_NS = SECOND_NS / 10;
+
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
+    private final ReplanRunner runner;
+    private final ControlMessage.StartRun work;
+    private final @Nullable ShellGameLoad game;
+    private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
+    private final Runnable giveBackRoom = room::release;
+    private final CountDownLatch stopping = new CountDownLatch(1);
+    private final long startNs = System.nanoTime();
+    private final CountDownLatch paced = new CountDownLatch(1);
+    private final RandomGenerator random;
+    private final Zipf orders;
+    private final int atOnce;
+    private final ReplanRunner.Sheet warmUp;
+    private final ReplanRunner.Sheet measured;
+    private final Thread reporter;
+    private volatile Effort atWarmUpEnd;
+    private volatile long stopNs;
+
+    /** When the next replan is due, from the start. Only the loop uses it. */
+    private double nextNs;
+
+    /** Readings of a process's counters, or their growth over the measured part of a run. */
+    record Effort(long elapsedNs, long cpuNs, long packets) {
+        Effort since(Effort earlier) {
+            return new Effort(elapsedNs - earlier.elapsedNs, cpuNs - earlier.cpuNs, packets - earlier.packets);
+        }
+
+        byte[] toBytes() {
+            return ByteBuffer.allocate(24)
+                    .putLong(elapsedNs)
+                    .putLong(cpuNs)
+                    .putLong(packets)
+                    .array();
+        }
+
+        static Effort fromBytes(byte[] bytes) {
+            ByteBuffer in = ByteBuffer.wrap(bytes);
+            return new Effort(in.getLong(), in.getLong(), in.getLong());
+        }
+    }
+
+    /** @param game played in place of replans, if there is one */
+    OpenLoopRun(ReplanRunner runner, ControlMessage.StartRun work, @Nullable ShellGameLoad game) {
+        this.game = game;
+        this.runner = runner;
+        this.work = work;
+        atWarmUpEnd = effort(startNs);
+        random = new SplittableRandom(runner.workload().seed() + 1_000_003L * work.run() + runner.member());
+        orders = new Zipf(runner.workload().orders(), runner.workload().zipf());
+        atOnce = Math.min(1024, AT_ONCE_PER_NODE * runner.heap().nodes().size());
+        warmUp = runner.recorder(work.run(), false);
+        measured = runner.recorder(work.run(), true);
+        reporter = Thread.ofPlatform().name("reporter").daemon().start(this::report);
+        paceAfter(0);
+    }
+
+    /** Returns when this worker's own replans have ended. Some that it handed off may not have. */
+    Effort stop() throws InterruptedException {
+        stopNs = System.nanoTime();
+        Effort atStop = effort(stopNs);
+        stopping.countDown();
+        paced.await();
+        reporter.join();
+        room.acquire(MAX_IN_FLIGHT);
+        return atStop.since(atWarmUpEnd);
+    }
+
+    private void paceAfter(long delayNs) {
+        ReplanRunner.orDie(runner.heap().after(Duration.ofNanos(delayNs)).thenRun(this::pace));
+    }
+
+    private void pace() {
+        long nowNs = System.nanoTime();
+        boolean stopped = isStopping();
+        for (int begun = 0; begun < atOnce; nextNs += random.nextExponential() * SECOND_NS / work.ratePerS()) {
+            long dueNs = startNs + (long) nextNs;
+            if (stopped && dueNs - stopNs > 0) {
+                paced.countDown();
+                return;
+            }
+            boolean tooLate = nowNs - dueNs > (stopped ? LAST_PATIENCE_NS : PATIENCE_NS);
+            if (dueNs - nowNs > 0 || !tooLate && !room.tryAcquire()) {
+                paceAfter(Math.clamp(dueNs - nowNs, TICK_NS, LONGEST_SLEEP_NS));
+                return;
+            }
+            ReplanRunner.Sheet recorder = nextNs < work.warmUpS() * SECOND_NS ? warmUp : measured;
+            recorder.meter().count(Count.OFFERED);
+            if (tooLate) {
+                recorder.meter().count(Count.MISSED);
+                continue;
+            }
+            if (game != null) runner.move(game.move(random), recorder, dueNs, giveBackRoom);
+            else runner.begin(orders.next(random), pickVariant(), recorder, dueNs, giveBackRoom);
+            begun++;
+        }
+        paceAfter(0);
+    }
+
+    private ReplanRunner.Variant pickVariant() {
+        int lot = random.nextInt(FreightWorkload.MIGRATE_ONE_IN);
+        if (runner.workload().plain()) return ReplanRunner.Variant.PLAIN;
+        if (lot % FreightWorkload.HAND_OFF_ONE_IN == 0) return ReplanRunner.Variant.HAND_OFF;
+        return lot == 1 ? ReplanRunner.Variant.MIGRATE : ReplanRunner.Variant.PLAIN;
+    }
+
+    private void report() {
+        try {
+            for (int second = 1; ; second++) {
+                long endNs = startNs + second * SECOND_NS;
+                if (stopping.await(endNs - System.nanoTime(), TimeUnit.NANOSECONDS)) return;
+                if (second == work.warmUpS()) atWarmUpEnd = effort(endNs);
+                Tally early = warmUp.meter().take();
+                Tally counted = measured.meter().take();
+                runner.report(new ControlMessage.Second(second, early.toBytes(), counted.toBytes()));
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private boolean isStopping() {
+        return stopping.getCount() == 0;
+    }
+
+    private Effort effort(long nowNs) {
+        return new Effort(nowNs, SYSTEM.getProcessCpuTime(), runner.heap().packetsSent());
+    }
+}

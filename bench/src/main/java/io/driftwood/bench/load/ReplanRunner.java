@@ -1,0 +1,221 @@
+package io.driftwood.bench.load;
+
+import io.driftwood.bench.load.Tally.Count;
+import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.ClosedException;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.FreedException;
+import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.TypedScope;
+import io.driftwood.freight.AckedWrites;
+import io.driftwood.freight.FreightWorkload;
+import io.driftwood.freight.OrderBook;
+import io.driftwood.freight.Planner;
+import io.driftwood.freight.Proposal;
+import io.driftwood.freight.Retry;
+import io.driftwood.freight.Share;
+import io.driftwood.freight.WrongAnswerException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** Does a worker's replans, hands some to the next worker, publishes those of the previous one, and notes how each ended. */
+final class ReplanRunner {
+    /** How many receives wait at the channel of hand-offs, and so how many messages one round trip can take. */
+    private static final int MIN_RECEIVERS = 128;
+
+    /** Round trips are longer in a large cluster. */
+    private static final int RECEIVERS_PER_NODE = 2;
+
+    private static final Duration WAIT = Duration.ofHours(1);
+    private static final Duration TICK = Duration.ofMillis(50);
+
+    private final OrderBook book;
+    private final Schema schema;
+    private final ControlMessage.JoinRing member;
+    private final Planner planner;
+    private final Consumer<ControlMessage.Report> reports;
+    private final PartnerClock nextClock = new PartnerClock();
+    private final Map<Integer, Sheet> recorders = new ConcurrentHashMap<>();
+
+    enum Variant {
+        PLAIN,
+        HAND_OFF,
+        MIGRATE
+    }
+
+    /** Where the replans of one run's warm-up, or of the rest of it, are noted. */
+    record Sheet(int tag, TallyRecorder meter, Set<Class<?>> troubles) {}
+
+    ReplanRunner(
+            OrderBook book, Schema schema, ControlMessage.JoinRing member, Consumer<ControlMessage.Report> reports) {
+        this.book = book;
+        this.schema = schema;
+        this.member = member;
+        this.reports = reports;
+        planner = new Planner(book, new Share(member.index(), member.of()));
+    }
+
+    /** What this starts goes on for as long as the client does. */
+    void watch(Ref handOffs) throws InterruptedException {
+        if (workload().plain()) return;
+        int receivers =
+                Math.max(MIN_RECEIVERS, RECEIVERS_PER_NODE * heap().nodes().size());
+        for (int i = 0; i < receivers; i++) receive(handOffs);
+        if (!member.previousSharesClock()) Thread.startVirtualThread(this::tick);
+        while (!member.nextSharesClock() && !nextClock.isKnown()) Thread.sleep(TICK);
+    }
+
+    FreightWorkload workload() {
+        return book.workload();
+    }
+
+    int member() {
+        return member.index();
+    }
+
+    AckedWrites acked() {
+        return planner.ackedWrites();
+    }
+
+    void scatter(boolean anyway) {
+        planner.scatter(anyway);
+    }
+
+    Driftwood heap() {
+        return book.heap();
+    }
+
+    void report(ControlMessage.Report report) {
+        reports.accept(report);
+    }
+
+    Sheet recorder(int run, boolean measured) {
+        return recorder(2 * run + (measured ? 1 : 0));
+    }
+
+    /** Made on demand, since a handed replan can get here before the order to start its run does. */
+    private Sheet recorder(int tag) {
+        return recorders.computeIfAbsent(tag, _ -> new Sheet(tag, new TallyRecorder(), ConcurrentHashMap.newKeySet()));
+    }
+
+    void forgetBefore(int run) {
+        recorders.keySet().removeIf(tag -> tag < 2 * run);
+    }
+
+    /** @param then is run when this worker's part is over, however that went */
+    void begin(long order, Variant variant, Sheet recorder, long dueNs, Runnable then) {
+        TypedScope scope = schema.scope();
+        long plan = planner.nextPlan();
+        if (variant == Variant.HAND_OFF) {
+            finish(handOff(scope, order, plan, recorder, dueNs), scope, recorder, _ -> {}, then);
+            return;
+        }
+        Consumer<Planner.Replan> note = replan -> {
+            recorder.meter.acknowledged(replan.won(), dueNs);
+            if (variant == Variant.MIGRATE) recorder.meter.count(Count.MIGRATED);
+        };
+        finish(planner.replanAsync(scope, order, plan, variant == Variant.MIGRATE), scope, recorder, note, then);
+    }
+
+    /** Notes how a move of the shell game ends. */
+    void move(CompletableFuture<Void> move, Sheet recorder, long dueNs, Runnable then) {
+        finish(move, schema.scope(), recorder, _ -> recorder.meter.acknowledged(true, dueNs), then);
+    }
+
+    private <T> void finish(
+            CompletableFuture<T> work, TypedScope scope, Sheet recorder, Consumer<T> note, Runnable then) {
+        var _ = work.whenComplete((result, failure) -> {
+            try {
+                scope.close();
+                if (failure == null) note.accept(result);
+                else failed(recorder, failure);
+                then.run();
+            } catch (RuntimeException | Error e) {
+                orDie(CompletableFuture.failedFuture(e));
+            }
+        });
+    }
+
+    private CompletableFuture<Void> handOff(TypedScope scope, long order, long plan, Sheet recorder, long dueNs) {
+        long theirDueNs = member.nextSharesClock() ? dueNs : nextClock.toTheirs(dueNs);
+        return planner.proposeAsync(scope, order, plan, recorder.tag, theirDueNs)
+                .thenCompose(proposal ->
+                        scope.sendAsync(member.nextHandOffs(), proposal).exceptionally(ReplanRunner::unlessUnknown));
+    }
+
+    /** If the message arrives, the next worker will note it. If not, the driver will find that it never ended. */
+    private static Void unlessUnknown(Throwable failure) {
+        if (Retry.cause(failure) instanceof OutcomeUnknownException) return null;
+        throw Retry.cause(failure);
+    }
+
+    private void receive(Ref handOffs) {
+        TypedScope scope = schema.scope();
+        orDie(scope.raw().async().receive(handOffs, WAIT).handle((message, failure) -> {
+            if (failure != null && Retry.cause(failure) instanceof ClosedException) return false;
+            // If the channel is out of reach, its messages will keep.
+            if (failure != null && !isMiss(Retry.cause(failure))) throw Retry.cause(failure);
+            if (failure == null && message.isPresent())
+                deal(scope, schema.decode(message.get().view(), Object.class));
+            else scope.close();
+            receive(handOffs);
+            return true;
+        }));
+    }
+
+    private void deal(TypedScope scope, Object message) {
+        if (!(message instanceof Proposal proposal)) {
+            nextClock.heard(((ControlMessage.Tick) message).clockNs(), System.nanoTime());
+            scope.close();
+            return;
+        }
+        Sheet recorder = recorder(proposal.tag());
+        Consumer<Boolean> note = won -> {
+            recorder.meter.acknowledged(won, proposal.startNs());
+            recorder.meter.count(Count.HANDED_OFF);
+        };
+        finish(planner.publishAsync(scope, proposal), scope, recorder, note, () -> {});
+    }
+
+    private void tick() {
+        while (true) {
+            try (TypedScope scope = schema.scope()) {
+                Thread.sleep(TICK);
+                scope.send(member.previousHandOffs(), new ControlMessage.Tick(System.nanoTime()));
+            } catch (RefusedException | OutcomeUnknownException e) {
+                // The next will do as well.
+            } catch (InterruptedException | ClosedException e) {
+                return;
+            }
+        }
+    }
+
+    private void failed(Sheet recorder, Throwable failure) {
+        RuntimeException e = Retry.cause(failure);
+        // A planner asks nothing that is senseless, so "bad argument" is as wrong an answer as "freed".
+        boolean wrong =
+                e instanceof WrongAnswerException || e instanceof FreedException || e instanceof BadArgumentException;
+        if (!wrong && !isMiss(e)) throw e;
+        recorder.meter.count(wrong ? Count.WRONG : Count.MISSED);
+        if (recorder.troubles.add(e.getClass()))
+            Thread.startVirtualThread(() -> report(new ControlMessage.Failure(e.toString(), false)));
+    }
+
+    private static boolean isMiss(RuntimeException e) {
+        return e instanceof RefusedException || e instanceof OutcomeUnknownException;
+    }
+
+    /** A future that nobody waits for would keep its failure to itself. This throws it, in a thread of its own. */
+    static void orDie(CompletableFuture<?> future) {
+        var _ = future.whenComplete((_, failure) -> {
+            if (failure != null) Thread.startVirtualThread(future::join);
+        });
+    }
+}

@@ -1,0 +1,29 @@
+package io.driftwood.bench.load;
+
+import io.driftwood.bench.load.Tally.Count;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.HdrHistogram.Recorder;
+
+/** Where a planner's many threads note how their replans went. */
+final class TallyRecorder {
+    private final AtomicLongArray counts = new AtomicLongArray(Count.values().length);
+    private final Recorder latenciesUs = new Recorder(Tally.LONGEST_US, Tally.DIGITS);
+
+    void count(Count count) {
+        counts.incrementAndGet(count.ordinal());
+    }
+
+    void acknowledged(boolean won, long intendedStartNs) {
+        long elapsedUs = Math.ceilDiv(System.nanoTime() - intendedStartNs, 1000);
+        latenciesUs.recordValue(Math.clamp(elapsedUs, 0, Tally.LONGEST_US));
+        count(won ? Count.WON : Count.LOST);
+    }
+
+    /** All that has been noted since the last call. */
+    Tally take() {
+        long[] taken = new long[counts.length()];
+        Arrays.setAll(taken, i -> counts.getAndSet(i, 0));
+        return new Tally(taken, latenciesUs.getIntervalHistogram());
+    }
+}

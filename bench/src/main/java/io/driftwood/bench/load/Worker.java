@@ -1,0 +1,174 @@
+package io.driftwood.bench.load;
+
+import io.driftwood.bench.audit.Audit;
+import io.driftwood.bench.audit.ShellGameLoad;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Options;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.TypedScope;
+import io.driftwood.freight.Loader;
+import io.driftwood.freight.OrderBook;
+import io.driftwood.freight.Proposal;
+import io.driftwood.freight.Retry;
+import io.driftwood.freight.Share;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One planner process of a {@link LoadDriver}. It does as it is told, until it is told to leave. */
+public final class Worker {
+    private static final int HAND_OFF_CAPACITY = 1 << 16;
+    private static final int REPORTS_CAPACITY = 256;
+    private static final int ORDERS_PER_PROGRESS = 20_000;
+    private static final Duration POLL = Duration.ofMillis(200);
+    private static final byte[] NOTHING = {};
+
+    private final Options options;
+    private final Schema schema;
+    private final TypedScope scope;
+    private final ControlMessage.Rendezvous rendezvous;
+    private final Ref commands;
+    private final Ref reports;
+    private final Ref handOffs;
+    private final OrderBook book;
+    private Share share = Share.ALL;
+    private @Nullable ReplanRunner runner;
+    private @Nullable OpenLoopRun run;
+    private @Nullable ShellGameLoad game;
+    private int runNumber;
+
+    private Worker(Options options, Schema schema, TypedScope scope, ControlMessage.Rendezvous rendezvous) {
+        this.options = options;
+        this.schema = schema;
+        this.scope = scope;
+        this.rendezvous = rendezvous;
+        book = OrderBook.open(schema.heap(), rendezvous.book());
+        commands = Retry.get(() -> scope.raw().openChannel(Place.anywhere(), 16));
+        // Beside the rendezvous, so that an outage elsewhere holds up no report.
+        reports = Retry.get(() -> scope.raw().openChannel(Place.near(rendezvous.hellos()), REPORTS_CAPACITY));
+        handOffs = Retry.get(() -> scope.raw().openChannel(Place.anywhere(), HAND_OFF_CAPACITY));
+    }
+
+    /**
+     * Waits for the driver of this job, and works for it. Make this all that the process does, and end the process if any
+     * thread throws.
+     *
+     * @param clock anything that is the same for workers whose {@link System#nanoTime} is the same, and for no others
+     */
+    public static void serve(Options options, String job, String clock) throws InterruptedException {
+        try (Driftwood heap = Driftwood.connect(options)) {
+            Schema schema = Retry.get(() -> Schema.declare(heap, ControlMessage.class, Proposal.class));
+            for (boolean served = false; !served; ) {
+                try (TypedScope scope = schema.scope()) {
+                    Handle<ControlMessage.Rendezvous> rendezvous =
+                            Retry.get(() -> scope.getRoot(LoadDriver.root(job), ControlMessage.Rendezvous.class));
+                    if (rendezvous == null) Thread.sleep(POLL);
+                    else
+                        served = new Worker(options, schema, scope, Retry.get(() -> scope.get(rendezvous)))
+                                .apply(job, rendezvous, clock);
+                }
+            }
+        }
+    }
+
+    /** False if the driver has enough workers without this one, or was left over from an earlier run and is now replaced. */
+    private boolean apply(String job, Handle<ControlMessage.Rendezvous> found, String clock)
+            throws InterruptedException {
+        try (book) {
+            ControlChannel.send(
+                    schema, rendezvous.hellos(), new ControlMessage.Hello(commands, reports, handOffs, clock));
+            ControlMessage.Command command = next();
+            for (; command == null; command = next()) {
+                // A driver enrols its workers before it takes its root down.
+                if (!found.equals(
+                        Retry.get(() -> scope.getRoot(LoadDriver.root(job), ControlMessage.Rendezvous.class)))) {
+                    command = next();
+                    if (command == null) return false;
+                    break;
+                }
+            }
+            for (; !(command instanceof ControlMessage.Leave); command = next()) {
+                if (command != null) report(new ControlMessage.Done(obey(command)));
+            }
+            return true;
+        } catch (RuntimeException e) {
+            scope.send(rendezvous.hellos(), new ControlMessage.Failure(e.toString(), true));
+            throw e;
+        }
+    }
+
+    private ControlMessage.@Nullable Command next() throws InterruptedException {
+        return ControlChannel.receive(scope, commands, ControlMessage.Command.class, POLL);
+    }
+
+    private byte[] obey(ControlMessage.Command command) throws InterruptedException {
+        switch (command) {
+            case ControlMessage.JoinRing sit -> {
+                share = new Share(sit.index(), sit.of());
+                runner = new ReplanRunner(book, schema, sit, this::report);
+                runner.watch(handOffs);
+            }
+            case ControlMessage.Load _ -> Loader.load(book, share, progress());
+            case ControlMessage.FindPages _ -> Retry.run(book::findPages);
+            case ControlMessage.StartRun work -> {
+                runNumber = work.run();
+                runner().forgetBefore(runNumber);
+                runner().scatter(LoadSpec.Kind.valueOf(work.kind()) == LoadSpec.Kind.SCATTERED_REPLANS);
+                run = new OpenLoopRun(runner(), work, game);
+            }
+            case ControlMessage.JoinGame(String root) -> game = new ShellGameLoad(schema.heap(), root);
+            case ControlMessage.CountPeas _ -> {
+                return Objects.requireNonNull(game).census(share).toBytes();
+            }
+            case ControlMessage.LeaveGame _ -> {
+                Objects.requireNonNull(game).close();
+                game = null;
+            }
+            case ControlMessage.Stop _ -> {
+                return Objects.requireNonNull(run).stop().toBytes();
+            }
+            case ControlMessage.GetTally _ -> {
+                return runner().recorder(runNumber, true).meter().take().toBytes();
+            }
+            case ControlMessage.GetAckedWrites _ -> {
+                return runner().acked().toBytes();
+            }
+            case ControlMessage.RunAudit(byte[] nodeOfShard) -> {
+                return inspect(ByteBuffer.wrap(nodeOfShard).asIntBuffer());
+            }
+            case ControlMessage.Leave _ -> {}
+        }
+        return NOTHING;
+    }
+
+    /** With a client that has seen nothing of the run. */
+    private byte[] inspect(IntBuffer nodeOfShard) {
+        try (Driftwood fresh = Driftwood.connect(options.name("auditor"));
+                OrderBook same = OrderBook.open(fresh, book.name())) {
+            return Audit.inspect(same, share, nodeOfShard::get, progress()).toBytes();
+        }
+    }
+
+    private LongConsumer progress() {
+        AtomicLong done = new AtomicLong();
+        return orders -> {
+            long now = done.addAndGet(orders);
+            if (now % ORDERS_PER_PROGRESS < orders) report(new ControlMessage.Progress(ORDERS_PER_PROGRESS));
+        };
+    }
+
+    private ReplanRunner runner() {
+        return Objects.requireNonNull(runner);
+    }
+
+    private void report(ControlMessage.Report report) {
+        ControlChannel.send(schema, reports, report);
+    }
+}
