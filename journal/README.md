@@ -1,0 +1,70 @@
+# The journal
+
+Why Driftwood is the way it is. Each entry opens with a decision, and goes on to the problem, every option that was tried with its
+numbers, and the wrong guesses. Entries are history: their figures are from the commit that they name, and a class may have been
+renamed since. What is true now is in [docs/](../docs), and the runs behind it are in [results/](../results/README.md).
+
+To start with, read [the barrier](barrier-and-termination.md), [the replication engine](replication-engine.md),
+[restart safety](restart-safety.md) and [where the time goes](where-the-time-goes.md). [bugs.md](bugs.md) has every bug that was
+found: its symptom, cause and fix.
+
+## Collection
+
+| entry | decision | what decided it |
+|---|---|---|
+| [The barrier and the termination test](barrier-and-termination.md) | Trace globally, with Yuasa's deletion barrier, and end the mark with two waves of polls | Five dead plans in six are cycles across nodes, which counting can't free |
+| [Marks in the log](marks-in-the-log.md) | Replicate marks, so that a failover does not lose the cycle | It costs nothing measurable: cycles of 0.90 to 0.96 s, against 0.94 to 1.00 |
+| [Outages](outages.md) | While a party is absent, collect what was born since it left | The heap would otherwise double in 7 minutes; the price is one bit an object |
+| [Slices](slices.md) | Bound every step of collection, and share bitmaps rather than copy them | The longest step went from 10.5 ms of CPU to 2.4 |
+| [Handles and roots](handles-and-roots.md) | The client's loop alone records what a program holds | Reasoning: only one queue gives an exact instant without stopping threads |
+
+## Replication and storage
+
+| entry | decision | what decided it |
+|---|---|---|
+| [The replication engine](replication-engine.md) | MicroRaft decides votes, log matching and commitment | It alone runs on our loop and clock; 236 µs of CPU an entry, against 484 and 1,033 |
+| [Restart safety](restart-safety.md) | A restarted member joins as a new one | Trusting the disk lost writes in 20 seeds of 300 |
+| [The third member](third-member.md) | Send to both followers at once where the network is quick | p99 of 8.1 to 9.7 ms, against 11.6 to 15.7 |
+| [Appends in flight](appends-in-flight.md) | Several on a quick network, about one on a slow one | p50 of 3.2 ms against 4.3 on loopback, but twice the packets on a slow network |
+| [Reads](reads.md) | The program confirms the leader's term with a follower itself | Two turns in place of four; p50 of 4.9 ms against 5.5 to 6.1, with one other change |
+| [The shared log](shared-log.md) | One log for a node, in files that are reused and never deleted under load | p99 of 2 ms, against 91 to 119 |
+| [Failover](failover.md) | Keep the 300 ms timeout, remove the waits behind it, and pace repairs | The longest call under a pause went from 1,205 ms to 482 |
+
+## The cluster
+
+| entry | decision | what decided it |
+|---|---|---|
+| [Forming a cluster](cluster-formation.md) | Form only when every seed says that it has no map | Reasoning: with a majority, two replaced disks of three would found a second cluster |
+| [Placement](placement.md) | A greedy planner that remembers nothing | A join costs at most 2 copies, and leaves the nodes even to within 1 |
+| [Shards for each node](shards-per-node.md) | Each node leads one | Two cost 4 to 10% more CPU, for no gain |
+| [What broke at each size](scale.md) | Pace every repeat by the round trip and the cluster's size, but never hold back a full entry | A cycle on 400 nodes went from 114 s to between 24 and 34 |
+
+## The heap and the client
+
+| entry | decision | what decided it |
+|---|---|---|
+| [Object layout](object-layout.md) | A table of slots over pages of equal cells | Objects can move and grow, in under 81 bytes for 64 of fields |
+| [A node's memory](memory.md) | Keep a header in each object, and miss the target | Sharing headers met it, and added an eighth to the latency |
+| [Typed objects](typed-objects.md) | Records copied by method handles; a trie that splits in place | Decoding a plan takes under 2 µs |
+| [Building a plan](building-a-plan.md) | Reserve references ahead | Two rounds in place of three, and a p50 lower by 0.5 to 2 ms |
+| [Threads or futures](planner-threads.md) | The planner uses futures, on the client's loop | 1.6 to 1.8 times the replans for the CPU |
+| [A planner's CPU](planner-cpu.md) | Shenandoah, a bound on what is in flight, and no linger by default | 11.6 to 14.3 µs a replan, from 31 |
+
+## Speed and pauses
+
+| entry | decision | what decided it |
+|---|---|---|
+| [The baseline](baseline.md) | Measure all tuning against the first commit that did the whole job | A p99 of 36 to 58 ms at 10,000 replans a second |
+| [Where the time goes](where-the-time-goes.md) | Overlap cache misses, and then shorten the turn | At 80,000 a second, p99 went from about 300 ms to under 30 |
+| [The JVM and the transport](jvm-and-transport.md) | Netty driven by our own loop, and ZGC | ZGC's pauses have at most 0.3 ms of work |
+| [Stalls](stalls.md) | Trace each slow turn and remove its cause; let the loop go ahead of the JVM's threads | With quicker reads, the rate within 10 ms went from under 40,000 to 135,000 |
+| [Prelinking](prelinking.md) | Turn lambdas into classes at build time | Nine of ten slow turns had loaded a class; afterwards none had |
+| [ZGC's entry barriers](entry-barriers.md) | Collect the Java heap less often, and read round a slow follower | One function took 1.5 ms after each phase; collections halved |
+
+## Testing
+
+| entry | decision | what decided it |
+|---|---|---|
+| [The simulator](simulator.md) | Run production code in virtual time, with faults aimed at messages | All 25 planted bugs are caught within 1,425 seeds |
+| [Torture](torture.md) | Judge real processes from outside, in rounds, with an exact check | 300,000 calls are checked in seconds; 12 planted bugs are caught |
+| [The benchmark](benchmark.md) | An open loop, in which misses count, audited by sums of fingerprints | The audit takes 64 KB a planner, against 800 MB |
