@@ -40,7 +40,7 @@ public final class LoadDriver implements AutoCloseable {
     private final Observer observer;
     private final List<ControlMessage.Hello> workers = new ArrayList<>();
     private int runs;
-    private int troubles;
+    private int errorsSeen;
     private long wrong;
 
     public interface Observer {
@@ -92,7 +92,7 @@ public final class LoadDriver implements AutoCloseable {
                 ControlMessage.Hello worker = workers.get(index);
                 ControlMessage.Hello next = workers.get((index + 1) % count);
                 ControlMessage.Hello previous = workers.get((index + count - 1) % count);
-                ControlMessage.JoinRing sit = new ControlMessage.JoinRing(
+                ControlMessage.JoinRing join = new ControlMessage.JoinRing(
                         index,
                         count,
                         next.handOffs(),
@@ -100,7 +100,7 @@ public final class LoadDriver implements AutoCloseable {
                         previous.handOffs(),
                         previous.clock().equals(worker.clock()));
                 inbox.listenTo(worker.reports());
-                ControlChannel.send(schema, worker.commands(), sit);
+                ControlChannel.send(schema, worker.commands(), join);
             }
             answers(_ -> {});
         } finally {
@@ -120,7 +120,7 @@ public final class LoadDriver implements AutoCloseable {
      * @param goOn is given each second's number, from 1, and the replans that ended in it, and says whether to go on
      */
     public Totals work(LoadSpec task, BiPredicate<Integer, Tally> goOn) throws InterruptedException {
-        troubles = 0;
+        errorsSeen = 0;
         tell(new ControlMessage.StartRun(++runs, task.kind().name(), task.ratePerS() / workers.size(), task.warmUpS()));
         Tally total = new Tally();
         Map<Integer, Second> seconds = new HashMap<>();
@@ -251,7 +251,7 @@ public final class LoadDriver implements AutoCloseable {
                 case ControlMessage.Failure(String what, boolean fatal)
                 when fatal -> throw new DriftwoodException("a planner has given up: " + what);
                 case ControlMessage.Failure trouble -> {
-                    if (troubles++ < TROUBLES_PER_SHIFT) observer.trouble(trouble.what());
+                    if (errorsSeen++ < TROUBLES_PER_SHIFT) observer.trouble(trouble.what());
                 }
                 case ControlMessage.Report report -> {
                     return report;

@@ -54,8 +54,8 @@ final class OpenLoopRun {
     private final RandomGenerator random;
     private final Zipf orders;
     private final int atOnce;
-    private final ReplanRunner.Sheet warmUp;
-    private final ReplanRunner.Sheet measured;
+    private final ReplanRunner.Recorder warmUp;
+    private final ReplanRunner.Recorder measured;
     private final Thread reporter;
     private volatile Effort atWarmUpEnd;
     private volatile long stopNs;
@@ -89,7 +89,7 @@ final class OpenLoopRun {
         this.runner = runner;
         this.work = work;
         atWarmUpEnd = effort(startNs);
-        random = new SplittableRandom(runner.workload().seed() + 1_000_003L * work.run() + runner.member());
+        random = new SplittableRandom(runner.workload().seed() + 1_000_003L * work.run() + runner.index());
         orders = new Zipf(runner.workload().orders(), runner.workload().zipf());
         atOnce = Math.min(1024, AT_ONCE_PER_NODE * runner.heap().nodes().size());
         warmUp = runner.recorder(work.run(), false);
@@ -127,10 +127,10 @@ final class OpenLoopRun {
                 paceAfter(Math.clamp(dueNs - nowNs, TICK_NS, LONGEST_SLEEP_NS));
                 return;
             }
-            ReplanRunner.Sheet recorder = nextNs < work.warmUpS() * SECOND_NS ? warmUp : measured;
-            recorder.meter().count(Count.OFFERED);
+            ReplanRunner.Recorder recorder = nextNs < work.warmUpS() * SECOND_NS ? warmUp : measured;
+            recorder.tally().count(Count.OFFERED);
             if (tooLate) {
-                recorder.meter().count(Count.MISSED);
+                recorder.tally().count(Count.MISSED);
                 continue;
             }
             if (game != null) runner.move(game.move(random), recorder, dueNs, giveBackRoom);
@@ -153,8 +153,8 @@ final class OpenLoopRun {
                 long endNs = startNs + second * SECOND_NS;
                 if (stopping.await(endNs - System.nanoTime(), TimeUnit.NANOSECONDS)) return;
                 if (second == work.warmUpS()) atWarmUpEnd = effort(endNs);
-                Tally early = warmUp.meter().take();
-                Tally counted = measured.meter().take();
+                Tally early = warmUp.tally().take();
+                Tally counted = measured.tally().take();
                 runner.report(new ControlMessage.Second(second, early.toBytes(), counted.toBytes()));
             }
         } catch (InterruptedException e) {

@@ -38,11 +38,11 @@ final class ReplanRunner {
 
     private final OrderBook book;
     private final Schema schema;
-    private final ControlMessage.JoinRing member;
+    private final ControlMessage.JoinRing ring;
     private final Planner planner;
     private final Consumer<ControlMessage.Report> reports;
     private final PartnerClock nextClock = new PartnerClock();
-    private final Map<Integer, Sheet> recorders = new ConcurrentHashMap<>();
+    private final Map<Integer, Recorder> recorders = new ConcurrentHashMap<>();
 
     enum Variant {
         PLAIN,
@@ -51,15 +51,14 @@ final class ReplanRunner {
     }
 
     /** Where the replans of one run's warm-up, or of the rest of it, are noted. */
-    record Sheet(int tag, TallyRecorder meter, Set<Class<?>> troubles) {}
+    record Recorder(int tag, TallyRecorder tally, Set<Class<?>> errorsSeen) {}
 
-    ReplanRunner(
-            OrderBook book, Schema schema, ControlMessage.JoinRing member, Consumer<ControlMessage.Report> reports) {
+    ReplanRunner(OrderBook book, Schema schema, ControlMessage.JoinRing ring, Consumer<ControlMessage.Report> reports) {
         this.book = book;
         this.schema = schema;
-        this.member = member;
+        this.ring = ring;
         this.reports = reports;
-        planner = new Planner(book, new Share(member.index(), member.of()));
+        planner = new Planner(book, new Share(ring.index(), ring.of()));
     }
 
     /** What this starts goes on for as long as the client does. */
@@ -68,16 +67,16 @@ final class ReplanRunner {
         int receivers =
                 Math.max(MIN_RECEIVERS, RECEIVERS_PER_NODE * heap().nodes().size());
         for (int i = 0; i < receivers; i++) receive(handOffs);
-        if (!member.previousSharesClock()) Thread.startVirtualThread(this::tick);
-        while (!member.nextSharesClock() && !nextClock.isKnown()) Thread.sleep(TICK);
+        if (!ring.previousSharesClock()) Thread.startVirtualThread(this::tick);
+        while (!ring.nextSharesClock() && !nextClock.isKnown()) Thread.sleep(TICK);
     }
 
     FreightWorkload workload() {
         return book.workload();
     }
 
-    int member() {
-        return member.index();
+    int index() {
+        return ring.index();
     }
 
     AckedWrites acked() {
@@ -96,13 +95,14 @@ final class ReplanRunner {
         reports.accept(report);
     }
 
-    Sheet recorder(int run, boolean measured) {
+    Recorder recorder(int run, boolean measured) {
         return recorder(2 * run + (measured ? 1 : 0));
     }
 
     /** Made on demand, since a handed replan can get here before the order to start its run does. */
-    private Sheet recorder(int tag) {
-        return recorders.computeIfAbsent(tag, _ -> new Sheet(tag, new TallyRecorder(), ConcurrentHashMap.newKeySet()));
+    private Recorder recorder(int tag) {
+        return recorders.computeIfAbsent(
+                tag, _ -> new Recorder(tag, new TallyRecorder(), ConcurrentHashMap.newKeySet()));
     }
 
     void forgetBefore(int run) {
@@ -110,7 +110,7 @@ final class ReplanRunner {
     }
 
     /** @param then is run when this worker's part is over, however that went */
-    void begin(long order, Variant variant, Sheet recorder, long dueNs, Runnable then) {
+    void begin(long order, Variant variant, Recorder recorder, long dueNs, Runnable then) {
         TypedScope scope = schema.scope();
         long plan = planner.nextPlan();
         if (variant == Variant.HAND_OFF) {
@@ -118,19 +118,19 @@ final class ReplanRunner {
             return;
         }
         Consumer<Planner.Replan> note = replan -> {
-            recorder.meter.acknowledged(replan.won(), dueNs);
-            if (variant == Variant.MIGRATE) recorder.meter.count(Count.MIGRATED);
+            recorder.tally.acknowledged(replan.won(), dueNs);
+            if (variant == Variant.MIGRATE) recorder.tally.count(Count.MIGRATED);
         };
         finish(planner.replanAsync(scope, order, plan, variant == Variant.MIGRATE), scope, recorder, note, then);
     }
 
     /** Notes how a move of the shell game ends. */
-    void move(CompletableFuture<Void> move, Sheet recorder, long dueNs, Runnable then) {
-        finish(move, schema.scope(), recorder, _ -> recorder.meter.acknowledged(true, dueNs), then);
+    void move(CompletableFuture<Void> move, Recorder recorder, long dueNs, Runnable then) {
+        finish(move, schema.scope(), recorder, _ -> recorder.tally.acknowledged(true, dueNs), then);
     }
 
     private <T> void finish(
-            CompletableFuture<T> work, TypedScope scope, Sheet recorder, Consumer<T> note, Runnable then) {
+            CompletableFuture<T> work, TypedScope scope, Recorder recorder, Consumer<T> note, Runnable then) {
         var _ = work.whenComplete((result, failure) -> {
             try {
                 scope.close();
@@ -143,11 +143,11 @@ final class ReplanRunner {
         });
     }
 
-    private CompletableFuture<Void> handOff(TypedScope scope, long order, long plan, Sheet recorder, long dueNs) {
-        long theirDueNs = member.nextSharesClock() ? dueNs : nextClock.toTheirs(dueNs);
+    private CompletableFuture<Void> handOff(TypedScope scope, long order, long plan, Recorder recorder, long dueNs) {
+        long theirDueNs = ring.nextSharesClock() ? dueNs : nextClock.toTheirs(dueNs);
         return planner.proposeAsync(scope, order, plan, recorder.tag, theirDueNs)
                 .thenCompose(proposal ->
-                        scope.sendAsync(member.nextHandOffs(), proposal).exceptionally(ReplanRunner::unlessUnknown));
+                        scope.sendAsync(ring.nextHandOffs(), proposal).exceptionally(ReplanRunner::unlessUnknown));
     }
 
     /** If the message arrives, the next worker will note it. If not, the driver will find that it never ended. */
@@ -176,10 +176,10 @@ final class ReplanRunner {
             scope.close();
             return;
         }
-        Sheet recorder = recorder(proposal.tag());
+        Recorder recorder = recorder(proposal.tag());
         Consumer<Boolean> note = won -> {
-            recorder.meter.acknowledged(won, proposal.startNs());
-            recorder.meter.count(Count.HANDED_OFF);
+            recorder.tally.acknowledged(won, proposal.startNs());
+            recorder.tally.count(Count.HANDED_OFF);
         };
         finish(planner.publishAsync(scope, proposal), scope, recorder, note, () -> {});
     }
@@ -188,7 +188,7 @@ final class ReplanRunner {
         while (true) {
             try (TypedScope scope = schema.scope()) {
                 Thread.sleep(TICK);
-                scope.send(member.previousHandOffs(), new ControlMessage.Tick(System.nanoTime()));
+                scope.send(ring.previousHandOffs(), new ControlMessage.Tick(System.nanoTime()));
             } catch (RefusedException | OutcomeUnknownException e) {
                 // The next will do as well.
             } catch (InterruptedException | ClosedException e) {
@@ -197,14 +197,14 @@ final class ReplanRunner {
         }
     }
 
-    private void failed(Sheet recorder, Throwable failure) {
+    private void failed(Recorder recorder, Throwable failure) {
         RuntimeException e = Retry.cause(failure);
         // A planner asks nothing that is senseless, so "bad argument" is as wrong an answer as "freed".
         boolean wrong =
                 e instanceof WrongAnswerException || e instanceof FreedException || e instanceof BadArgumentException;
         if (!wrong && !isMiss(e)) throw e;
-        recorder.meter.count(wrong ? Count.WRONG : Count.MISSED);
-        if (recorder.troubles.add(e.getClass()))
+        recorder.tally.count(wrong ? Count.WRONG : Count.MISSED);
+        if (recorder.errorsSeen.add(e.getClass()))
             Thread.startVirtualThread(() -> report(new ControlMessage.Failure(e.toString(), false)));
     }
 

@@ -110,9 +110,9 @@ public final class Worker {
 
     private byte[] obey(ControlMessage.Command command) throws InterruptedException {
         switch (command) {
-            case ControlMessage.JoinRing sit -> {
-                share = new Share(sit.index(), sit.of());
-                runner = new ReplanRunner(book, schema, sit, this::report);
+            case ControlMessage.JoinRing join -> {
+                share = new Share(join.index(), join.of());
+                runner = new ReplanRunner(book, schema, join, this::report);
                 runner.watch(handOffs);
             }
             case ControlMessage.Load _ -> Loader.load(book, share, progress());
@@ -135,7 +135,7 @@ public final class Worker {
                 return Objects.requireNonNull(run).stop().toBytes();
             }
             case ControlMessage.GetTally _ -> {
-                return runner().recorder(runNumber, true).meter().take().toBytes();
+                return runner().recorder(runNumber, true).tally().take().toBytes();
             }
             case ControlMessage.GetAckedWrites _ -> {
                 return runner().acked().toBytes();
