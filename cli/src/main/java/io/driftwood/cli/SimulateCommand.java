@@ -1,9 +1,9 @@
 package io.driftwood.cli;
 
-import io.driftwood.simulator.Scale;
+import io.driftwood.simulator.ScaleSimulation;
+import io.driftwood.simulator.SeedRunner;
 import io.driftwood.simulator.Simulation.Detail;
-import io.driftwood.simulator.Swarm;
-import io.driftwood.simulator.faults.Fault;
+import io.driftwood.simulator.faults.FaultKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -69,7 +69,7 @@ final class SimulateCommand implements Callable<Integer> {
     static final class Kinds implements Iterable<String> {
         @Override
         public Iterator<String> iterator() {
-            return Arrays.stream(Fault.values()).map(Fault::word).iterator();
+            return Arrays.stream(FaultKind.values()).map(FaultKind::word).iterator();
         }
     }
 
@@ -81,17 +81,17 @@ final class SimulateCommand implements Callable<Integer> {
         System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", detail == Detail.NONE ? "off" : "debug");
         System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
         System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
-        if (scale != null) return Scale.run(scale, seed == null ? from : seed, System.out) ? 0 : 1;
-        Swarm swarm = new Swarm(chosenFaults(), System.out);
-        boolean passed = seed != null ? swarm.replay(seed, detail) : swarm.explore(from, seeds, threads, maxFailures);
+        if (scale != null) return ScaleSimulation.run(scale, seed == null ? from : seed, System.out) ? 0 : 1;
+        SeedRunner runner = new SeedRunner(chosenFaults(), System.out);
+        boolean passed = seed != null ? runner.replay(seed, detail) : runner.explore(from, seeds, threads, maxFailures);
         return passed ? 0 : 1;
     }
 
-    private Set<Fault> chosenFaults() {
-        Set<Fault> chosen = EnumSet.noneOf(Fault.class);
-        if (faults.isEmpty() || faults.equals(List.of("all"))) chosen.addAll(EnumSet.allOf(Fault.class));
-        else if (!faults.equals(List.of("none"))) faults.forEach(word -> chosen.add(Fault.of(word)));
-        without.forEach(word -> chosen.remove(Fault.of(word)));
+    private Set<FaultKind> chosenFaults() {
+        Set<FaultKind> chosen = EnumSet.noneOf(FaultKind.class);
+        if (faults.isEmpty() || faults.equals(List.of("all"))) chosen.addAll(EnumSet.allOf(FaultKind.class));
+        else if (!faults.equals(List.of("none"))) faults.forEach(word -> chosen.add(FaultKind.of(word)));
+        without.forEach(word -> chosen.remove(FaultKind.of(word)));
         return chosen;
     }
 }

@@ -1,7 +1,7 @@
 package io.driftwood.simulator;
 
-import io.driftwood.simulator.check.Ghosts;
-import io.driftwood.simulator.workload.Program;
+import io.driftwood.simulator.check.ShadowShards;
+import io.driftwood.simulator.workload.SimulatedProgram;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,22 +15,22 @@ import org.agrona.collections.LongArrayList;
  * show. So while such a read is open, whatever its first object has led to since it began is not counted as garbage.
  */
 final class OpenReads {
-    private final Ghosts ghosts;
+    private final ShadowShards shadows;
     private final Map<Object, Set<Long>> reached = new LinkedHashMap<>();
 
-    OpenReads(Ghosts ghosts) {
-        this.ghosts = ghosts;
+    OpenReads(ShadowShards shadows) {
+        this.shadows = shadows;
     }
 
     /** Call it whenever a frame is sent. */
-    void follow(List<Program> programs) {
+    void follow(List<SimulatedProgram> programs) {
         Map<Object, Long> open = new LinkedHashMap<>();
-        for (Program program : programs) open.putAll(program.pathReads());
+        for (SimulatedProgram program : programs) open.putAll(program.pathReads());
         reached.keySet().retainAll(open.keySet());
         open.forEach((read, first) -> {
             Set<Long> objects = reached.computeIfAbsent(read, _ -> new TreeSet<>(Set.of(first)));
             for (var queue = new ArrayDeque<>(objects); !queue.isEmpty(); )
-                for (long edge : ghosts.edges(queue.remove())) if (edge != 0 && objects.add(edge)) queue.add(edge);
+                for (long edge : shadows.edges(queue.remove())) if (edge != 0 && objects.add(edge)) queue.add(edge);
         });
     }
 

@@ -1,24 +1,24 @@
 package io.driftwood.simulator;
 
-import static io.driftwood.simulator.check.Promptness.PROMISED_CYCLES;
+import static io.driftwood.simulator.check.ReclamationCheck.PROMISED_CYCLES;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
 import io.driftwood.shard.Shard;
-import io.driftwood.simulator.check.Ghosts;
 import io.driftwood.simulator.check.Oracle;
-import io.driftwood.simulator.check.Promptness;
+import io.driftwood.simulator.check.ReclamationCheck;
+import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Machine;
-import io.driftwood.simulator.faults.Fault;
+import io.driftwood.simulator.faults.FaultInjector;
+import io.driftwood.simulator.faults.FaultKind;
 import io.driftwood.simulator.faults.LostMajority;
-import io.driftwood.simulator.faults.Nemesis;
-import io.driftwood.simulator.workload.Duet;
-import io.driftwood.simulator.workload.Program;
+import io.driftwood.simulator.workload.SimulatedProgram;
+import io.driftwood.simulator.workload.StaleReadScenario;
 import io.driftwood.simulator.workload.Workload;
-import io.driftwood.simulator.world.Dice;
-import io.driftwood.simulator.world.Net;
-import io.driftwood.simulator.world.Weather;
+import io.driftwood.simulator.world.NetworkProfile;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
 import java.util.HashSet;
 import java.util.List;
@@ -35,13 +35,13 @@ public final class Simulation {
     private static final long LOOK_EVERY_NS = 20 * MS;
 
     private final World world;
-    private final Scenario scenario;
-    private final Net net;
-    private final Ghosts ghosts;
+    private final SeedPlan plan;
+    private final SimulatedNetwork net;
+    private final ShadowShards shadows;
     private final Cluster cluster;
     private final Workload workload;
     private final Oracle oracle;
-    private final Nemesis nemesis;
+    private final FaultInjector injector;
 
     /** How much of an account is kept. It makes no difference to the run. */
     public enum Detail {
@@ -52,16 +52,16 @@ public final class Simulation {
         FRAMES
     }
 
-    private Simulation(World world, Dice dice, Set<Fault> faults, Detail detail) {
+    private Simulation(World world, SeededRandom random, Set<FaultKind> faults, Detail detail) {
         this.world = world;
-        scenario = Scenario.draw(dice.split(), faults);
-        net = new Net(world, dice.split(), Weather.fair(scenario.latencyNs()));
-        ghosts = new Ghosts(world, scenario.tuning().collector());
-        cluster = new Cluster(world, net, dice.split(), scenario.tuning(), ghosts, scenario.nodes());
-        workload = new Workload(world, net, dice.split(), cluster, ghosts, scenario.habits());
-        oracle = new Oracle(world, ghosts, workload);
-        nemesis = new Nemesis(world, net, dice.split(), cluster, workload, scenario.faults(), scenario.latencyNs());
-        oracle.tapSweeps(nemesis::sweeping);
+        plan = SeedPlan.draw(random.split(), faults);
+        net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(plan.latencyNs()));
+        shadows = new ShadowShards(world, plan.tuning().collector());
+        cluster = new Cluster(world, net, random.split(), plan.tuning(), shadows, plan.nodes());
+        workload = new Workload(world, net, random.split(), cluster, shadows, plan.mix());
+        oracle = new Oracle(world, shadows, workload);
+        injector = new FaultInjector(world, net, random.split(), cluster, workload, plan.faults(), plan.latencyNs());
+        oracle.tapSweeps(injector::sweeping);
         if (detail == Detail.FRAMES) net.tapArrivals(frame -> world.log("    " + frame));
     }
 
@@ -69,30 +69,30 @@ public final class Simulation {
      * @param faults the kinds that the seed may draw from
      * @param account takes each line of what happens
      */
-    public static Result run(long seed, Set<Fault> faults, Detail detail, Consumer<String> account) {
+    public static SeedResult run(long seed, Set<FaultKind> faults, Detail detail, Consumer<String> account) {
         World world = new World(detail == Detail.NONE ? null : account);
-        Simulation simulation = new Simulation(world, new Dice(seed), faults, detail);
+        Simulation simulation = new Simulation(world, new SeededRandom(seed), faults, detail);
         try {
             simulation.run();
         } catch (RuntimeException | AssertionError crash) {
             world.crashed(crash);
         } finally {
             simulation.cluster.close();
-            simulation.ghosts.close();
+            simulation.shadows.close();
         }
-        return new Result(seed, world.violation(), world.hash(), world.events(), world.nowNs(), world.counts());
+        return new SeedResult(seed, world.violation(), world.hash(), world.events(), world.nowNs(), world.counts());
     }
 
     private void run() {
-        if (world.logging()) world.log(scenario.toString());
+        if (world.logging()) world.log(plan.toString());
         storm();
         heal();
-        if (scenario.faults().contains(Fault.CLEAN_OUTAGE)) cleanOutage();
-        if (scenario.faults().contains(Fault.LOST_MAJORITY)) loseMajority();
-        if (scenario.faults().contains(Fault.PROGRAM_HALF_CUT)) halfCut(Fault.PROGRAM_HALF_CUT, "a shard");
-        if (scenario.faults().contains(Fault.PROGRAM_COORDINATOR_CUT))
-            halfCut(Fault.PROGRAM_COORDINATOR_CUT, "the coordinator");
-        if (scenario.faults().contains(Fault.DEPOSED_LEADER)) readFromDeposedLeader();
+        if (plan.faults().contains(FaultKind.CLEAN_OUTAGE)) cleanOutage();
+        if (plan.faults().contains(FaultKind.LOST_MAJORITY)) loseMajority();
+        if (plan.faults().contains(FaultKind.PROGRAM_HALF_CUT)) halfCut(FaultKind.PROGRAM_HALF_CUT, "a shard");
+        if (plan.faults().contains(FaultKind.PROGRAM_COORDINATOR_CUT))
+            halfCut(FaultKind.PROGRAM_COORDINATOR_CUT, "the coordinator");
+        if (plan.faults().contains(FaultKind.DEPOSED_LEADER)) readFromDeposedLeader();
         collectUnderLoad();
         audit();
         if (world.violation() == null) workload.checkHistories();
@@ -101,40 +101,40 @@ public final class Simulation {
     }
 
     private void storm() {
-        if (!scenario.stormWhileForming())
+        if (!plan.stormWhileForming())
             await("the cluster does not form", () -> cluster.map().rootShard() != 0);
         world.log("THE STORM BEGINS");
-        nemesis.begin();
-        world.runFor(scenario.stormNs());
+        injector.begin();
+        world.runFor(plan.stormNs());
     }
 
     private void heal() {
         if (world.violation() != null) return;
         world.log("EVERYTHING HEALS");
-        nemesis.heal();
-        await("the cluster does not repair itself", nemesis::isRepaired);
+        injector.heal();
+        await("the cluster does not repair itself", injector::isRepaired);
         await("programs do not rejoin or expire", this::evictTheDead);
     }
 
     /** Returns whether the directory now lists just the programs that are running. */
     private boolean evictTheDead() {
-        List<Program> programs = workload.programs();
+        List<SimulatedProgram> programs = workload.programs();
         if (programs.stream().anyMatch(program -> program.id() == 0)) return false;
         boolean clean = true;
         for (int id : cluster.livePrograms()) {
             if (programs.stream().anyMatch(program -> program.id() == id)) continue;
-            nemesis.evict(id);
+            injector.evict(id);
             clean = false;
         }
-        return clean && programs.stream().noneMatch(Program::hasExpired);
+        return clean && programs.stream().noneMatch(SimulatedProgram::hasExpired);
     }
 
     /** Q1 to Q4: with a party absent, cycles go on, and garbage born since the horizon goes as promptly as ever. */
     private void cleanOutage() {
         if (world.violation() != null) return;
         world.log("A CLEAN OUTAGE BEGINS");
-        OpenReads reads = new OpenReads(ghosts);
-        OutageWatch watch = new OutageWatch(world, cluster, ghosts, oracle, reads, nemesis.beginCleanOutage());
+        OpenReads reads = new OpenReads(shadows);
+        OutageCheck watch = new OutageCheck(world, cluster, shadows, oracle, reads, injector.beginCleanOutage());
         net.tapSends(_ -> {
             if (!watch.hasSeenEnough()) reads.follow(workload.programs());
         });
@@ -145,8 +145,8 @@ public final class Simulation {
     }
 
     private void loseMajority() {
-        await("the cluster does not repair itself", nemesis::isRepaired);
-        LostMajority fault = nemesis.lostMajority();
+        await("the cluster does not repair itself", injector::isRepaired);
+        LostMajority fault = injector.lostMajority();
         if (world.violation() != null || !fault.strike()) return;
         for (long endNs = world.nowNs() + PATIENCE_NS;
                 world.nowNs() < endNs && world.violation() == null && !cluster.isRepaired();
@@ -156,12 +156,12 @@ public final class Simulation {
     }
 
     /** G10, G11: nobody is absent, so these are full cycles, and the usual bound holds. */
-    private void halfCut(Fault kind, String lost) {
+    private void halfCut(FaultKind kind, String lost) {
         if (world.violation() != null || workload.programs().isEmpty()) return;
-        Program program = nemesis.anyProgram();
-        HalfCutWatch watch = new HalfCutWatch(world, net, ghosts, oracle, program);
+        SimulatedProgram program = injector.anyProgram();
+        HalfCutCheck watch = new HalfCutCheck(world, net, shadows, oracle, program);
         await("a call never ends", watch::isReady);
-        nemesis.beginHalfCut(kind, program);
+        injector.beginHalfCut(kind, program);
         cluster.onCycle(watch);
         await("cycles stop for a program that can't reach " + lost, () -> evictTheDead() && watch.hasSeenEnough());
         cluster.onCycle(_ -> {});
@@ -171,23 +171,23 @@ public final class Simulation {
     /** R2. The register's history is checked with the others. */
     private void readFromDeposedLeader() {
         if (world.violation() != null) return;
-        Duet duet = workload.duet();
-        int shard = duet.prepare();
+        StaleReadScenario staleRead = workload.staleReadScenario();
+        int shard = staleRead.prepare();
         if (shard != 0) {
-            nemesis.depose(shard, duet.reader());
-            duet.write();
-            duet.read();
+            injector.depose(shard, staleRead.reader());
+            staleRead.write();
+            staleRead.read();
         }
         heal();
-        duet.close();
+        staleRead.close();
     }
 
     private void collectUnderLoad() {
-        Promptness promptness = new Promptness(world, oracle, "complete");
+        ReclamationCheck reclamation = new ReclamationCheck(world, oracle, "complete");
         cluster.onCycle(full -> {
-            if (full) promptness.cycleCompleted(oracle.garbageButBlanks(new LongArrayList()));
+            if (full) reclamation.cycleCompleted(oracle.garbageButBlanks(new LongArrayList()));
         });
-        await("cycles do not complete under load", () -> evictTheDead() && promptness.cycles() >= PROMISED_CYCLES);
+        await("cycles do not complete under load", () -> evictTheDead() && reclamation.cycles() >= PROMISED_CYCLES);
     }
 
     private void audit() {
@@ -201,17 +201,17 @@ public final class Simulation {
 
     /** With every program gone, each member must hold exactly what the roots and the tickets lead to. */
     private void collectTheRest() {
-        ghosts.compareAlways();
+        shadows.compareAlways();
         await("programs do not close", () -> {
-            workload.programs().forEach(Program::close);
-            for (Program program : workload.programs()) if (program.id() == 0) program.die(false);
+            workload.programs().forEach(SimulatedProgram::close);
+            for (SimulatedProgram program : workload.programs()) if (program.id() == 0) program.die(false);
             return evictTheDead() && cluster.livePrograms().length == 0;
         });
-        Promptness promptness = new Promptness(world, oracle, "complete");
+        ReclamationCheck reclamation = new ReclamationCheck(world, oracle, "complete");
         cluster.onCycle(full -> {
-            if (full) promptness.cycleCompleted(oracle.garbage(new LongArrayList()));
+            if (full) reclamation.cycleCompleted(oracle.garbage(new LongArrayList()));
         });
-        await("a pin is never removed", () -> ghosts.pins().stream().allMatch(workload::mayBePinned));
+        await("a pin is never removed", () -> shadows.pins().stream().allMatch(workload::mayBePinned));
         // A dead program's request to join may still be on its way.
         await(
                 "garbage stays",
@@ -224,13 +224,13 @@ public final class Simulation {
     private boolean haveAllAgreed(Set<String> agreed) {
         boolean all = true;
         for (int id : cluster.openShards()) {
-            Shard ghost = ghosts.shard(id);
+            Shard shadow = shadows.shard(id);
             for (Machine machine : cluster.membersOf(id)) {
                 Shard member = machine.shard(id);
                 boolean isExact = member != null
-                        && ghost != null
-                        && member.digest() == ghost.digest()
-                        && member.stats().objects() == ghost.objects().length;
+                        && shadow != null
+                        && member.digest() == shadow.digest()
+                        && member.stats().objects() == shadow.objects().length;
                 if (isExact) agreed.add(machine + "/" + id);
                 all &= agreed.contains(machine + "/" + id);
             }

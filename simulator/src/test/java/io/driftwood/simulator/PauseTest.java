@@ -6,14 +6,14 @@ import static io.driftwood.simulator.world.World.US;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.simulator.check.Ghosts;
+import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Tuning;
-import io.driftwood.simulator.workload.Habits;
 import io.driftwood.simulator.workload.Workload;
-import io.driftwood.simulator.world.Dice;
-import io.driftwood.simulator.world.Net;
-import io.driftwood.simulator.world.Weather;
+import io.driftwood.simulator.workload.WorkloadMix;
+import io.driftwood.simulator.world.NetworkProfile;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
 import java.util.Arrays;
 import java.util.List;
@@ -36,24 +36,24 @@ class PauseTest {
     }
 
     private static long[] sortedWaitsMs(int seeds, long latencyNs, int migratePercent) {
-        Habits registers =
-                new Habits(3, 2, 20 * MS, 0, 3, 0, 0, 0, List.of(1, 0, 0), List.of(1), 0, migratePercent, 2000);
+        WorkloadMix registers =
+                new WorkloadMix(3, 2, 20 * MS, 0, 3, 0, 0, 0, List.of(1, 0, 0), List.of(1), 0, migratePercent, 2000);
         return LongStream.range(0, seeds)
                 .map(seed -> longestWaitNs(seed, latencyNs, registers) / MS)
                 .sorted()
                 .toArray();
     }
 
-    private static long longestWaitNs(long seed, long latencyNs, Habits habits) {
+    private static long longestWaitNs(long seed, long latencyNs, WorkloadMix mix) {
         World world = new World(null);
-        Dice dice = new Dice(seed);
-        Net net = new Net(world, dice.split(), Weather.fair(latencyNs));
-        try (Ghosts ghosts = new Ghosts(world, Tuning.PRODUCTION.collector());
-                Cluster cluster = new Cluster(world, net, dice.split(), Tuning.PRODUCTION, ghosts, 5)) {
-            Workload workload = new Workload(world, net, dice.split(), cluster, ghosts, habits);
-            world.runFor(3 * SECOND + dice.below(SECOND));
+        SeededRandom random = new SeededRandom(seed);
+        SimulatedNetwork net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(latencyNs));
+        try (ShadowShards shadows = new ShadowShards(world, Tuning.PRODUCTION.collector());
+                Cluster cluster = new Cluster(world, net, random.split(), Tuning.PRODUCTION, shadows, 5)) {
+            Workload workload = new Workload(world, net, random.split(), cluster, shadows, mix);
+            world.runFor(3 * SECOND + random.below(SECOND));
             workload.takeLongestCallNs();
-            Objects.requireNonNull(dice.pick(cluster.machines()).process()).pause();
+            Objects.requireNonNull(random.pick(cluster.machines()).process()).pause();
             world.runFor(1100 * MS);
             workload.stop();
             assertTrue(world.runUntil(workload::isIdle, SECOND), () -> "seed " + seed + workload.describe());

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.simulator.Simulation.Detail;
-import io.driftwood.simulator.faults.Fault;
+import io.driftwood.simulator.faults.FaultKind;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +15,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-    private static final Set<Fault> ALL = EnumSet.allOf(Fault.class);
+    private static final Set<FaultKind> ALL = EnumSet.allOf(FaultKind.class);
 
     private final ByteArrayOutputStream printed = new ByteArrayOutputStream();
     private final PrintStream out = new PrintStream(printed, true, StandardCharsets.UTF_8);
@@ -27,7 +27,7 @@ class SimulationTest {
     @Test
     void aShareOfTheSeedsPassesAndMeetsEveryRareEvent() throws InterruptedException {
         int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
-        Swarm swarm = new Swarm(ALL, out);
+        SeedRunner swarm = new SeedRunner(ALL, out);
         assertTrue(swarm.explore(1, 1000, threads, 1), this::printed);
         assertEquals(List.of(), swarm.unexercised());
     }
@@ -44,6 +44,6 @@ class SimulationTest {
 
     @Test
     void aClusterOfThirtyNodesFormsWorksAndSurvivesFaults() {
-        assertTrue(Scale.run(30, 1, out), this::printed);
+        assertTrue(ScaleSimulation.run(30, 1, out), this::printed);
     }
 }

@@ -16,8 +16,8 @@ import org.agrona.collections.LongArrayList;
  */
 public final class Oracle implements Witness {
     private final World world;
-    private final Ghosts ghosts;
-    private final Holders holders;
+    private final ShadowShards shadows;
+    private final ExternalRoots holders;
 
     /** Each reachable object, and what it was reached from: another object, or a holder. */
     private Map<Long, Object> reached = Map.of();
@@ -26,11 +26,11 @@ public final class Oracle implements Witness {
     private long swept;
     private IntConsumer onSweep = _ -> {};
 
-    public Oracle(World world, Ghosts ghosts, Holders holders) {
+    public Oracle(World world, ShadowShards shadows, ExternalRoots holders) {
         this.world = world;
-        this.ghosts = ghosts;
+        this.shadows = shadows;
         this.holders = holders;
-        ghosts.watch(this);
+        shadows.watch(this);
     }
 
     /** The listener is given the shard, whenever one commits part of a sweep. */
@@ -40,8 +40,8 @@ public final class Oracle implements Witness {
 
     @Override
     public void freeing(long ref, boolean locally) {
-        if (reachedAtEntry != ghosts.entries()) {
-            reachedAtEntry = ghosts.entries();
+        if (reachedAtEntry != shadows.entries()) {
+            reachedAtEntry = shadows.entries();
             reached = trace(new LongArrayList());
             if (!locally) onSweep.accept(Refs.shard(ref));
         }
@@ -74,7 +74,7 @@ public final class Oracle implements Witness {
     public LongArrayList garbage(LongArrayList exempt) {
         Map<Long, Object> live = trace(exempt);
         LongArrayList garbage = new LongArrayList();
-        ghosts.objects().forEachOrderedLong(ref -> {
+        shadows.objects().forEachOrderedLong(ref -> {
             if (!live.containsKey(ref)) garbage.addLong(ref);
         });
         return garbage;
@@ -83,7 +83,7 @@ public final class Oracle implements Witness {
     /** The same while programs run. The library keeps a stock of blanks, which the workload's books cannot show. */
     public LongArrayList garbageButBlanks(LongArrayList exempt) {
         LongArrayList garbage = garbage(exempt);
-        garbage.removeIfLong(ref -> ghosts.edges(ref).length == 0);
+        garbage.removeIfLong(ref -> shadows.edges(ref).length == 0);
         return garbage;
     }
 
@@ -91,10 +91,10 @@ public final class Oracle implements Witness {
         Map<Long, Object> from = new HashMap<>();
         LongArrayList found = new LongArrayList();
         holders.forEachHeld((holder, ref) -> visit(ref, holder, from, found));
-        ghosts.pins().forEachOrderedLong(ref -> visit(ref, "a pin", from, found));
+        shadows.pins().forEachOrderedLong(ref -> visit(ref, "a pin", from, found));
         follow(from, found);
         for (int i = 0; i < found.size(); i++) {
-            if (!ghosts.contains(found.getLong(i)))
+            if (!shadows.contains(found.getLong(i)))
                 world.fail("a freed object is reachable", path(from, found.getLong(i)));
         }
         // Garbage may well point to what has been freed, so these are not checked.
@@ -107,7 +107,7 @@ public final class Oracle implements Witness {
     private void follow(Map<Long, Object> from, LongArrayList found) {
         for (int i = 0; i < found.size(); i++) {
             Long holder = found.get(i);
-            for (long edge : ghosts.edges(holder)) visit(edge, holder, from, found);
+            for (long edge : shadows.edges(holder)) visit(edge, holder, from, found);
         }
     }
 

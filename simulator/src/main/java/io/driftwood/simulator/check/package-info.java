@@ -1,2 +1,2 @@
-/** The judges: linearizability, the reachability oracle, and the promptness of collection. */
+/** The judges: linearizability, the reachability oracle, and the reclamation of collection. */
 package io.driftwood.simulator.check;

@@ -5,9 +5,9 @@ import io.driftwood.directory.Directory;
 import io.driftwood.node.Node;
 import io.driftwood.platform.Link;
 import io.driftwood.replication.MemberStatus;
-import io.driftwood.simulator.check.Ghosts;
-import io.driftwood.simulator.world.Dice;
-import io.driftwood.simulator.world.Net;
+import io.driftwood.simulator.check.ShadowShards;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterStatus;
@@ -27,9 +27,9 @@ public final class Cluster implements AutoCloseable {
 
     final World world;
     final Tuning tuning;
-    final Ghosts ghosts;
-    private final Net net;
-    private final Dice dice;
+    final ShadowShards shadows;
+    private final SimulatedNetwork net;
+    private final SeededRandom random;
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, Machine> byAddress = new HashMap<>();
     private ClusterMap map = ClusterMap.EMPTY;
@@ -43,21 +43,22 @@ public final class Cluster implements AutoCloseable {
         void completed(boolean full);
     }
 
-    public Cluster(World world, Net net, Dice dice, Tuning tuning, Ghosts ghosts, int nodes) {
+    public Cluster(
+            World world, SimulatedNetwork net, SeededRandom random, Tuning tuning, ShadowShards shadows, int nodes) {
         this.world = world;
         this.net = net;
-        this.dice = dice;
+        this.random = random;
         this.tuning = tuning;
-        this.ghosts = ghosts;
+        this.shadows = shadows;
         for (int i = 0; i < nodes; i++) addMachine();
     }
 
     /** The node starts in a moment. */
     public Machine addMachine() {
-        Machine machine = new Machine(this, net.addHost("n" + (machines.size() + 1), Link.Role.NODE), dice.split());
+        Machine machine = new Machine(this, net.addHost("n" + (machines.size() + 1), Link.Role.NODE), random.split());
         machines.add(machine);
         byAddress.put(machine.host().address(), machine);
-        world.after(dice.below(10 * World.MS), machine::start);
+        world.after(random.below(10 * World.MS), machine::start);
         return machine;
     }
 

@@ -7,8 +7,8 @@ import io.driftwood.replication.MemberStatus;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.Witness;
 import io.driftwood.simulator.disk.SimulatedDisk;
-import io.driftwood.simulator.world.Dice;
-import io.driftwood.simulator.world.Host;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
@@ -18,18 +18,18 @@ import org.jspecify.annotations.Nullable;
 /** A host with a disk, on which a node runs, dies and runs again. */
 public final class Machine {
     private final Cluster cluster;
-    private final Host host;
-    private final Dice dice;
+    private final SimulatedHost host;
+    private final SeededRandom random;
     private SimulatedDisk disk;
     private @Nullable SimulatedProcess process;
     private @Nullable Node node;
     private boolean gone;
 
-    Machine(Cluster cluster, Host host, Dice dice) {
+    Machine(Cluster cluster, SimulatedHost host, SeededRandom random) {
         this.cluster = cluster;
         this.host = host;
-        this.dice = dice;
-        this.disk = new SimulatedDisk(dice.split());
+        this.random = random;
+        this.disk = new SimulatedDisk(random.split());
     }
 
     /** Does nothing if the node is running, or gone for good. */
@@ -46,20 +46,20 @@ public final class Machine {
                 tuning.collector(),
                 tuning.replication(),
                 tuning.storage());
-        SimulatedProcess loop = host.start(dice);
+        SimulatedProcess loop = host.start(random);
         process = loop;
         slowDown(1, 1);
         // A leader may free an object, answer for that, and step down, all in one turn.
         List<Long> freedAsLeader = new ArrayList<>();
-        Witness witness = cluster.ghosts.witnessOf(toString(), this::shard, ref -> {
+        Witness witness = cluster.shadows.witnessOf(toString(), this::shard, ref -> {
             if (termLeading(Refs.shard(ref)) >= 0) freedAsLeader.add(ref);
         });
         Node started = new Node(settings, loop, loop, disk.mount(loop), io.driftwood.node.Host.NONE, witness);
         node = started;
         loop.begin(started, () -> {
-            freedAsLeader.forEach(cluster.ghosts::seenGone);
+            freedAsLeader.forEach(cluster.shadows::seenGone);
             freedAsLeader.clear();
-            cluster.ghosts.seenAtLeaders(id -> termLeading(id) < 0 ? null : shard(id));
+            cluster.shadows.seenAtLeaders(id -> termLeading(id) < 0 ? null : shard(id));
             cluster.observe(started);
         });
         started.start();
@@ -107,7 +107,7 @@ public final class Machine {
         disk = other;
     }
 
-    public Host host() {
+    public SimulatedHost host() {
         return host;
     }
 

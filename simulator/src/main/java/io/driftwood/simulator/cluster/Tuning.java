@@ -6,7 +6,7 @@ import static io.driftwood.simulator.world.World.US;
 import io.driftwood.collector.CollectorSettings;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.replication.ReplicationSettings;
-import io.driftwood.simulator.world.Dice;
+import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.storage.StorageSettings;
 
 /**
@@ -33,47 +33,47 @@ public record Tuning(
             StorageSettings.SMALL);
 
     /** Sizes so tiny that a few hundred requests meet every bound, slice, checkpoint and copy. */
-    public static Tuning draw(Dice dice) {
+    public static Tuning draw(SeededRandom random) {
         var directory = new DirectorySettings(
-                dice.oneOf(1, 1, 1, 1, 1, 2),
+                random.oneOf(1, 1, 1, 1, 1, 2),
                 1L << 30,
                 250 * MS,
-                dice.oneOf(1000, 1500, 3000, 30_000) * MS,
+                random.oneOf(1000, 1500, 3000, 30_000) * MS,
                 600_000,
                 DirectorySettings.DEFAULT.programsPerToken());
         var collector = new CollectorSettings(
-                dice.oneOf(1, 1, 2, 8, 8192),
-                dice.oneOf(60, 100, 200) * MS,
-                dice.oneOf(500, 700, 1000, 4000) * MS,
-                dice.oneOf(100, 200, 400) * MS,
-                dice.oneOf(5, 42),
-                dice.oneOf(1, 4, 20),
-                dice.oneOf(10, 1 << 20, 1 << 20, 1 << 20, 1 << 20),
-                dice.oneOf(2, 4, 64),
-                dice.oneOf(1, 24, 24));
+                random.oneOf(1, 1, 2, 8, 8192),
+                random.oneOf(60, 100, 200) * MS,
+                random.oneOf(500, 700, 1000, 4000) * MS,
+                random.oneOf(100, 200, 400) * MS,
+                random.oneOf(5, 42),
+                random.oneOf(1, 4, 20),
+                random.oneOf(10, 1 << 20, 1 << 20, 1 << 20, 1 << 20),
+                random.oneOf(2, 4, 64),
+                random.oneOf(1, 24, 24));
         ReplicationSettings usual = ReplicationSettings.DEFAULT;
         var replication = new ReplicationSettings(
                 usual.heartbeatNs(),
                 usual.electionNs(),
-                dice.oneOf(0, 10, 10, 30) * MS,
+                random.oneOf(0, 10, 10, 30) * MS,
                 usual.hedgeNs(),
-                dice.oneOf(300, 1000) * MS,
-                dice.oneOf(1, 2, 4),
-                dice.oneOf(256, 2 << 10, 256 << 10),
-                dice.oneOf(1 << 10, 4 << 10, 16 << 10, 1 << 20),
-                dice.oneOf(128, 1 << 10, 16 << 10),
-                dice.oneOf(200 << 10, 100 << 20),
-                dice.oneOf(1 << 10, 8 << 10, 1 << 20));
+                random.oneOf(300, 1000) * MS,
+                random.oneOf(1, 2, 4),
+                random.oneOf(256, 2 << 10, 256 << 10),
+                random.oneOf(1 << 10, 4 << 10, 16 << 10, 1 << 20),
+                random.oneOf(128, 1 << 10, 16 << 10),
+                random.oneOf(200 << 10, 100 << 20),
+                random.oneOf(1 << 10, 8 << 10, 1 << 20));
         var storage = new StorageSettings(
-                dice.oneOf(4 << 10, 32 << 10),
-                dice.oneOf(0, 2),
-                dice.oneOf(16 << 10, 1 << 20),
-                dice.oneOf(512, 4 << 10));
-        long memoryLimitBytes = dice.oneOf(12 << 10, 1 << 28, 1 << 28, 1 << 28, 1 << 28, 1 << 28);
+                random.oneOf(4 << 10, 32 << 10),
+                random.oneOf(0, 2),
+                random.oneOf(16 << 10, 1 << 20),
+                random.oneOf(512, 4 << 10));
+        long memoryLimitBytes = random.oneOf(12 << 10, 1 << 28, 1 << 28, 1 << 28, 1 << 28, 1 << 28);
         return new Tuning(
                 memoryLimitBytes,
-                dice.oneOf(20, 100, 100, 1000) * US,
-                dice.oneOf(100, 1000, 4000) * US,
+                random.oneOf(20, 100, 100, 1000) * US,
+                random.oneOf(100, 1000, 4000) * US,
                 directory,
                 collector,
                 replication,

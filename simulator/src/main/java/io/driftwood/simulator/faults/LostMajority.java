@@ -4,9 +4,9 @@ import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
 import io.driftwood.simulator.cluster.Cluster;
-import io.driftwood.simulator.cluster.Console;
 import io.driftwood.simulator.cluster.Machine;
-import io.driftwood.simulator.world.Dice;
+import io.driftwood.simulator.cluster.SimulatedOperator;
+import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Refs;
@@ -17,21 +17,21 @@ import java.util.List;
  * R4's last resort. One node is gone for good, and others restart before it has been replaced, so some groups wait for
  * an operator. Only one disk is lost, so forcing them on must break no promise, and no check is relaxed.
  */
-public record LostMajority(World world, Dice dice, Cluster cluster, Console console) {
+public record LostMajority(World world, SeededRandom random, Cluster cluster, SimulatedOperator operator) {
     /** Returns false if this cluster could not come back from it. It must be whole. */
     public boolean strike() {
         if (cluster.tuning().directory().graceNs() > 5 * SECOND) return false;
         List<Machine> seeds = cluster.machines().stream()
                 .filter(machine -> cluster.seeds().contains(machine.host().address()))
                 .toList();
-        Machine victim = dice.pick(cluster.machines());
+        Machine victim = random.pick(cluster.machines());
         if (seeds.equals(List.of(victim))) return false;
         world.log("FAULT: " + victim + " is gone for good, and " + cluster.addMachine() + " joins");
-        world.count("fault: " + Fault.LOST_MAJORITY.word());
+        world.count("fault: " + FaultKind.LOST_MAJORITY.word());
         victim.destroy();
-        int percent = dice.oneOf(40, 100);
+        int percent = random.oneOf(40, 100);
         for (Machine machine : cluster.machines()) {
-            if (dice.chance(percent)) world.after(dice.below(50 * MS), () -> restart(machine));
+            if (random.chance(percent)) world.after(random.below(50 * MS), () -> restart(machine));
         }
         // Time for every survivor to be heard from. To force a group on without one would lose its writes.
         world.runFor(3 * SECOND);
@@ -39,18 +39,18 @@ public record LostMajority(World world, Dice dice, Cluster cluster, Console cons
     }
 
     private void restart(Machine machine) {
-        machine.crash(dice.chance(50));
-        world.after(dice.below(300 * MS), machine::start);
+        machine.crash(random.chance(50));
+        world.after(random.below(300 * MS), machine::start);
     }
 
     /** Asks for every group without a leader to be forced on. The command must refuse those that need no forcing. */
     public void forceWhatIsStuck() {
         if (cluster.leaderOf(Refs.DIRECTORY) == null) {
-            console.ask(dice.pick(cluster.machines()), Verb.RECOVER, Refs.DIRECTORY + " force");
+            operator.ask(random.pick(cluster.machines()), Verb.RECOVER, Refs.DIRECTORY + " force");
             return;
         }
         for (int shard : cluster.openShards()) {
-            if (cluster.leaderOf(shard) == null) console.ask(Verb.RECOVER, shard + " force");
+            if (cluster.leaderOf(shard) == null) operator.ask(Verb.RECOVER, shard + " force");
         }
     }
 

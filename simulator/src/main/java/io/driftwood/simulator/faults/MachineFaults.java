@@ -4,10 +4,10 @@ import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
 import io.driftwood.simulator.cluster.Cluster;
-import io.driftwood.simulator.cluster.Console;
 import io.driftwood.simulator.cluster.Machine;
+import io.driftwood.simulator.cluster.SimulatedOperator;
 import io.driftwood.simulator.disk.SimulatedDisk;
-import io.driftwood.simulator.world.Dice;
+import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.Verb;
@@ -25,10 +25,10 @@ final class MachineFaults {
     private static final int MAX_ADDED = 2;
 
     private final World world;
-    private final Dice dice;
+    private final SeededRandom random;
     private final Cluster cluster;
-    private final Console console;
-    private final Wounds wounds;
+    private final SimulatedOperator operator;
+    private final ActiveFaults active;
     private final Map<Machine, SimulatedDisk> oldDisks = new HashMap<>();
     private final Set<String> drained = new TreeSet<>();
     private boolean awaitsReplacement;
@@ -39,12 +39,12 @@ final class MachineFaults {
     private int stopping;
     private int added;
 
-    MachineFaults(World world, Dice dice, Cluster cluster, Console console, Wounds wounds) {
+    MachineFaults(World world, SeededRandom random, Cluster cluster, SimulatedOperator operator, ActiveFaults active) {
         this.world = world;
-        this.dice = dice;
+        this.random = random;
         this.cluster = cluster;
-        this.console = console;
-        this.wounds = wounds;
+        this.operator = operator;
+        this.active = active;
     }
 
     private boolean mayCrash(Machine victim) {
@@ -64,8 +64,8 @@ final class MachineFaults {
     }
 
     private void takeDown(Machine victim, String how, long durationNs) {
-        victim.crash(dice.chance(50));
-        wounds.add(victim + " " + how, durationNs, victim::start);
+        victim.crash(random.chance(50));
+        active.add(victim + " " + how, durationNs, victim::start);
     }
 
     boolean restart(Machine victim, long durationNs) {
@@ -73,7 +73,7 @@ final class MachineFaults {
         stopping++;
         var node = victim.node();
         victim.stop(() -> {});
-        wounds.add(victim + " is stopped", durationNs, () -> {
+        active.add(victim + " is stopped", durationNs, () -> {
             stopping--;
             if (victim.node() == node) victim.crash(false);
             victim.start();
@@ -85,7 +85,7 @@ final class MachineFaults {
         if (!mayCrash(any)) return false;
         for (Machine machine : cluster.machines()) {
             machine.crash(true);
-            wounds.add(machine + " has no power", dice.below(durationNs), machine::start);
+            active.add(machine + " has no power", random.below(durationNs), machine::start);
         }
         return true;
     }
@@ -97,7 +97,7 @@ final class MachineFaults {
         return true;
     }
 
-    /** The first blow only takes the copy that a later one goes back to. */
+    /** The first one only takes the copy that a later one goes back to. */
     boolean oldDisk(Machine victim, long durationNs) {
         if (!oldDisks.containsKey(victim) || !mayLoseDisk(victim)) {
             for (Machine machine : cluster.machines())
@@ -111,11 +111,11 @@ final class MachineFaults {
 
     boolean corrupt(Machine victim, long durationNs) {
         if (!mayLoseDisk(victim)) return false;
-        for (int bits = dice.oneOf(1, 1, 5); bits > 0; bits--) victim.disk().rot();
+        for (int bits = random.oneOf(1, 1, 5); bits > 0; bits--) victim.disk().rot();
         rotting = victim;
-        wounds.add(victim + " runs on a corrupt disk", dice.chance(50) ? 0 : durationNs, () -> {
+        active.add(victim + " runs on a corrupt disk", random.chance(50) ? 0 : durationNs, () -> {
             rotting = null;
-            takeDown(victim, "crashes", dice.below(300 * MS));
+            takeDown(victim, "crashes", random.below(300 * MS));
         });
         return true;
     }
@@ -124,7 +124,7 @@ final class MachineFaults {
         SimulatedDisk disk = victim.disk();
         if (full) disk.setFull(true);
         else disk.setFailing(true);
-        wounds.add(victim + (full ? " has a full disk" : " cannot write"), durationNs, () -> {
+        active.add(victim + (full ? " has a full disk" : " cannot write"), durationNs, () -> {
             if (full) disk.setFull(false);
             else disk.setFailing(false);
         });
@@ -144,7 +144,7 @@ final class MachineFaults {
         awaitsReplacement = true;
         // The directory will not overfill the nodes that are left.
         boolean isCramped = cluster.tuning().memoryLimitBytes() < 1 << 20;
-        if (cluster.machines().size() < 3 || isCramped || dice.chance(30)) join();
+        if (cluster.machines().size() < 3 || isCramped || random.chance(30)) join();
         return true;
     }
 
@@ -159,27 +159,27 @@ final class MachineFaults {
         if (cluster.machines().size() < 4) return false;
         String address = victim.host().address();
         drained.add(address);
-        console.ask(Verb.DRAIN, address);
-        wounds.add(victim + " is drained", durationNs, () -> console.ask(Verb.UNDRAIN, address));
+        operator.ask(Verb.DRAIN, address);
+        active.add(victim + " is drained", durationNs, () -> operator.ask(Verb.UNDRAIN, address));
         return true;
     }
 
     void undrainAll() {
-        for (String address : drained) console.ask(Verb.UNDRAIN, address);
+        for (String address : drained) operator.ask(Verb.UNDRAIN, address);
     }
 
     boolean pause(String who, @Nullable SimulatedProcess process, long durationNs) {
         if (process == null || process.isPaused()) return false;
         process.pause();
-        wounds.add(who + " is paused", durationNs, process::resume);
+        active.add(who + " is paused", durationNs, process::resume);
         return true;
     }
 
     boolean slow(Machine victim, long durationNs) {
-        int turns = dice.oneOf(1, 10, 40);
-        int disk = dice.oneOf(1, 10, 60);
+        int turns = random.oneOf(1, 10, 40);
+        int disk = random.oneOf(1, 10, 60);
         victim.slowDown(turns, disk);
-        wounds.add(
+        active.add(
                 victim + " has turns " + turns + " and a disk " + disk + " times as slow",
                 durationNs,
                 () -> victim.slowDown(1, 1));

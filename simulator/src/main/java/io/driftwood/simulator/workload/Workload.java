@@ -4,13 +4,13 @@ import static io.driftwood.simulator.world.World.MS;
 
 import io.driftwood.client.Options;
 import io.driftwood.platform.Link;
-import io.driftwood.simulator.check.Ghosts;
-import io.driftwood.simulator.check.Holders;
+import io.driftwood.simulator.check.ExternalRoots;
+import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
-import io.driftwood.simulator.world.Dice;
-import io.driftwood.simulator.world.Frame;
-import io.driftwood.simulator.world.Host;
-import io.driftwood.simulator.world.Net;
+import io.driftwood.simulator.world.FrameInFlight;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedHost;
+import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.Message;
 import java.time.Duration;
@@ -23,116 +23,114 @@ import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 
 /** The programs of one run. Each that ends is replaced. */
-public final class Workload implements Holders {
+public final class Workload implements ExternalRoots {
     private static final long ROLL_CALL_NS = 200 * MS;
     static final int LONG_LEASE_MS = 600_000;
 
     final World world;
     final Cluster cluster;
-    final Ghosts ghosts;
-    final Habits habits;
-    private final Net net;
-    private final Dice dice;
-    private final Fixtures fixtures;
-    private final Registers registers;
-    private final Mail mail;
-    private final Tickets tickets;
-    private final ShellGame shellGame;
-    private final List<Program> programs = new ArrayList<>();
-    private final Map<Host, Pace> paces = new LinkedHashMap<>();
-    LongConsumer receiving = _ -> {};
-    private long longestCallNs;
+    private final WorkloadMix mix;
+    private final WorkloadContext context;
+    private final SimulatedNetwork net;
+    private final SeededRandom random;
+    private final RootedFixtures fixtures;
+    private final RegisterWorkload registers;
+    private final ChannelWorkload channels;
+    private final TicketWorkload tickets;
+    private final ShellGameWorkload shellGame;
+    private final List<SimulatedProgram> programs = new ArrayList<>();
+    private final Map<SimulatedHost, CallPacer> pacers = new LinkedHashMap<>();
     private boolean stopped;
     private boolean audited;
 
-    public Workload(World world, Net net, Dice dice, Cluster cluster, Ghosts ghosts, Habits habits) {
+    public Workload(
+            World world,
+            SimulatedNetwork net,
+            SeededRandom random,
+            Cluster cluster,
+            ShadowShards shadows,
+            WorkloadMix mix) {
         this.world = world;
         this.net = net;
-        this.dice = dice;
+        this.random = random;
         this.cluster = cluster;
-        this.ghosts = ghosts;
-        this.habits = habits;
-        this.fixtures = new Fixtures(world);
-        this.registers = new Registers(world, fixtures, habits.migratePercent());
-        this.mail = new Mail(world, fixtures);
-        this.tickets = new Tickets(world);
-        this.shellGame = new ShellGame(this, mail, tickets);
+        this.context = new WorkloadContext(world, cluster, shadows, mix);
+        this.mix = mix;
+        this.fixtures = new RootedFixtures(world);
+        this.registers = new RegisterWorkload(world, fixtures, mix.migratePercent());
+        this.channels = new ChannelWorkload(world, fixtures);
+        this.tickets = new TicketWorkload(world);
+        this.shellGame = new ShellGameWorkload(context, channels, tickets);
         net.tapArrivals(this::burstAtReports);
         world.after(0, this::replaceTheEnded);
     }
 
     private void replaceTheEnded() {
         if (stopped) return;
-        for (int missing = habits.programs() - programs().size(); missing > 0; missing--) {
-            launch(dice.oneOf(1200, 2000, LONG_LEASE_MS), habits.deadlineMs(), program -> {
-                if (!stopped) paces.put(program.host(), new Pace(program, habits, this::play));
+        for (int missing = mix.programs() - programs().size(); missing > 0; missing--) {
+            launch(random.oneOf(1200, 2000, LONG_LEASE_MS), mix.deadlineMs(), program -> {
+                if (!stopped) pacers.put(program.host(), new CallPacer(program, mix, this::play));
             });
         }
         world.after(ROLL_CALL_NS, this::replaceTheEnded);
     }
 
-    void launch(int leaseMs, long deadlineMs, Consumer<Program> connected) {
-        Host host = net.addHost("p" + (programs.size() + 1), Link.Role.PROGRAM);
+    void launch(int leaseMs, long deadlineMs, Consumer<SimulatedProgram> connected) {
+        SimulatedHost host = net.addHost("p" + (programs.size() + 1), Link.Role.PROGRAM);
         Options options = Options.seeds(cluster.seeds())
                 .name(host.toString())
                 .lease(Duration.ofMillis(leaseMs))
                 .deadline(Duration.ofMillis(deadlineMs));
-        programs.add(new Program(this, host, dice.split(), options, leaseMs == LONG_LEASE_MS, connected));
+        programs.add(new SimulatedProgram(context, host, random.split(), options, leaseMs == LONG_LEASE_MS, connected));
     }
 
-    public Duet duet() {
-        return new Duet(this, registers);
+    public StaleReadScenario staleReadScenario() {
+        return new StaleReadScenario(this, registers);
     }
 
-    private void burstAtReports(Frame frame) {
-        Pace pace = frame.type() == Message.ROOTS ? paces.get(frame.to()) : null;
-        if (pace != null && dice.chance(50)) pace.burst();
+    private void burstAtReports(FrameInFlight frame) {
+        CallPacer pacer = frame.type() == Message.ROOTS ? pacers.get(frame.to()) : null;
+        if (pacer != null && random.chance(50)) pacer.burst();
     }
 
-    private void play(Program program) {
-        switch (program.dice.weighted(habits.games())) {
+    private void play(SimulatedProgram program) {
+        switch (program.random.weighted(mix.games())) {
             case 0 -> registers.play(program);
-            case 1 -> mail.play(program);
+            case 1 -> channels.play(program);
             default -> shellGame.play(program);
         }
     }
 
     /** Those that have not ended. */
-    public List<Program> programs() {
+    public List<SimulatedProgram> programs() {
         return programs.stream().filter(program -> !program.hasEnded()).toList();
     }
 
     @Override
     public void forEachHeld(ObjLongConsumer<Object> holder) {
-        for (Program program : programs) program.forEachHeld(holder);
+        for (SimulatedProgram program : programs) program.forEachHeld(holder);
         tickets.forEachHeld(holder);
     }
 
     @Override
     public void onReceived(LongConsumer listener) {
-        receiving = listener;
-    }
-
-    void callTook(long ns) {
-        longestCallNs = Math.max(longestCallNs, ns);
+        context.receiving = listener;
     }
 
     /** Of the calls that have ended since this was last asked. */
     public long takeLongestCallNs() {
-        long longestNs = longestCallNs;
-        longestCallNs = 0;
-        return longestNs;
+        return context.takeLongestCallNs();
     }
 
     /** No more calls are begun, and no more programs. */
     public void stop() {
         stopped = true;
-        paces.values().forEach(Pace::stop);
+        pacers.values().forEach(CallPacer::stop);
     }
 
     /** Whether every call of every program that is left has its outcome. */
     public boolean isIdle() {
-        for (Program program : programs) if (!program.hasEnded() && program.calls() > 0) return false;
+        for (SimulatedProgram program : programs) if (!program.hasEnded() && program.calls() > 0) return false;
         return true;
     }
 
@@ -140,7 +138,7 @@ public final class Workload implements Holders {
     public void audit() {
         launch(LONG_LEASE_MS, 2000, auditor -> {
             Runnable step = () -> {
-                if (auditor.calls() == 0 && !audited) audited = registers.audit(auditor) && mail.audit(auditor);
+                if (auditor.calls() == 0 && !audited) audited = registers.audit(auditor) && channels.audit(auditor);
             };
             auditor.onOutcome(() -> auditor.process().schedule(0, step));
             step.run();
@@ -153,7 +151,7 @@ public final class Workload implements Holders {
 
     public void checkHistories() {
         registers.check();
-        mail.check();
+        channels.check();
     }
 
     /** Whether a root or a ticket of this workload could still pin the object. */
@@ -163,7 +161,7 @@ public final class Workload implements Holders {
 
     public String describe() {
         StringBuilder text = new StringBuilder();
-        for (Program program : programs()) text.append("\n  ").append(program.describe());
+        for (SimulatedProgram program : programs()) text.append("\n  ").append(program.describe());
         return text.toString();
     }
 }

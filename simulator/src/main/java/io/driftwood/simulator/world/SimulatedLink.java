@@ -15,7 +15,7 @@ final class SimulatedLink implements Link {
     private static final long CONNECT_TIMEOUT_NS = World.SECOND;
 
     final SimulatedProcess owner;
-    final Host peer;
+    final SimulatedHost peer;
 
     /** When the latest frame that kept its place in line arrives. */
     long lastArrivalNs;
@@ -27,7 +27,7 @@ final class SimulatedLink implements Link {
     private boolean connected;
     private boolean connecting;
 
-    private SimulatedLink(SimulatedProcess owner, Host peer, @Nullable SimulatedLink caller) {
+    private SimulatedLink(SimulatedProcess owner, SimulatedHost peer, @Nullable SimulatedLink caller) {
         this.owner = owner;
         this.peer = peer;
         this.otherEnd = caller;
@@ -35,7 +35,7 @@ final class SimulatedLink implements Link {
         this.connected = !outgoing;
     }
 
-    static SimulatedLink outgoing(SimulatedProcess owner, Host peer) {
+    static SimulatedLink outgoing(SimulatedProcess owner, SimulatedHost peer) {
         return new SimulatedLink(owner, peer, null);
     }
 
@@ -76,7 +76,7 @@ final class SimulatedLink implements Link {
 
     private void connect() {
         if (!connecting || !owner.isAlive()) return;
-        Net net = peer.net;
+        SimulatedNetwork net = peer.net;
         SimulatedProcess listener = peer.process;
         boolean reached = net.reaches(owner.host, peer) && net.reaches(peer, owner.host);
         if (reached && listener != null && !listener.isPaused()) {
@@ -84,7 +84,7 @@ final class SimulatedLink implements Link {
             return;
         }
         boolean refused = reached && listener == null && peer.refuses;
-        net.world.after(refused ? 20 * World.MS : net.dice.below(CONNECT_TIMEOUT_NS), () -> {
+        net.world.after(refused ? 20 * World.MS : net.random.below(CONNECT_TIMEOUT_NS), () -> {
             if (!connecting) return;
             connecting = false;
             tellOwner();

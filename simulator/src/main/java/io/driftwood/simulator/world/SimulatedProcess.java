@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One life of a node or a program: its loop and its links. A turn takes time, so events fall into batches. */
 public final class SimulatedProcess implements Loop, Network {
-    final Host host;
+    final SimulatedHost host;
 
     /** The links that others have connected to this process, to be told when it dies. */
     final List<SimulatedLink> callers = new ArrayList<>();
 
     private final World world;
-    private final Dice dice;
-    private final Dice luck;
+    private final SeededRandom random;
+    private final SeededRandom luck;
     private final long clockOriginNs;
     private final Map<String, SimulatedLink> links = new HashMap<>();
     private final List<SimulatedLink> unflushed = new ArrayList<>();
@@ -34,13 +34,13 @@ public final class SimulatedProcess implements Loop, Network {
     private boolean inTurn;
     private long turnNs = 50 * World.US;
 
-    SimulatedProcess(Host host, Dice dice) {
+    SimulatedProcess(SimulatedHost host, SeededRandom random) {
         this.host = host;
         this.world = host.net.world;
-        this.dice = dice.split();
-        this.luck = dice.split();
+        this.random = random.split();
+        this.luck = random.split();
         // No two clocks agree, and half of them are negative.
-        this.clockOriginNs = dice.nextLong() >> 8;
+        this.clockOriginNs = random.nextLong() >> 8;
     }
 
     /** @param afterTurn lets a checker look at the actor after each of its turns */
@@ -96,7 +96,7 @@ public final class SimulatedProcess implements Loop, Network {
     private void beginTurn() {
         if (inTurn) return;
         inTurn = true;
-        world.after(1 + dice.below(turnNs), endTurn);
+        world.after(1 + random.below(turnNs), endTurn);
     }
 
     private void endTurn() {

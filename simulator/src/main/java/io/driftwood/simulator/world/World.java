@@ -21,7 +21,7 @@ public final class World {
     private long nowNs;
     private long scheduled;
     private long hash;
-    private @Nullable Violation violation;
+    private @Nullable InvariantViolation violation;
 
     private record Event(long atNs, long order, Runnable task) implements Comparable<Event> {
         @Override
@@ -79,7 +79,7 @@ public final class World {
     /** Ends the run after this event. It does not throw, because production code in between might catch that. */
     public void fail(String kind, String detail) {
         if (violation != null) return;
-        violation = new Violation(kind, detail, nowNs, null);
+        violation = new InvariantViolation(kind, detail, nowNs, null);
         log("VIOLATION: " + kind + ": " + detail);
     }
 
@@ -88,11 +88,12 @@ public final class World {
         Throwable cause = crash;
         while (cause.getCause() != null) cause = cause.getCause();
         String message = String.valueOf(cause.getMessage()).replaceAll("-?\\d+", "N");
-        violation = new Violation(cause.getClass().getSimpleName() + ": " + message, crash.toString(), nowNs, crash);
+        violation = new InvariantViolation(
+                cause.getClass().getSimpleName() + ": " + message, crash.toString(), nowNs, crash);
         log("VIOLATION: " + crash);
     }
 
-    public @Nullable Violation violation() {
+    public @Nullable InvariantViolation violation() {
         return violation;
     }
 

@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import io.driftwood.platform.Loop;
-import io.driftwood.simulator.world.Violation;
+import io.driftwood.simulator.world.InvariantViolation;
 import io.driftwood.simulator.world.World;
 import io.driftwood.storage.CheckpointReader;
 import io.driftwood.storage.CheckpointWriter;
@@ -44,7 +44,7 @@ final class StorageUser {
     /** The loop of one life of the process. A crash drops it, and its timers with it. */
     private final class Boot implements Loop {
         final World world = new World(null);
-        private final RandomGenerator dice = new SplittableRandom(random.nextLong());
+        private final RandomGenerator loopRandom = new SplittableRandom(random.nextLong());
 
         @Override
         public long nanoTime() {
@@ -61,7 +61,7 @@ final class StorageUser {
 
         @Override
         public RandomGenerator random() {
-            return dice;
+            return loopRandom;
         }
     }
 
@@ -90,7 +90,7 @@ final class StorageUser {
     void pass(long ns) {
         storage.flush();
         loop.world.runFor(ns);
-        Violation thrown = loop.world.violation();
+        InvariantViolation thrown = loop.world.violation();
         if (thrown != null) fail(thrown.detail(), thrown.cause());
     }
 

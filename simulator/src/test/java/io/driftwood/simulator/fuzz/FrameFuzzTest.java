@@ -48,12 +48,12 @@ class FrameFuzzTest {
     @FuzzTest(maxDuration = "2m")
     void anyBytesToANode(byte[] input) {
         try (var cluster = new SmallCluster()) {
-            var vandal = new Vandal(cluster);
+            var hostile = new HostileProgram(cluster);
             var stranger = cluster.new Party(Link.Role.NODE);
             for (int at = 0; at < input.length; ) {
                 int end = Math.min(input.length, at + 1 + (input[at] == 0 ? 50 : input[at] & 0xFF));
                 byte[] frame = Arrays.copyOfRange(input, at + 1, end);
-                vandal.strike(frame);
+                hostile.strike(frame);
                 for (String address : SmallCluster.SEEDS) {
                     stranger.link(address).send(frame, 0, frame.length);
                     stranger.link(address)
@@ -71,14 +71,14 @@ class FrameFuzzTest {
     @FuzzTest(maxDuration = "2m")
     void plausibleRequestsToANode(byte[] input) {
         try (var cluster = new SmallCluster()) {
-            var vandal = new Vandal(cluster);
+            var hostile = new HostileProgram(cluster);
             Driftwood bystander = cluster.await(cluster.connect(cluster.new Party(Link.Role.PROGRAM), OPTIONS));
-            var dice = new SplittableRandom(Arrays.hashCode(input));
-            int perCycle = dice.nextInt(10, 100);
-            long paceNs = dice.nextBoolean() ? 5_000_000 : dice.nextInt(1_000_000, 2_000_000);
+            var random = new SplittableRandom(Arrays.hashCode(input));
+            int perCycle = random.nextInt(10, 100);
+            long paceNs = random.nextBoolean() ? 5_000_000 : random.nextInt(1_000_000, 2_000_000);
             for (int i = 0; i < Math.min(input.length, 600); i++) {
-                vandal.strike(dice);
-                if (i % 20 == 0) vandal.renew();
+                hostile.strike(random);
+                if (i % 20 == 0) hostile.renew();
                 if (i % perCycle == 0) cluster.await(bystander.operator().collectAsync());
                 cluster.run(paceNs);
             }
@@ -111,10 +111,10 @@ class FrameFuzzTest {
     @FuzzTest(maxDuration = "2m")
     void damagedFramesToAClient(byte[] input) {
         try (var cluster = new SmallCluster()) {
-            var dice = new SplittableRandom(Arrays.hashCode(input));
+            var random = new SplittableRandom(Arrays.hashCode(input));
             for (int client = 0; client < 10; client++) {
                 var party = cluster.new Party(Link.Role.PROGRAM);
-                party.tamper = frame -> dice.nextInt(5) > 0 ? frame : damage(frame, dice);
+                party.tamper = frame -> random.nextInt(5) > 0 ? frame : damage(frame, random);
                 CompletableFuture<?> done = cluster.connect(party, OPTIONS.lease(Duration.ofSeconds(2)))
                         .thenCompose(FrameFuzzTest::converse);
                 cluster.runUntil("every call ends", done::isDone);
@@ -124,9 +124,9 @@ class FrameFuzzTest {
         }
     }
 
-    private static byte[] damage(byte[] frame, SplittableRandom dice) {
-        if (dice.nextInt(4) == 0) return Arrays.copyOf(frame, dice.nextInt(frame.length + 8));
-        frame[dice.nextInt(frame.length)] = (byte) (dice.nextBoolean() ? dice.nextInt() : dice.nextInt(-1, 4));
+    private static byte[] damage(byte[] frame, SplittableRandom random) {
+        if (random.nextInt(4) == 0) return Arrays.copyOf(frame, random.nextInt(frame.length + 8));
+        frame[random.nextInt(frame.length)] = (byte) (random.nextBoolean() ? random.nextInt() : random.nextInt(-1, 4));
         return frame;
     }
 

@@ -1,0 +1,56 @@
+package io.driftwood.simulator;
+
+import static io.driftwood.simulator.world.World.MS;
+import static io.driftwood.simulator.world.World.US;
+
+import io.driftwood.simulator.cluster.Tuning;
+import io.driftwood.simulator.faults.FaultKind;
+import io.driftwood.simulator.workload.WorkloadMix;
+import io.driftwood.simulator.world.SeededRandom;
+import java.util.EnumSet;
+import java.util.Set;
+
+/**
+ * What a seed draws before its run begins.
+ *
+ * @param stormNs how long the faults go on
+ * @param stormWhileForming whether they begin before the cluster has formed
+ */
+record SeedPlan(
+        int nodes,
+        long latencyNs,
+        long stormNs,
+        boolean stormWhileForming,
+        Set<FaultKind> faults,
+        Tuning tuning,
+        WorkloadMix mix) {
+    /** @param allowed a choice of a few kinds is taken whole, and of many is thinned out */
+    static SeedPlan draw(SeededRandom random, Set<FaultKind> allowed) {
+        Set<FaultKind> faults = EnumSet.noneOf(FaultKind.class);
+        int percent = random.oneOf(12, 25, 25, 50, 100);
+        for (FaultKind fault : FaultKind.values()) {
+            boolean drawn = random.chance(percent);
+            if (allowed.contains(fault) && (drawn || allowed.size() <= 3)) faults.add(fault);
+        }
+        return new SeedPlan(
+                random.chance(4) ? random.oneOf(6, 7, 9, 12) : random.oneOf(3, 3, 3, 3, 4, 4, 5),
+                random.oneOf(200, 1000, 1000, 4000) * US,
+                random.oneOf(1500, 3000, 3000, 6000) * MS,
+                random.chance(8),
+                faults,
+                Tuning.draw(random),
+                WorkloadMix.draw(random));
+    }
+
+    @Override
+    public String toString() {
+        return "%d nodes, latency %d us, a storm of %d ms with %s%n%s%n%s"
+                .formatted(
+                        nodes,
+                        latencyNs / US,
+                        stormNs / MS,
+                        faults.stream().map(FaultKind::word).toList(),
+                        tuning,
+                        mix);
+    }
+}

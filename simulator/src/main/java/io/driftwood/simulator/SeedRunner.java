@@ -1,0 +1,155 @@
+package io.driftwood.simulator;
+
+import io.driftwood.simulator.Simulation.Detail;
+import io.driftwood.simulator.faults.FaultKind;
+import io.driftwood.simulator.world.InvariantViolation;
+import java.io.PrintStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+
+/** Runs many seeds, each in one thread, and says what failed and what was exercised. */
+public final class SeedRunner {
+    /** One seed in so many is run twice, to catch anything that does not come from the seed. */
+    private static final int REPEAT_EVERY = 32;
+
+    private static final int SEEDS_SHOWN = 8;
+    private static final int ACCOUNT_LINES = 60;
+    private static final long STACK_BYTES = 16 << 20;
+
+    /** Shown even if they never happen, which would mean that the simulator has gone blunt. */
+    private static final List<String> RARE_EVENTS = List.of(
+            "calls: done after being unknown",
+            "coordinator lost in ARM",
+            "coordinator lost in ROOTS",
+            "coordinator lost in TRACE",
+            "coordinator lost in MARK",
+            "coordinator lost in SWEEP",
+            "cycles: partial",
+            "cycles: partial, in a clean outage",
+            "done: by a program that had expired",
+            "failed: ChannelFullException",
+            "failed: ExpiredException",
+            "failed: HeapFullException",
+            "frames: answered by a detour",
+            "frames: answered provisionally",
+            "freed: by a local collection",
+            "freed: in a clean outage",
+            "members: went on from a checkpoint");
+
+    private final Set<FaultKind> faults;
+    private final PrintStream out;
+    private final Map<String, TreeSet<Long>> failures = new TreeMap<>();
+    private final Map<String, Long> counts = new TreeMap<>();
+    private long runs;
+    private long failed;
+    private long events;
+    private long virtualNs;
+
+    public SeedRunner(Set<FaultKind> faults, PrintStream out) {
+        this.faults = faults;
+        this.out = out;
+        for (FaultKind fault : faults) if (fault.isStrike()) counts.put("fault: " + fault.word(), 0L);
+        for (String event : RARE_EVENTS) counts.put(event, 0L);
+    }
+
+    /** The faults and rare events that no seed has met. */
+    public synchronized List<String> unexercised() {
+        return counts.keySet().stream()
+                .filter(event -> counts.getOrDefault(event, 0L) == 0)
+                .toList();
+    }
+
+    /** Returns whether every seed passed. It takes no more seeds once so many have failed. */
+    public boolean explore(long firstSeed, long seeds, int threads, long maxFailures) throws InterruptedException {
+        long startNs = System.nanoTime();
+        AtomicLong next = new AtomicLong(firstSeed);
+        List<Thread> workers = new ArrayList<>();
+        for (int i = 0; i < threads; i++) {
+            workers.add(Thread.ofPlatform().stackSize(STACK_BYTES).start(() -> {
+                for (long seed = next.getAndIncrement(); seed - firstSeed < seeds; seed = next.getAndIncrement()) {
+                    if (add(runChecked(seed)) >= maxFailures) return;
+                }
+            }));
+        }
+        for (Thread worker : workers) worker.join();
+        summarize((System.nanoTime() - startNs) / 1e9, threads);
+        return failures.isEmpty() && runs == seeds;
+    }
+
+    private SeedResult runChecked(long seed) {
+        SeedResult result = Simulation.run(seed, faults, Detail.NONE, _ -> {});
+        if (result.violation() != null || seed % REPEAT_EVERY != 0) return result;
+        long again = Simulation.run(seed, faults, Detail.NONE, _ -> {}).hash();
+        if (again == result.hash()) return result;
+        var violation = new InvariantViolation("the same seed ran differently", "", result.virtualNs(), null);
+        return new SeedResult(seed, violation, again, result.events(), result.virtualNs(), result.counts());
+    }
+
+    private synchronized long add(SeedResult result) {
+        runs++;
+        events += result.events();
+        virtualNs += result.virtualNs();
+        result.counts().forEach((event, times) -> counts.merge(event, times, Long::sum));
+        InvariantViolation violation = result.violation();
+        if (violation != null) {
+            failed++;
+            TreeSet<Long> alike = failures.computeIfAbsent(violation.kind(), _ -> new TreeSet<>());
+            alike.add(result.seed());
+            if (alike.size() <= SEEDS_SHOWN) out.printf("seed %d fails: %s%n", result.seed(), violation.kind());
+        }
+        if (runs % 10_000 == 0) out.printf("%,d seeds, %,d failed%n", runs, failed);
+        return failed;
+    }
+
+    private void summarize(double seconds, int threads) {
+        counts.forEach((event, times) -> out.printf("%,14d  %s%n", times, event));
+        failures.values().stream().map(TreeSet::first).min(Long::compare).ifPresent(seed -> replay(seed, Detail.NONE));
+        failures.forEach((kind, seeds) -> out.printf(
+                "FAILED %,d: %s; seeds %s%n",
+                seeds.size(), kind, seeds.stream().limit(SEEDS_SHOWN).toList()));
+        out.printf(
+                "%,d seeds, %,d failed, in %.1f s on %d threads. A seed took %.0f ms, for %.1f virtual seconds and %,d events.%n",
+                runs, failed, seconds, threads, 1e3 * seconds * threads / runs, virtualNs / 1e9 / runs, events / runs);
+    }
+
+    /** Runs one seed. With no detail asked for, a failure shows its faults and its last moments. */
+    public boolean replay(long seed, Detail detail) {
+        ArrayDeque<String> last = new ArrayDeque<>();
+        List<String> earlier = new ArrayList<>();
+        SeedResult result = detail != Detail.NONE
+                ? Simulation.run(seed, faults, detail, out::println)
+                : Simulation.run(seed, faults, Detail.EVENTS, line -> {
+                    last.add(line);
+                    if (last.size() <= ACCOUNT_LINES) return;
+                    String dropped = last.remove();
+                    if (earlier.isEmpty() || dropped.matches(".* ms  [A-Z]{3}.*|.* A CLEAN.*")) earlier.add(dropped);
+                });
+        InvariantViolation violation = result.violation();
+        if (violation == null) {
+            out.printf("seed %d passes: %,d events, trace hash %016x%n", seed, result.events(), result.hash());
+            return true;
+        }
+        earlier.forEach(out::println);
+        if (!earlier.isEmpty()) out.println("           ...");
+        last.forEach(out::println);
+        if (violation.cause() != null) violation.cause().printStackTrace(out);
+        out.printf("seed %d fails at %.3f ms: %s%n", seed, violation.atNs() / 1e6, violation.kind());
+        out.printf("To see all of it: ./driftwood simulate --seed %d%s --trace [--frames]%n", seed, faultsOption());
+        return false;
+    }
+
+    private String faultsOption() {
+        if (faults.size() == FaultKind.values().length) return "";
+        return " --faults "
+                + (faults.isEmpty()
+                        ? "none"
+                        : faults.stream().map(FaultKind::word).collect(Collectors.joining(",")));
+    }
+}

@@ -1,0 +1,228 @@
+package io.driftwood.simulator.check;
+
+import io.driftwood.collector.CollectorSettings;
+import io.driftwood.platform.Loop;
+import io.driftwood.replication.Group;
+import io.driftwood.shard.Shard;
+import io.driftwood.shard.ShardContext;
+import io.driftwood.shard.Witness;
+import io.driftwood.simulator.world.World;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Routes;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy of every shard that no fault can touch. It applies each entry just before the first member to do so, and so is
+ * the committed state. A member that later applies something else under that number has lost a committed entry.
+ */
+public final class ShadowShards implements AutoCloseable {
+    private final World world;
+    private final ShardContext context;
+    private final Map<Integer, Shadow> shadows = new TreeMap<>();
+
+    /** Freed, but so far only by followers, from which no program can read. A leader may be slower to apply. */
+    private final Set<Long> freedUnseen = new HashSet<>();
+
+    private int digestEvery = 16;
+    private long entries;
+    private Witness watcher = Witness.NONE;
+
+    private static final class Shadow {
+        final Shard shard;
+        final IntArrayList entryHashes = new IntArrayList();
+
+        /** What the digest was just before some of the entries. */
+        final Map<Long, Long> digests = new HashMap<>();
+
+        Shadow(Shard shard) {
+            this.shard = shard;
+        }
+    }
+
+    public ShadowShards(World world, CollectorSettings settings) {
+        this.world = world;
+        Witness relay = new Witness() {
+            @Override
+            public void freeing(long ref, boolean locally) {
+                freedUnseen.add(ref);
+                watcher.freeing(ref, locally);
+            }
+        };
+        Routes nowhere = new Routes(_ -> {
+            throw new AssertionError("a shadow sends nothing");
+        });
+        this.context = new ShardContext(new Stillness(), nowhere, settings, relay);
+    }
+
+    /** The watcher is told of each free once, when it is first applied. */
+    public void watch(Witness frees) {
+        watcher = frees;
+    }
+
+    /** Compares members with the shadow at every entry from now on, and not only at some. */
+    public void compareAlways() {
+        digestEvery = 1;
+    }
+
+    /** What a node's shards must tell. It can find them, except while they are being loaded. */
+    public Witness witnessOf(String node, IntFunction<@Nullable Shard> members, LongConsumer freed) {
+        Int2IntHashMap applied = new Int2IntHashMap(0);
+        return new Witness() {
+            @Override
+            public void applying(int shard, long count, byte[] entry, int offset, int length) {
+                if (count > applied.put(shard, (int) count) + 1) world.count("members: went on from a checkpoint");
+                Shadow shadow = shadows.computeIfAbsent(shard, id -> new Shadow(new Shard(new Bystander(id), context)));
+                int hash = Arrays.hashCode(Arrays.copyOfRange(entry, offset, offset + length));
+                if (count == shadow.entryHashes.size() + 1) {
+                    if (count % digestEvery == 0) shadow.digests.put(count, shadow.shard.digest());
+                    shadow.entryHashes.addInt(hash);
+                    entries++;
+                    shadow.shard.apply(new Reader().wrap(entry, offset, length));
+                } else if (count > shadow.entryHashes.size() || shadow.entryHashes.getInt((int) count - 1) != hash) {
+                    world.fail(
+                            "a committed entry was lost",
+                            node + " applies another entry " + count + " of shard " + shard);
+                }
+                Long digest = shadow.digests.get(count);
+                Shard member = digest == null ? null : members.apply(shard);
+                if (digest != null && member != null && !digest.equals(member.digest()))
+                    world.fail("members disagree", node + " differs before entry " + count + " of shard " + shard);
+            }
+
+            @Override
+            public void freeing(long ref, boolean locally) {
+                if (contains(ref)) world.fail("members disagree", "only " + node + " frees " + Refs.format(ref));
+                freed.accept(ref);
+            }
+        };
+    }
+
+    /** How many entries have been committed, in all shards. */
+    public long entries() {
+        return entries;
+    }
+
+    public @Nullable Shard shard(int id) {
+        Shadow shadow = shadows.get(id);
+        return shadow == null ? null : shadow.shard;
+    }
+
+    public boolean contains(long ref) {
+        Shard shard = shard(Refs.shard(ref));
+        return shard != null && shard.contains(ref);
+    }
+
+    /** Whether a read that begins now may find the object: it is there, or nobody can have seen it go. */
+    public boolean mayBeFound(long ref) {
+        return contains(ref) || freedUnseen.contains(ref);
+    }
+
+    /** A program has been told that the object is gone, or may have been. */
+    public void seenGone(long ref) {
+        freedUnseen.remove(ref);
+    }
+
+    /** After each of a node's turns, which is when its replies leave. The function gives the shards that it leads. */
+    public void seenAtLeaders(IntFunction<@Nullable Shard> led) {
+        freedUnseen.removeIf(ref -> {
+            Shard leader = led.apply(Refs.shard(ref));
+            return leader != null && !leader.contains(ref);
+        });
+    }
+
+    public long[] edges(long ref) {
+        Shard shard = shard(Refs.shard(ref));
+        return shard == null ? new long[0] : shard.edges(ref);
+    }
+
+    public LongArrayList objects() {
+        LongArrayList all = new LongArrayList();
+        for (Shadow shadow : shadows.values()) for (long ref : shadow.shard.objects()) all.addLong(ref);
+        return all;
+    }
+
+    public LongArrayList pins() {
+        LongArrayList all = new LongArrayList();
+        for (Shadow shadow : shadows.values()) for (long ref : shadow.shard.pins()) all.addLong(ref);
+        return all;
+    }
+
+    @Override
+    public void close() {
+        for (Shadow shadow : shadows.values()) shadow.shard.close();
+    }
+
+    /** A member that never leads. */
+    private record Bystander(int id) implements Group {
+        @Override
+        public boolean isLeading() {
+            return false;
+        }
+
+        @Override
+        public long term() {
+            return 0;
+        }
+
+        @Override
+        public int leaderNode() {
+            return 0;
+        }
+
+        @Override
+        public int epoch() {
+            return 0;
+        }
+
+        @Override
+        public boolean canPropose() {
+            return false;
+        }
+
+        @Override
+        public void propose(byte[] entry, int length) {
+            throw new AssertionError("only a leader proposes");
+        }
+
+        @Override
+        public long[] vouchers() {
+            return new long[0];
+        }
+
+        @Override
+        public void confirm(Runnable task) {
+            throw new AssertionError("only a leader is confirmed");
+        }
+    }
+
+    /** Applying an entry must depend on neither time nor luck. */
+    private static final class Stillness implements Loop {
+        @Override
+        public long nanoTime() {
+            return 0;
+        }
+
+        @Override
+        public void schedule(long delayNs, Runnable task) {
+            throw new AssertionError("a follower set a timer");
+        }
+
+        @Override
+        public RandomGenerator random() {
+            throw new AssertionError("a follower drew a random number");
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package io.driftwood.simulator.faults;
+
+import static io.driftwood.simulator.world.World.MS;
+
+import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.cluster.Machine;
+import io.driftwood.simulator.workload.SimulatedProgram;
+import io.driftwood.simulator.workload.Workload;
+import io.driftwood.simulator.world.FrameInFlight;
+import io.driftwood.simulator.world.NetworkProfile;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedHost;
+import io.driftwood.simulator.world.SimulatedNetwork;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+
+/** Loss, delay, cuts and stalls. */
+final class LinkFaults {
+    private static final List<Message> ALL = List.of(Message.values());
+
+    /** The collector's races are between these. */
+    private static final List<Message> RACY = List.of(
+            Message.CYCLE,
+            Message.CYCLE,
+            Message.SHARD_MARK,
+            Message.SHARD_MARK,
+            Message.SHARD_MARK_ACK,
+            Message.ROOTS,
+            Message.MARK,
+            Message.WRITE,
+            Message.REPLY,
+            Message.PROVISIONAL_REPLY,
+            Message.VOUCH,
+            Message.NOTICE,
+            Message.MOVE,
+            Message.MOVE_ACK,
+            Message.REPLICATION);
+
+    private final SimulatedNetwork net;
+    private final SeededRandom random;
+    private final Cluster cluster;
+    private final Workload workload;
+    private final ActiveFaults active;
+
+    LinkFaults(SimulatedNetwork net, SeededRandom random, Cluster cluster, Workload workload, ActiveFaults active) {
+        this.net = net;
+        this.random = random;
+        this.cluster = cluster;
+        this.workload = workload;
+        this.active = active;
+    }
+
+    NetworkProfile drawProfile(Set<FaultKind> faults, long latencyNs) {
+        long[] jitterNs = new long[ALL.size()];
+        if (faults.contains(FaultKind.DELAY)) Arrays.setAll(jitterNs, _ -> random.oneOf(0, 0, 0, 0, 3, 10, 30) * MS);
+        return new NetworkProfile(
+                latencyNs,
+                faults.contains(FaultKind.LOSS) ? random.oneOf(3, 10, 50) : 0,
+                faults.contains(FaultKind.DUPLICATION) ? random.oneOf(5, 30, 100) : 0,
+                faults.contains(FaultKind.REORDERING) ? random.oneOf(3, 10, 50) : 0,
+                jitterNs);
+    }
+
+    private List<SimulatedHost> hosts() {
+        List<SimulatedHost> hosts = new ArrayList<>();
+        for (Machine machine : cluster.machines()) hosts.add(machine.host());
+        for (SimulatedProgram program : workload.programs()) hosts.add(program.host());
+        return hosts;
+    }
+
+    private List<SimulatedHost> some(int percent) {
+        return hosts().stream().filter(_ -> random.chance(percent)).toList();
+    }
+
+    void stall(long durationNs) {
+        Message type = random.pick(random.chance(80) ? RACY : ALL);
+        List<SimulatedHost> hosts = some(random.oneOf(35, 50, 100));
+        boolean inbound = random.chance(70);
+        Predicate<FrameInFlight> frames =
+                frame -> frame.type() == type && hosts.contains(inbound ? frame.to() : frame.from());
+        active.add(type + (inbound ? " to " : " from ") + hosts + " is held up", durationNs, net.stall(frames));
+    }
+
+    void stallEverywhere(Message type, long durationNs) {
+        active.add(type + " is held up", durationNs, net.stall(frame -> frame.type() == type));
+    }
+
+    void cut(Machine victim, long durationNs) {
+        List<SimulatedHost> side = new ArrayList<>(List.of(victim.host()));
+        for (SimulatedHost host : some(random.oneOf(0, 30, 30))) if (host != victim.host()) side.add(host);
+        // A program that stays with a deposed leader is the one that could be given a stale answer.
+        for (SimulatedProgram program : workload.programs()) if (random.chance(30)) side.add(program.host());
+        List<SimulatedHost> others = some(random.oneOf(50, 100, 100, 100)).stream()
+                .filter(host -> !side.contains(host))
+                .toList();
+        BiPredicate<SimulatedHost, SimulatedHost> out = (from, to) -> side.contains(from) && others.contains(to);
+        BiPredicate<SimulatedHost, SimulatedHost> in = (from, to) -> out.test(to, from);
+        switch (random.nextInt(4)) {
+            case 0 -> active.add(side + " cannot send to " + others, durationNs, net.cut(out));
+            case 1 -> active.add(side + " cannot hear " + others, durationNs, net.cut(in));
+            default -> active.add(side + " is cut off from " + others, durationNs, net.cut(out.or(in)));
+        }
+    }
+
+    void cutFromNodes(Machine victim, SimulatedHost companion, long durationNs) {
+        List<SimulatedHost> side = List.of(victim.host(), companion);
+        List<SimulatedHost> others = cluster.machines().stream()
+                .filter(machine -> machine != victim)
+                .map(Machine::host)
+                .toList();
+        BiPredicate<SimulatedHost, SimulatedHost> out = (from, to) -> side.contains(from) && others.contains(to);
+        active.add(side + " is cut off from " + others, durationNs, net.cut(out.or((from, to) -> out.test(to, from))));
+    }
+
+    void isolate(SimulatedProgram program, long durationNs) {
+        SimulatedHost host = program.host();
+        active.add(program + " is cut off", durationNs, net.cut((from, to) -> from == host || to == host));
+    }
+
+    /** It neither reports nor hears of its expiry. Some shards, or all, still hear it. */
+    void hideFromDirectory(SimulatedProgram program, long durationNs) {
+        SimulatedHost host = program.host();
+        Predicate<FrameInFlight> frames =
+                frame -> (frame.from() == host || frame.to() == host) && frame.group() == Refs.DIRECTORY;
+        active.add(program + " is cut off from the directory", durationNs, net.drop(frames));
+    }
+
+    /** One way or both. Every other party still reaches those shards. */
+    void hideFromShards(SimulatedProgram program, long durationNs) {
+        SimulatedHost host = program.host();
+        int[] open = cluster.openShards();
+        int only = open.length == 0 || random.chance(25) ? 0 : random.oneOf(open);
+        int ways = random.oneOf(1, 2, 3, 3);
+        Predicate<FrameInFlight> frames = frame -> frame.group() != Refs.DIRECTORY
+                && (only == 0 || frame.group() == only)
+                && ((frame.from() == host && ways != 2) || (frame.to() == host && ways != 1));
+        active.add(
+                program + describe(ways) + (only == 0 ? "any shard" : "shard " + only), durationNs, net.drop(frames));
+    }
+
+    /** One way or both, and so also from the shards that the node leads. */
+    void cutFromCoordinator(SimulatedProgram program, long durationNs) {
+        Machine coordinator = cluster.leaderOf(Refs.DIRECTORY);
+        if (coordinator == null) return;
+        SimulatedHost host = program.host();
+        SimulatedHost node = coordinator.host();
+        int ways = random.oneOf(1, 2, 3, 3);
+        BiPredicate<SimulatedHost, SimulatedHost> frames =
+                (from, to) -> (from == host && to == node && ways != 2) || (from == node && to == host && ways != 1);
+        active.add(program + describe(ways) + coordinator, durationNs, net.cut(frames));
+    }
+
+    private static String describe(int ways) {
+        return ways == 1 ? " cannot send to " : ways == 2 ? " cannot hear " : " is cut off from ";
+    }
+
+    void silenceGroup(int group, long durationNs) {
+        active.add("group " + group + " hears nothing", durationNs, net.drop(frame -> frame.group() == group));
+    }
+
+    /** The group works, and serves programs and other shards, but the coordinator cannot reach it. */
+    void hideFromCoordinator(Machine victim, long durationNs) {
+        SimulatedHost host = victim.host();
+        Predicate<FrameInFlight> frames =
+                frame -> frame.type() == Message.CYCLE && (frame.from() == host || frame.to() == host);
+        active.add(victim + " takes no part in cycles", durationNs, net.drop(frames));
+    }
+}

@@ -1,0 +1,36 @@
+package io.driftwood.simulator.workload;
+
+import io.driftwood.simulator.check.ShadowShards;
+import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.world.World;
+import java.util.function.LongConsumer;
+
+/** What all the programs of a run consult, and where they report. */
+final class WorkloadContext {
+    final World world;
+    final Cluster cluster;
+    final ShadowShards shadows;
+    final WorkloadMix mix;
+
+    /** Is told of each reference that arrives in a reply. */
+    LongConsumer receiving = _ -> {};
+
+    private long longestCallNs;
+
+    WorkloadContext(World world, Cluster cluster, ShadowShards shadows, WorkloadMix mix) {
+        this.world = world;
+        this.cluster = cluster;
+        this.shadows = shadows;
+        this.mix = mix;
+    }
+
+    void callTook(long ns) {
+        longestCallNs = Math.max(longestCallNs, ns);
+    }
+
+    long takeLongestCallNs() {
+        long longestNs = longestCallNs;
+        longestCallNs = 0;
+        return longestNs;
+    }
+}

@@ -1,0 +1,147 @@
+package io.driftwood.simulator.world;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Message;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Carries frames between hosts, by its profile and whatever cuts and stalls are in force. */
+public final class SimulatedNetwork {
+    final World world;
+    final SeededRandom random;
+    private final Map<String, SimulatedHost> hosts = new HashMap<>();
+    private final List<BiPredicate<SimulatedHost, SimulatedHost>> cuts = new ArrayList<>();
+    private final List<Stall> stalls = new ArrayList<>();
+    private NetworkProfile profile;
+    private Consumer<FrameInFlight> onSend = frame -> {};
+    private Consumer<FrameInFlight> onArrival = frame -> {};
+
+    private static final class Stall {
+        final Predicate<FrameInFlight> catches;
+        final boolean keeps;
+        final List<Runnable> kept = new ArrayList<>();
+
+        Stall(Predicate<FrameInFlight> catches, boolean keeps) {
+            this.catches = catches;
+            this.keeps = keeps;
+        }
+    }
+
+    public SimulatedNetwork(World world, SeededRandom random, NetworkProfile profile) {
+        this.world = world;
+        this.random = random;
+        this.profile = profile;
+    }
+
+    public SimulatedHost addHost(String name, Link.Role role) {
+        SimulatedHost host = new SimulatedHost(this, name, role);
+        hosts.put(host.address(), host);
+        return host;
+    }
+
+    SimulatedHost host(String address) {
+        return Objects.requireNonNull(hosts.get(address), address);
+    }
+
+    public void profile(NetworkProfile next) {
+        profile = next;
+    }
+
+    /** The tap sees each frame as it leaves, in time to stall it. */
+    public void tapSends(Consumer<FrameInFlight> tap) {
+        onSend = onSend.andThen(tap);
+    }
+
+    public void tapArrivals(Consumer<FrameInFlight> tap) {
+        onArrival = onArrival.andThen(tap);
+    }
+
+    /** Loses what goes from one host to another, if the cut is between them. Returns the way to heal it. */
+    public Runnable cut(BiPredicate<SimulatedHost, SimulatedHost> between) {
+        cuts.add(between);
+        return () -> cuts.remove(between);
+    }
+
+    /** Loses the frames that match. Returns the way to stop. */
+    public Runnable drop(Predicate<FrameInFlight> frames) {
+        return add(new Stall(frames, false));
+    }
+
+    /** Holds up the frames that match. Returns the way to let them go. */
+    public Runnable stall(Predicate<FrameInFlight> frames) {
+        return add(new Stall(frames, true));
+    }
+
+    private Runnable add(Stall stall) {
+        stalls.add(stall);
+        return () -> {
+            if (stalls.remove(stall)) stall.kept.forEach(arrival -> world.after(0, arrival));
+        };
+    }
+
+    boolean reaches(SimulatedHost from, SimulatedHost to) {
+        for (int i = 0; i < cuts.size(); i++) if (cuts.get(i).test(from, to)) return false;
+        return true;
+    }
+
+    long roundTripNs() {
+        return latencyNs() + latencyNs();
+    }
+
+    private long latencyNs() {
+        return profile.latencyNs() / 4 + random.below(profile.latencyNs() * 3 / 4);
+    }
+
+    /** Sends one packet. */
+    void transmit(SimulatedLink link, List<byte[]> frames) {
+        SimulatedHost from = link.owner.host;
+        from.traffic().packets++;
+        link.peer.traffic().packets++;
+        link.lastArrivalNs = Math.max(link.lastArrivalNs, world.nowNs() + latencyNs());
+        for (byte[] bytes : frames) {
+            FrameInFlight frame = new FrameInFlight(from, link.peer, bytes);
+            count(from.traffic(), frame.type(), bytes.length);
+            count(link.peer.traffic(), frame.type(), bytes.length);
+            onSend.accept(frame);
+            Runnable arrival = () -> arrive(link, frame);
+            if (happens(profile.duplicatePerMille())) world.after(lateNs(), arrival);
+            if (happens(profile.lossPerMille())) continue;
+            long jitterNs = random.below(profile.jitterNs()[frame.type().ordinal()]);
+            long usualNs = link.lastArrivalNs - world.nowNs() + jitterNs;
+            world.after(happens(profile.latePerMille()) ? lateNs() : usualNs, arrival);
+        }
+    }
+
+    private static void count(HostTraffic traffic, Message type, int bytes) {
+        traffic.frames[type.ordinal()]++;
+        traffic.bytes += bytes;
+    }
+
+    private boolean happens(int perMille) {
+        return perMille > 0 && random.nextInt(1000) < perMille;
+    }
+
+    private long lateNs() {
+        return random.spread(profile.latencyNs(), 2 * World.SECOND);
+    }
+
+    private void arrive(SimulatedLink link, FrameInFlight frame) {
+        if (!reaches(frame.from(), frame.to())) return;
+        for (int i = 0; i < stalls.size(); i++) {
+            Stall stall = stalls.get(i);
+            if (!stall.catches.test(frame)) continue;
+            if (stall.keeps) stall.kept.add(() -> arrive(link, frame));
+            return;
+        }
+        world.mix(Arrays.hashCode(frame.bytes()));
+        onArrival.accept(frame);
+        link.deliver(frame.bytes());
+    }
+}
