@@ -4,6 +4,7 @@ import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.Pieces;
+import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.wire.Horizon;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Reader;
@@ -34,8 +35,9 @@ public final class Collector {
         this.state = new CycleState(heap, around.settings().maxOwed());
     }
 
-    public Leader startLeading(Proposer log) {
-        leader = new Leader(heap, state, owner, log, around, counters);
+    /** @param loans what the lists of loans are counted in, for the term */
+    public Leader startLeading(Proposer log, Account loans) {
+        leader = new Leader(heap, state, owner, log, around, counters, loans);
         return leader;
     }
 

@@ -3,6 +3,7 @@ package io.driftwood.collector;
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.function.Consumer;
@@ -33,7 +34,14 @@ public final class Leader implements Participant {
     private long sliceEndNs;
     private long allocatedAtSlice;
 
-    Leader(Heap heap, CycleState state, Owner owner, Proposer log, Surroundings around, Counters counters) {
+    Leader(
+            Heap heap,
+            CycleState state,
+            Owner owner,
+            Proposer log,
+            Surroundings around,
+            Counters counters,
+            Account loans) {
         this.heap = heap;
         this.state = state;
         this.log = log;
@@ -43,7 +51,7 @@ public final class Leader implements Participant {
         this.alarm = new Alarm(loop);
         this.marker = new Marker(heap, state, owner, log, around, counters);
         this.sweeper = new Sweeper(heap, state, marker, log, around);
-        this.local = new LocalCollector(heap, state, owner, log, around.settings(), loop.nanoTime());
+        this.local = new LocalCollector(heap, state, owner, log, around.settings(), loans, loop.nanoTime());
         if (state.phase == Phase.TRACING) marker.begin();
     }
 

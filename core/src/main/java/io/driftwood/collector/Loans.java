@@ -2,6 +2,8 @@ package io.driftwood.collector;
 
 import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
@@ -10,29 +12,34 @@ import java.util.Arrays;
 
 /** L2: the unexported objects that a leader has handed to one program, and that the program may still hold. */
 public final class Loans {
-    /** Beyond this they become exported, which is always safe, and the global mark deals with them. */
+    /** Beyond this, or the node's budget (M1), they become exported, which is always safe, and the global mark deals with them. */
     private static final int MAX_LOANS = 1 << 16;
 
+    private static final int MIN_CAPACITY = 16;
+    private static final int SMALL_CAPACITY = 512;
     private static final int SLOT_BITS = 26;
+    private static final long[] NONE = {};
 
     private final Heap heap;
     private final Bitmap unexported;
     private final Tracer tracer;
+    private final Account account;
 
     /** {@code number << 26 | slot}, where the number is that of the frame whose reply made the loan. */
-    private long[] lent = new long[16];
+    private long[] lent = NONE;
 
     private int count;
 
     /** What the program's latest notice said that it still held. */
-    private long[] held = {};
+    private long[] held = NONE;
 
     private long latestNotice = Long.MIN_VALUE;
 
     /** How many of them, counting {@link #held} first, a local collection has yet to take as roots. */
     private int unshaded;
 
-    Loans(Heap heap, Bitmap unexported, Tracer tracer) {
+    Loans(Heap heap, Bitmap unexported, Tracer tracer, Account account) {
+        this.account = account;
         this.heap = heap;
         this.unexported = unexported;
         this.tracer = tracer;
@@ -41,9 +48,33 @@ public final class Loans {
     public void lend(long ref, long number) {
         int slot = Refs.slot(ref);
         if (!heap.isLocal(ref) || !unexported.get(slot)) return;
-        if (count == MAX_LOANS) exportAll();
-        if (count == lent.length) lent = Arrays.copyOf(lent, 2 * count);
-        lent[count++] = number << SLOT_BITS | slot;
+        if (count < lent.length || grow()) {
+            lent[count++] = number << SLOT_BITS | slot;
+        } else {
+            exportAll();
+            unexported.clear(slot);
+        }
+    }
+
+    private boolean grow() {
+        int capacity = Math.max(MIN_CAPACITY, 2 * count);
+        if (capacity > MAX_LOANS || !admits(capacity - count, capacity)) return false;
+        resize(capacity);
+        return true;
+    }
+
+    private boolean admits(int more, int capacity) {
+        return account.admits((long) Long.BYTES * more, capacity <= SMALL_CAPACITY ? Priority.SMALL : Priority.BULK);
+    }
+
+    private void resize(int capacity) {
+        account.take((long) Long.BYTES * (capacity - lent.length));
+        lent = capacity == 0 ? NONE : Arrays.copyOf(lent, capacity);
+    }
+
+    private void hold(long[] refs) {
+        account.take((long) Long.BYTES * (refs.length - held.length));
+        held = refs;
     }
 
     /** Takes the body of a NOTICE. Returns whether it exported anything, and so wants an acknowledgement. */
@@ -60,13 +91,16 @@ public final class Loans {
             // The program may have stored an object in a newborn, which is never scanned, and then let go of it.
             shade(unshaded);
             latestNotice = sequence;
-            held = stillHeld;
+            boolean fits = stillHeld.length <= held.length || admits(stillHeld.length - held.length, stillHeld.length);
+            hold(stillHeld);
             // A later reply may have lent the object again, after the program wrote this notice.
             int kept = 0;
             // By the difference, since only the low bits of the number are kept, and a busy program outgrows them.
             for (int i = 0; i < count; i++)
                 if (lent[i] - (resolved << SLOT_BITS) >> SLOT_BITS > 0) lent[kept++] = lent[i];
             count = kept;
+            if (!fits) exportAll();
+            else if (account.isScarce() && count < lent.length / 4) resize(2 * count);
         }
         return exportAll || sent.length > 0;
     }
@@ -79,7 +113,8 @@ public final class Loans {
         for (int i = 0; i < count; i++) unexported.clear(lentSlot(i));
         for (long ref : held) export(ref);
         count = 0;
-        held = new long[0];
+        resize(0);
+        hold(NONE);
         unshaded = 0;
     }
 

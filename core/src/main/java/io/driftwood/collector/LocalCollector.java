@@ -3,6 +3,7 @@ package io.driftwood.collector;
 import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
+import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
@@ -29,6 +30,7 @@ final class LocalCollector implements Tracer.Kind {
     private final Owner owner;
     private final Proposer log;
     private final CollectorSettings settings;
+    private final Account account;
     private final Tracer tracer;
     private final Stretches stretches;
     private final LongConsumer shade = this::removed;
@@ -55,7 +57,15 @@ final class LocalCollector implements Tracer.Kind {
     private long allocatedAtStart;
     private long sweptNs;
 
-    LocalCollector(Heap heap, CycleState state, Owner owner, Proposer log, CollectorSettings settings, long nowNs) {
+    LocalCollector(
+            Heap heap,
+            CycleState state,
+            Owner owner,
+            Proposer log,
+            CollectorSettings settings,
+            Account account,
+            long nowNs) {
+        this.account = account;
         this.heap = heap;
         this.state = state;
         this.owner = owner;
@@ -70,7 +80,7 @@ final class LocalCollector implements Tracer.Kind {
 
     Loans loansTo(int program) {
         Loans lent = loans.get(program);
-        return lent != null ? lent : loans.computeIfAbsent(program, _ -> new Loans(heap, unexported, tracer));
+        return lent != null ? lent : loans.computeIfAbsent(program, _ -> new Loans(heap, unexported, tracer, account));
     }
 
     /** L2. An expired program will never say what it sent to other shards. */

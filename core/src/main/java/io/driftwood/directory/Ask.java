@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An {@link Message#ASK} that its sender is allowed to ask, and the means to answer it now or later. */
 public record Ask(Link from, long id, Verb verb, List<String> arguments) {
-    private static final int MAX_ARGUMENT_CHARS = 32 << 10;
+    /** Thousands of questions may wait at the coordinator, so only a search, which is never queued, may be long. */
+    private static final int MAX_ARGUMENT_CHARS = 256;
+
+    private static final int MAX_SEARCH_CHARS = 32 << 10;
+    private static final int MAX_WORDS = 8;
 
     /** Returns null if it has answered with an error instead. */
     public static @Nullable Ask read(Link from, Reader body) {
@@ -24,8 +28,14 @@ public record Ask(Link from, long id, Verb verb, List<String> arguments) {
         if (verb == null) error = "This node does not know that verb.";
         else if (verb.isOperatorsOnly() && from.role() != Link.Role.OPERATOR)
             error = "Only an operator may " + verb.word() + ": connect with the operator's credential.";
-        else if (text.length() > MAX_ARGUMENT_CHARS) error = "The arguments are too long.";
-        else return new Ask(from, id, verb, text.isEmpty() ? List.of() : List.of(text.split("\\s+")));
+        else if (text.length() > (verb == Verb.REFERRERS ? MAX_SEARCH_CHARS : MAX_ARGUMENT_CHARS))
+            error = "The arguments are too long.";
+        else
+            return new Ask(
+                    from,
+                    id,
+                    verb,
+                    text.isEmpty() ? List.of() : List.of(text.split("\\s+", verb == Verb.REFERRERS ? 0 : MAX_WORDS)));
         send(from, id, false, text(error));
         return null;
     }

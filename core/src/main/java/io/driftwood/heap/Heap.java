@@ -24,6 +24,7 @@ public final class Heap {
 
     private int epoch;
     private long allocated;
+    private long extraBytes;
     private @Nullable Snapshot snapshot;
 
     /** The next slot that compaction will look at, or -1 when there is none under way. */
@@ -208,9 +209,14 @@ public final class Heap {
         return allocated;
     }
 
-    /** What the objects take. It is the same on every member, so a limit on it refuses the same requests on each. */
+    /** What the shard takes. It is the same on every member, so a limit on it refuses the same requests on each. */
     public long bytes() {
-        return pages.usedBytes() + (long) Slots.BYTES * slots.liveCount();
+        return pages.usedBytes() + (long) Slots.BYTES * slots.liveCount() + extraBytes;
+    }
+
+    /** M2: what the shard keeps besides objects, and is to count against its limit as they do. */
+    public void setExtraBytes(long bytes) {
+        extraBytes = bytes;
     }
 
     public boolean hasRoomToCreate(long limitBytes) {
@@ -224,7 +230,7 @@ public final class Heap {
     }
 
     public long residentBytes() {
-        return pages.residentBytes() + slots.residentBytes() + large.sizeBytes();
+        return pages.residentBytes() + slots.residentBytes() + large.sizeBytes() + extraBytes;
     }
 
     public boolean wantsCompaction() {

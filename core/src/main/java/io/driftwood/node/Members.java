@@ -10,6 +10,7 @@ import io.driftwood.directory.Leadership;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.Seat;
 import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget;
 import io.driftwood.replication.Group;
 import io.driftwood.replication.Identity;
 import io.driftwood.replication.MemberStatus;
@@ -36,10 +37,10 @@ final class Members {
     private ClusterMap placed = ClusterMap.EMPTY;
 
     /** @param announce tells every node of the latest map, given this node's term as the coordinator */
-    Members(Self self, Witness witness, LongConsumer announce) {
+    Members(Self self, Witness witness, MemoryBudget budget, LongConsumer announce) {
         this.self = self;
         NodeSettings settings = self.settings;
-        ShardContext context = new ShardContext(self.loop, self.routes, settings.collector(), witness);
+        ShardContext context = new ShardContext(self.loop, self.routes, settings.collector(), witness, budget);
         Seat seat = new OwnSeat(announce);
         relay = new Relay(self.id(), self.loop, self.routes, settings.collector(), id -> {
             Shard shard = shard(id);

@@ -77,7 +77,7 @@ final class Membership {
     void takeSeat() {
         if (members != null || self.id() == 0) return;
         LOG.info("{} is node {}", self.settings.address(), self.id());
-        members = new Members(self, witness, term -> passOn(term, self.id(), -1));
+        members = new Members(self, witness, host.budget(), term -> passOn(term, self.id(), -1));
     }
 
     NodeReport report() {

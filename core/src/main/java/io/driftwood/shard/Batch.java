@@ -3,6 +3,10 @@ package io.driftwood.shard;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.collector.Proposer;
+import io.driftwood.platform.MemoryBudget;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.replication.Group;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Reader;
@@ -20,14 +24,22 @@ final class Batch implements Proposer {
     /** A member applies an entry in one turn, so one is closed early rather than left to grow past this. */
     private static final int TARGET_BYTES = 64 << 10;
 
-    /** Room that programs' writes leave for the collector, so that a flood of them cannot starve it. */
+    /** Of one shard, so that one whose log is stuck leaves most of the node's share to the others. */
+    private static final int MAX_WAITING_BYTES = 8 << 20;
+
+    /** Room that each priority leaves for the next, so that a flood of writes cannot starve the collector. */
     private static final int RESERVE_BYTES = 512 << 10;
 
-    private static final int MAX_WAITING_BYTES = 8 << 20;
+    private static final int MAX_SMALL_BYTES = 4 << 10;
+
+    /** A waiting task, with what it has captured. */
+    private static final int TASK_BYTES = 128;
 
     private final Group group;
     private final Routes routes;
     private final LongSupplier clockMs;
+    private final Account records;
+    private final Account tasks;
 
     /** Entries that are closed and wait for the log to take them. */
     private final ArrayDeque<Writer> closed = new ArrayDeque<>();
@@ -41,10 +53,12 @@ final class Batch implements Proposer {
 
     private record Waiter(long entry, Runnable task) {}
 
-    Batch(Group group, Routes routes, LongSupplier clockMs) {
+    Batch(Group group, Routes routes, LongSupplier clockMs, MemoryBudget budget) {
         this.group = group;
         this.routes = routes;
         this.clockMs = clockMs;
+        this.records = budget.open(Use.PROPOSALS);
+        this.tasks = budget.open(Use.READS);
     }
 
     private static Writer newEntry() {
@@ -60,13 +74,14 @@ final class Batch implements Proposer {
 
     @Override
     public @Nullable Writer beginRecord(int bytes) {
-        return beginRecord(RecordKind.COLLECTOR, bytes);
+        return beginRecord(RecordKind.COLLECTOR, bytes, Priority.SYSTEM);
     }
 
+    /** Null if there is no room just now. */
     @Nullable
-    Writer beginRecord(RecordKind kind, int bytes) {
-        int room = MAX_WAITING_BYTES - (kind == RecordKind.COLLECTOR ? 0 : RESERVE_BYTES);
-        if (closedBytes + entry.length() + bytes > room) return null;
+    Writer beginRecord(RecordKind kind, int bytes, Priority priority) {
+        int room = MAX_WAITING_BYTES - RESERVE_BYTES * (Priority.SYSTEM.ordinal() - priority.ordinal());
+        if (closedBytes + entry.length() + bytes > room || !records.admits(bytes, priority)) return null;
         if (!isEmpty() && entry.length() + bytes > TARGET_BYTES && !flush()) {
             closed.add(entry);
             closedBytes += entry.length();
@@ -80,15 +95,25 @@ final class Batch implements Proposer {
     @Override
     public void endRecord() {
         entry.endLength(recordAt);
+        account();
+    }
+
+    private void account() {
+        records.set(closedBytes + entry.length() - HEADER_BYTES);
     }
 
     /** Copies the rest of a frame into a record. Returns false if there is no room just now. */
     boolean add(RecordKind kind, Reader body) {
-        Writer record = beginRecord(kind, body.remaining());
+        Writer record = beginRecord(kind, body.remaining(), priority(body.remaining()));
         if (record == null) return false;
         record.raw(body.array(), body.position(), body.remaining());
         endRecord();
         return true;
+    }
+
+    /** For a frame from a peer that has nothing else waiting. */
+    static Priority priority(int frameBytes) {
+        return frameBytes <= MAX_SMALL_BYTES ? Priority.SMALL : Priority.BULK;
     }
 
     private boolean isEmpty() {
@@ -105,6 +130,7 @@ final class Batch implements Proposer {
             propose(entry);
             entry = entry.array().length > 4 * TARGET_BYTES ? newEntry() : entry.truncate(HEADER_BYTES);
         }
+        account();
         return closed.isEmpty() && isEmpty();
     }
 
@@ -126,7 +152,7 @@ final class Batch implements Proposer {
     public void afterApply(Runnable task) {
         long last = proposed + closed.size() + (isEmpty() ? 0 : 1);
         if (last == applied) task.run();
-        else waiters.add(new Waiter(last, task));
+        else waiters.add(new Waiter(last, counted(task)));
     }
 
     /** The next of this leader's entries has been applied. */
@@ -139,6 +165,25 @@ final class Batch implements Proposer {
 
     @Override
     public void confirm(Runnable task) {
-        group.confirm(task);
+        group.confirm(counted(task));
+    }
+
+    /** Whether to take a frame whose answer will wait in {@link #afterApply} or {@link #confirm}. */
+    boolean admitsTask(Priority priority) {
+        return tasks.admits(TASK_BYTES, priority);
+    }
+
+    private Runnable counted(Runnable task) {
+        tasks.take(TASK_BYTES);
+        return () -> {
+            tasks.giveBack(TASK_BYTES);
+            task.run();
+        };
+    }
+
+    /** The term is over, and what waits will never run. */
+    void close() {
+        records.giveBackAll();
+        tasks.giveBackAll();
     }
 }

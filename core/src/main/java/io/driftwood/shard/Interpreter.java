@@ -62,16 +62,25 @@ final class Interpreter {
     /**
      * Appends an outcome for each request to the reply, and returns how many there were.
      *
-     * @param roomBytes a request whose results would take the reply past this gets BUSY
+     * @param roomBytes a request whose results would take the reply past this is refused
+     * @param ifNoRoom what it is told, unless earlier requests of the frame have taken some of that room
      */
-    int run(Reader frame, boolean mayWrite, Writer reply, long number, @Nullable Loans loans, int roomBytes) {
-        results.beginFrame(reply, number, loans, roomBytes);
+    int run(
+            Reader frame,
+            boolean mayWrite,
+            Writer reply,
+            long number,
+            @Nullable Loans loans,
+            int roomBytes,
+            Outcome ifNoRoom) {
+        results.beginFrame(reply, number, loans, roomBytes, ifNoRoom);
         int budgetEnd = reply.length() + FRAME_BUDGET_BYTES;
         int count = 0;
         for (; frame.hasMore(); count++) {
             in.slice(frame, frame.i32());
             results.beginRequest();
             try {
+                results.checkRoomToRun();
                 if (reply.length() > budgetEnd) throw new Failure(Outcome.BUSY);
                 runRequest(mayWrite);
                 results.endRequest();
@@ -83,6 +92,11 @@ final class Interpreter {
             budgetEnd -= mutator.finish();
         }
         return count;
+    }
+
+    /** How many requests at the end of the latest frame found no room in its reply at all. */
+    int unrun() {
+        return results.unrun();
     }
 
     private int fail(Failure failure) {

@@ -4,6 +4,9 @@ import io.driftwood.collector.Leader;
 import io.driftwood.platform.Alarm;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.replication.Group;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
@@ -17,11 +20,14 @@ final class Leadership {
     /** While there are tickets the clock goes into the log this often, so that a failover loses little of it. */
     private static final long CLOCK_PERIOD_MS = 5_000;
 
+    private static final int MAX_IDLE_BYTES = 64 << 10;
+
     private final ShardState state;
     private final Loop loop;
     private final Routes routes;
     private final long resendNs;
     private final Alarm alarm;
+    private final Account loans;
     private final long startNs;
     private final long startClockMs;
     private final Reader peek = new Reader();
@@ -43,10 +49,18 @@ final class Leadership {
         this.startClockMs = state.clockMs;
         this.nextMoveCheckNs = startNs;
         this.nextSearchNs = startNs;
-        this.log = new Batch(group, routes, this::clockMs);
-        this.collector = state.collector.startLeading(log);
-        this.service = new Service(group, state, interpreter, log, collector, routes);
+        this.log = new Batch(group, routes, this::clockMs, context.budget());
+        this.loans = context.budget().open(Use.LOANS);
+        this.collector = state.collector.startLeading(log, loans);
+        this.service = new Service(group, state, interpreter, log, collector, context);
         for (Move move : state.departures.all()) move.asked = false;
+    }
+
+    /** Gives back all that the term held of the node's budget. */
+    void close() {
+        log.close();
+        service.close();
+        loans.giveBackAll();
     }
 
     private long clockMs() {
@@ -59,6 +73,7 @@ final class Leadership {
         int sender = peek.u16();
         switch (type) {
             case SHARD_MARK -> {
+                if (!log.admitsTask(Priority.SYSTEM)) return;
                 long cycle = peek.i64();
                 long token = peek.i64();
                 collector.receiveMarks(
@@ -124,6 +139,7 @@ final class Leadership {
         state.departures.writeQuestion(move, out);
         Link link = routes.toLeader(move.peer());
         if (link != null) link.send(out);
+        out.reset(MAX_IDLE_BYTES);
         if (!move.asked) move.firstAskedAtNs = nowNs;
         move.asked = true;
         move.askedAtNs = nowNs;

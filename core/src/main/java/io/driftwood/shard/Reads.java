@@ -1,6 +1,9 @@
 package io.driftwood.shard;
 
 import io.driftwood.platform.Link;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.replication.Group;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
@@ -12,16 +15,21 @@ import java.util.List;
  * ones wait only for the end of the turn, so that their cache misses overlap.
  */
 final class Reads {
-    private static final int MAX_WAITING_BYTES = 8 << 20;
+    /** What a waiting frame takes besides its body. */
+    private static final int OVERHEAD_BYTES = 32;
 
-    private final Batch log;
+    private static final int MAX_SPARE_ROUNDS = 8;
+
+    private static final int MAX_IDLE_BYTES = 256 << 10;
+
+    private final Group group;
+    private final Account account;
     private final Lookahead lookahead;
     private final Server server;
     private final ArrayDeque<Round> spare = new ArrayDeque<>();
     private final Reader frame = new Reader();
     private final Round provisional = new Round();
     private Round next = new Round();
-    private int waitingBytes;
 
     interface Server {
         void read(int program, Link from, Reader body, boolean isProvisional);
@@ -29,14 +37,16 @@ final class Reads {
 
     private final class Round implements Runnable {
         /** {@code program:i32 length:i32 body}, for each link. */
-        Writer frames = new Writer();
+        final Writer frames = new Writer();
 
         final List<Link> links = new ArrayList<>();
         final Reader in = new Reader();
+        long chargedBytes;
 
         @Override
         public void run() {
-            waitingBytes -= frames.length();
+            account.giveBack(chargedBytes);
+            chargedBytes = 0;
             in.wrap(frames.array(), 0, frames.length());
             while (in.hasMore()) {
                 in.skip(4);
@@ -47,22 +57,25 @@ final class Reads {
             for (int i = 0; i < links.size(); i++)
                 server.read(in.i32(), links.get(i), frame.slice(in, in.i32()), this == provisional);
             links.clear();
-            frames = frames.length() > 256 << 10 ? new Writer() : frames.truncate(0);
-            if (this != provisional && spare.size() < 8) spare.add(this);
+            frames.reset(MAX_IDLE_BYTES);
+            in.wrap(frames.array(), 0, 0);
+            if (this != provisional && spare.size() < MAX_SPARE_ROUNDS) spare.add(this);
         }
     }
 
-    Reads(Batch log, Lookahead lookahead, Server server) {
+    Reads(Group group, Account account, Lookahead lookahead, Server server) {
         this.lookahead = lookahead;
-        this.log = log;
+        this.group = group;
+        this.account = account;
         this.server = server;
     }
 
     /** Drops the frame, and returns false, if too many are waiting. The program will send it again. */
-    boolean add(int program, Link from, Reader body, boolean isProvisional) {
-        if (waitingBytes + body.remaining() > MAX_WAITING_BYTES) return false;
-        waitingBytes += 8 + body.remaining();
+    boolean add(int program, Link from, Reader body, boolean isProvisional, Priority priority) {
+        int bytes = OVERHEAD_BYTES + body.remaining();
+        if (!account.tryTake(bytes, priority)) return false;
         Round round = isProvisional ? provisional : next;
+        round.chargedBytes += bytes;
         round.frames.i32(program).i32(body.remaining()).raw(body.array(), body.position(), body.remaining());
         return round.links.add(from);
     }
@@ -70,7 +83,7 @@ final class Reads {
     void flush() {
         if (!provisional.links.isEmpty()) provisional.run();
         if (next.links.isEmpty()) return;
-        log.confirm(next);
+        group.confirm(next);
         next = spare.isEmpty() ? new Round() : spare.remove();
     }
 }

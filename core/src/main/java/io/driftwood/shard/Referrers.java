@@ -16,6 +16,9 @@ final class Referrers {
     private static final int SLICE_WORK = 4096;
     private static final int MAX_REPORTED = 1 << 18;
 
+    /** What a list takes even if it is empty, in references. */
+    private static final int LIST_WORDS = 4;
+
     private final ShardState state;
 
     /** What each program marked here in the latest cycle. Nowhere else does a shard learn what programs hold. */
@@ -40,8 +43,8 @@ final class Referrers {
             reportedCount = 0;
             reports.clear();
         }
-        if (cycle < reportsCycle || reportedCount > MAX_REPORTED) return;
-        reportedCount += refs.length;
+        if (cycle < reportsCycle || reportedCount + refs.length > MAX_REPORTED) return;
+        reportedCount += LIST_WORDS + refs.length;
         reports.computeIfAbsent(program, _ -> new ArrayList<>()).add(refs);
     }
 

@@ -16,23 +16,41 @@ final class Results {
     private Writer out = new Writer(0);
     private @Nullable Loans loans;
     private long number;
+    private int frameAt;
     private int requestAt;
     private long roomEnd;
+    private Outcome refusal = Outcome.BUSY;
+    private int unrun;
 
     Results(Heap heap) {
         this.heap = heap;
     }
 
     /** @param lent null on a follower, which lends nothing */
-    void beginFrame(Writer reply, long frameNumber, @Nullable Loans lent, int roomBytes) {
+    void beginFrame(Writer reply, long frameNumber, @Nullable Loans lent, int roomBytes, Outcome ifNoRoom) {
         out = reply;
-        roomEnd = (long) reply.length() + roomBytes;
+        refusal = ifNoRoom;
+        unrun = 0;
+        frameAt = reply.length();
+        roomEnd = (long) frameAt + roomBytes;
         number = frameNumber;
         loans = lent;
     }
 
     void beginRequest() {
         requestAt = out.code(Outcome.OK).beginLength();
+    }
+
+    /** M2. Even a refusal takes room in a reply, so once that is used up, the rest of the frame is only counted. */
+    void checkRoomToRun() {
+        if (requestAt - 1 <= roomEnd) return;
+        unrun++;
+        throw new Failure(Outcome.BUSY);
+    }
+
+    /** How many requests at the end of the frame were stopped by {@link #checkRoomToRun}. */
+    int unrun() {
+        return unrun;
     }
 
     void endRequest() {
@@ -50,7 +68,8 @@ final class Results {
         if (out.length() - requestAt > MAX_BYTES)
             throw new Failure("the request's results are over " + MAX_BYTES + " bytes");
         // One with no results always has room. A migration is such a one, and could not be taken back.
-        if (out.length() > Math.max(roomEnd, requestAt + 4)) throw new Failure(Outcome.BUSY);
+        if (out.length() > Math.max(roomEnd, requestAt + 4))
+            throw new Failure(requestAt - 1 == frameAt ? refusal : Outcome.BUSY);
     }
 
     /** For what is not a reference that the program will hold. */

@@ -3,10 +3,14 @@ package io.driftwood.shard;
 import io.driftwood.collector.Leader;
 import io.driftwood.collector.Loans;
 import io.driftwood.platform.Link;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.replication.Group;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
@@ -26,6 +30,8 @@ final class Service {
     /** A program's last replies are kept until its next write, unless they are worth a record of their own. */
     private static final int WORTH_FORGETTING_BYTES = 64 << 10;
 
+    private static final int MAX_IDLE_BYTES = 1 << 20;
+
     private final Group group;
     private final int shard;
     private final ShardState state;
@@ -37,7 +43,8 @@ final class Service {
     private final Watches watches;
     private final Int2ObjectHashMap<Guest> guests = new Int2ObjectHashMap<>();
     private final Reader peek = new Reader();
-    private Writer out = new Writer();
+    private final Account readAccount;
+    private final Writer out = new Writer();
     private ClusterMap loggedMap = ClusterMap.EMPTY;
     private int guestsAfterTidying;
     final Referrers referrers;
@@ -58,17 +65,18 @@ final class Service {
         }
     }
 
-    Service(Group group, ShardState state, Interpreter interpreter, Batch log, Leader collector, Routes routes) {
+    Service(Group group, ShardState state, Interpreter interpreter, Batch log, Leader collector, ShardContext context) {
         this.group = group;
-        this.routes = routes;
+        this.routes = context.routes();
         this.shard = state.heap.shard();
         this.state = state;
         this.interpreter = interpreter;
         this.log = log;
         this.collector = collector;
-        this.reads = new Reads(log, state.lookahead, this::due);
+        this.readAccount = context.budget().open(Use.READS);
+        this.reads = new Reads(group, readAccount, state.lookahead, this::due);
         this.referrers = new Referrers(state);
-        this.watches = new Watches(shard, state.channels);
+        this.watches = new Watches(shard, state.channels, context.budget().open(Use.WATCHES));
     }
 
     void receive(Message type, int program, Link from, Reader body) {
@@ -78,12 +86,14 @@ final class Service {
                 Interpreter.checkFraming(peekPast(body, READ_HEAD_BYTES));
                 Guest guest = guest(program, from);
                 boolean isProvisional = type == Message.PROVISIONAL_READ && group.vouchers().length > 0;
-                if (guest.readsWaiting < Message.MAX_WRITES_IN_FLIGHT && reads.add(program, from, body, isProvisional))
+                if (guest.readsWaiting < Message.MAX_WRITES_IN_FLIGHT
+                        && reads.add(program, from, body, isProvisional, priority(guest.readsWaiting, body)))
                     guest.readsWaiting++;
             }
             case WRITE -> write(program, from, body);
             case NOTICE -> notice(program, from, body);
             case MARK -> {
+                if (!log.admitsTask(Priority.SYSTEM)) return;
                 long cycle = body.i64();
                 long token = body.i64();
                 referrers.reported(program, cycle, peekPast(body, 0).longs());
@@ -96,6 +106,10 @@ final class Service {
             case WATCH -> watches.watch(body.i64(), from);
             default -> throw new MalformedException(type + " is not for a shard");
         }
+    }
+
+    private static Priority priority(int framesWaiting, Reader body) {
+        return framesWaiting == 0 ? Batch.priority(body.remaining()) : Priority.BULK;
     }
 
     private Reader peekPast(Reader body, int bytes) {
@@ -121,9 +135,7 @@ final class Service {
         if (refuseIfFenced(program, from)) return;
         if (state.collector.horizon().lacksProgram(program)) {
             // Q3: the reply may show a new object to an absent program, so the log must forget the horizon first.
-            byte[] frame = Arrays.copyOfRange(body.array(), body.position(), body.position() + body.remaining());
-            if (collector.proposeToForgetHorizon())
-                log.afterApply(() -> read(program, from, Reader.of(frame), isProvisional));
+            if (collector.proposeToForgetHorizon()) readAfterApply(program, from, body, isProvisional);
             return;
         }
         long number = body.i64();
@@ -131,10 +143,19 @@ final class Service {
         if (isProvisional)
             out.begin(Message.PROVISIONAL_REPLY, shard).i64(group.term()).longs(group.vouchers());
         else out.begin(Message.REPLY, shard);
-        requests +=
-                interpreter.run(body, false, out.i64(number), number, collector.loansTo(program), Integer.MAX_VALUE);
+        requests += interpreter.run(
+                body, false, out.i64(number), number, collector.loansTo(program), Integer.MAX_VALUE, Outcome.BUSY);
         from.send(out);
-        if (out.length() > 1 << 20) out = new Writer();
+        out.reset(MAX_IDLE_BYTES);
+    }
+
+    private void readAfterApply(int program, Link from, Reader body, boolean isProvisional) {
+        if (!readAccount.tryTake(body.remaining(), Priority.BULK)) return;
+        byte[] frame = Arrays.copyOfRange(body.array(), body.position(), body.position() + body.remaining());
+        log.afterApply(() -> {
+            readAccount.giveBack(frame.length);
+            read(program, from, Reader.of(frame), isProvisional);
+        });
     }
 
     private void write(int program, Link from, Reader body) {
@@ -147,20 +168,22 @@ final class Service {
         if (session != null && number <= session.lastWrite) {
             // Q3 again. Applying a repeat forgets the horizon, and then answers it.
             if (state.collector.horizon().lacksProgram(program)) propose(program, guest, body);
-            else session.resend(number, from);
+            else state.sessions.resend(session, number, from);
             return;
         }
         // Keep repeats, and frames that have overtaken another, out of the log. The program sends them again.
         long last = Math.max(guest.lastProposed, session == null ? 0 : session.lastWrite);
         if (!Shard.isNext(number, previous, last, resolved)) return;
-        if (session != null && session.bytesAfter(resolved) > Sessions.MAX_PROGRAM_BYTES) return;
+        // M2: even a frame that is wholly refused leaves a reply. A program that keeps to its window never has more.
+        int kept = session == null ? 0 : session.replies.countAfter(resolved);
+        if (kept + guest.writesWaiting >= Message.MAX_WRITES_IN_FLIGHT) return;
         if (propose(program, guest, body)) guest.lastProposed = number;
     }
 
     private boolean propose(int program, Guest guest, Reader body) {
         if (guest.writesWaiting == Message.MAX_WRITES_IN_FLIGHT) return false;
         if (loggedMap != routes.map()) logPeers(routes.map());
-        Writer record = log.beginRecord(RecordKind.WRITE, 4 + body.remaining());
+        Writer record = log.beginRecord(RecordKind.WRITE, 4 + body.remaining(), priority(guest.writesWaiting, body));
         if (record == null) return false;
         record.i32(program).raw(body.array(), body.position(), body.remaining());
         log.endRecord();
@@ -175,7 +198,7 @@ final class Service {
                 .mapToInt(ClusterMap.ShardEntry::id)
                 .toArray();
         if (news.length > 0) {
-            Writer record = log.beginRecord(RecordKind.PEERS, 2 * news.length);
+            Writer record = log.beginRecord(RecordKind.PEERS, 2 * news.length, Priority.SMALL);
             if (record == null) return;
             for (int peer : news) record.u16(peer);
             log.endRecord();
@@ -220,6 +243,7 @@ final class Service {
     }
 
     private void notice(int program, Link from, Reader body) {
+        if (!log.admitsTask(Priority.SMALL)) return;
         long sequence = body.i64();
         forgetLargeReplies(program, peekPast(body, 0).i64());
         collector.noteChange();
@@ -230,8 +254,8 @@ final class Service {
 
     private void forgetLargeReplies(int program, long resolved) {
         Session session = state.sessions.get(program);
-        if (session == null || session.bytes() - session.bytesAfter(resolved) < WORTH_FORGETTING_BYTES) return;
-        Writer record = log.beginRecord(RecordKind.RESOLVED, 12);
+        if (session == null || session.replies.bytesThrough(resolved) < WORTH_FORGETTING_BYTES) return;
+        Writer record = log.beginRecord(RecordKind.RESOLVED, 12, Priority.SMALL);
         if (record == null) return;
         record.i32(program).i64(resolved);
         log.endRecord();
@@ -239,5 +263,10 @@ final class Service {
 
     void endTurn() {
         reads.flush();
+    }
+
+    void close() {
+        readAccount.giveBackAll();
+        watches.clear();
     }
 }

@@ -1,25 +1,68 @@
 package io.driftwood.shard;
 
 import io.driftwood.collector.Fence;
+import io.driftwood.heap.Heap;
+import io.driftwood.heap.NativeQueue;
 import io.driftwood.heap.Pieces;
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R5: every program's {@link Session}, and the bound on the replies that they keep. A request of a few bytes can have
- * megabytes of results, on the Java heap of every member. So the bound is applied with the log, not before it.
+ * Every program's {@link Session} (R5; Raft thesis 6.3), and the bound on the replies that they keep (M2).
+ *
+ * <p>A request of a few bytes can have megabytes of results, which every member must keep until the program has them.
+ * So they are kept as objects are: off the Java heap, and within the shard's limit. That limit comes with the log, so all
+ * members refuse the same requests, and a replay accepts just what was accepted before. A dead program's replies cost the
+ * others what its objects do, which is room.
+ *
+ * <p>A reply is kept as {@code (outcome:u8 length:i32 bytes)... unrun:i32}. The last counts the requests after those,
+ * which found no room even to say how they ended, and were all BUSY.
  */
 final class Sessions {
-    static final int MAX_PROGRAM_BYTES = 16 << 20;
-    private static final int MAX_SHARD_BYTES = 64 << 20;
+    private static final int MAX_PROGRAM_BYTES = 16 << 20;
 
-    /** What a program may keep whatever the others do, so that they cannot stop its ordinary writes. */
-    private static final int OWN_BYTES = 32 << 10;
+    /** Replies count against the limit only beyond this, so that a full shard can still hand over its largest message. */
+    private static final int ALLOWANCE_BYTES = 4 << 20;
 
+    /** Replies leave this part of the limit to objects. */
+    private static final int OBJECTS_PART = 32;
+
+    /** A program that holds large replies may have only this part of the room that is left. */
+    private static final int HOARDER_PART = 4;
+
+    /**
+     * Each program may keep this part of the limit whatever the others do, so that they cannot stop its ordinary writes.
+     * The most programs that a cluster can have would take a thirteenth of the limit between them.
+     */
+    private static final int OWN_PART = 1 << 17;
+
+    private static final int MIN_OWN_BYTES = 256;
+    private static final int REPLY_HEAD_BYTES = 11;
+    private static final int UNRUN_BYTES = 5;
+
+    private static final int MAX_IDLE_BYTES = 512 << 10;
+
+    private final Heap heap;
     private final Map<Integer, Session> byProgram = new TreeMap<>();
+    private final Writer reply = new Writer();
+    private long limitBytes;
     private long keptBytes;
+    private @Nullable ReplySnapshot snapshot;
+
+    Sessions(Heap heap) {
+        this.heap = heap;
+    }
+
+    void setLimit(long bytes) {
+        limitBytes = bytes;
+    }
 
     @Nullable
     Session get(int program) {
@@ -32,38 +75,113 @@ final class Sessions {
 
     /** How many more bytes of results the session may keep. */
     int roomBytes(Session session) {
-        long shared = Math.min(MAX_PROGRAM_BYTES - session.bytes(), MAX_SHARD_BYTES - keptBytes);
-        return (int) Math.max(shared, OWN_BYTES - session.bytes());
+        long held = session.replies.bytes();
+        long free = Math.max(0, ALLOWANCE_BYTES - keptBytes)
+                + Math.max(0, limitBytes - limitBytes / OBJECTS_PART - heap.bytes());
+        long allowed = isModest(session) ? held + free : free / HOARDER_PART;
+        return Math.clamp(Math.max(allowed, ownBytes()) - held, 0, (int) Math.max(0, MAX_PROGRAM_BYTES - held));
     }
 
-    void replied(int bytes) {
-        keptBytes += bytes;
+    /** What a request is told if its results do not fit. A program that holds much can make room itself. */
+    Outcome refusal(Session session) {
+        return isModest(session) ? Outcome.HEAP_FULL : Outcome.BUSY;
+    }
+
+    private boolean isModest(Session session) {
+        return session.replies.bytes() <= Math.max(ownBytes(), ALLOWANCE_BYTES / 64);
+    }
+
+    private long ownBytes() {
+        return Math.max(MIN_OWN_BYTES, limitBytes / OWN_PART);
+    }
+
+    Writer beginReply(long number) {
+        return reply.begin(Message.REPLY, heap.shard()).i64(number);
+    }
+
+    /** Sends the reply that was begun, and keeps it. It ends with so many requests that were not run. */
+    void endReply(Session session, long number, int unrun, @Nullable Link to) {
+        if (to != null) to.send(reply);
+        reply.truncate(reply.length() - UNRUN_BYTES * unrun).i32(unrun);
+        session.lastWrite = number;
+        keep(session, number, reply.array(), REPLY_HEAD_BYTES, reply.length() - REPLY_HEAD_BYTES);
+        reply.reset(MAX_IDLE_BYTES);
+    }
+
+    private void keep(Session session, long number, byte[] bytes, int offset, int length) {
+        long before = session.replies.bytes();
+        session.replies.add(number, bytes, offset, length);
+        count(session.replies.bytes() - before);
+    }
+
+    void resend(Session session, long number, Link to) {
+        if (!session.replies.copy(number, beginReply(number))) return;
+        int unrun = Bytes.i32(reply.array(), reply.length() - 4);
+        reply.truncate(reply.length() - 4);
+        for (; unrun > 0; unrun--) reply.code(Outcome.BUSY).i32(0);
+        to.send(reply);
+        reply.reset(MAX_IDLE_BYTES);
     }
 
     /** The program has the replies up to this one. */
     void forget(Session session, long resolved) {
-        keptBytes -= session.bytes();
-        session.forget(resolved);
-        keptBytes += session.bytes();
+        long before = session.replies.bytes();
+        session.replies.dropThrough(resolved);
+        count(session.replies.bytes() - before);
+    }
+
+    private void count(long changeBytes) {
+        keptBytes += changeBytes;
+        heap.setExtraBytes(Math.max(0, keptBytes - ALLOWANCE_BYTES));
     }
 
     void fenced(Fence fence) {
         for (var all = byProgram.entrySet().iterator(); all.hasNext(); ) {
             Map.Entry<Integer, Session> session = all.next();
             if (!fence.excludes(session.getKey())) continue;
-            keptBytes -= session.getValue().bytes();
+            forget(session.getValue(), Long.MAX_VALUE);
             all.remove();
         }
     }
 
+    /** All but the replies, which go into a checkpoint through a {@link ReplySnapshot}. */
     void write(Pieces out) {
         out.next().i32(byProgram.size());
         for (var session : byProgram.entrySet())
-            session.getValue().write(out.next().i32(session.getKey()));
+            out.next().i32(session.getKey()).i64(session.getValue().lastWrite);
     }
 
     void read(Reader in) {
-        for (int left = in.count(16); left > 0; left--) byProgram.put(in.i32(), Session.read(in));
-        for (Session session : byProgram.values()) keptBytes += session.bytes();
+        for (int left = in.count(12); left > 0; left--) open(in.i32()).lastWrite = in.i64();
+    }
+
+    /** Starts a checkpoint's snapshot of the replies, in place of any other. */
+    ReplySnapshot beginSnapshot() {
+        if (snapshot != null) snapshot.abandon();
+        snapshot = shareReplies();
+        return snapshot;
+    }
+
+    /** The caller must write all of it, or abandon it. */
+    ReplySnapshot shareReplies() {
+        ReplySnapshot all = new ReplySnapshot();
+        for (var session : byProgram.entrySet()) {
+            NativeQueue replies = session.getValue().replies;
+            if (!replies.isEmpty()) all.add(session.getKey(), replies.share());
+        }
+        return all;
+    }
+
+    /** Takes one of the replies that a {@link ReplySnapshot} wrote. */
+    void readReply(Reader in) {
+        Session session = open(in.i32());
+        long number = in.i64();
+        int length = in.i32();
+        keep(session, number, in.array(), in.skip(length), length);
+    }
+
+    void close() {
+        if (snapshot != null) snapshot.abandon();
+        for (Session session : byProgram.values()) forget(session, Long.MAX_VALUE);
     }
 }

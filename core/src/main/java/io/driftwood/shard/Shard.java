@@ -121,20 +121,20 @@ public final class Shard implements StateMachine {
         if (state.collector.horizon().lacksProgram(program)) state.collector.forgetHorizon();
         Service service = leadership == null ? null : leadership.service;
         Link link = service == null ? null : service.applying(program);
-        Session session = state.sessions.open(program);
+        Sessions sessions = state.sessions;
+        Session session = sessions.open(program);
         long number = frame.i64();
         long resolved = frame.i64();
         if (!isNext(number, frame.i64(), session.lastWrite, resolved)) {
-            if (link != null) session.resend(number, link);
+            if (link != null) sessions.resend(session, number, link);
             return;
         }
-        state.sessions.forget(session, resolved);
-        int keptBytes = session.bytes();
-        int roomBytes = state.sessions.roomBytes(session);
+        sessions.forget(session, resolved);
         Loans loans = service == null ? null : service.loansTo(program);
-        int count = interpreter.run(frame, true, session.beginReply(group.id(), number), number, loans, roomBytes);
-        session.endReply(link);
-        state.sessions.replied(session.bytes() - keptBytes);
+        Writer reply = sessions.beginReply(number);
+        int count = interpreter.run(
+                frame, true, reply, number, loans, sessions.roomBytes(session), sessions.refusal(session));
+        sessions.endReply(session, number, interpreter.unrun(), link);
         if (service != null) service.wrote(count, interpreter.sentTo);
         interpreter.sentTo.clear();
     }
@@ -155,6 +155,7 @@ public final class Shard implements StateMachine {
     @Override
     public void stopLeading() {
         requestsOfEarlierTerms = requests();
+        if (leadership != null) leadership.close();
         leadership = null;
         state.collector.stopLeading();
     }
@@ -181,6 +182,7 @@ public final class Shard implements StateMachine {
     @Override
     public void close() {
         stopLeading();
+        state.sessions.close();
         state.heap.close();
     }
 
@@ -227,6 +229,7 @@ public final class Shard implements StateMachine {
     public long digest() {
         Writer all = new Writer();
         state.head().moveTo(all, Integer.MAX_VALUE);
+        for (ReplySnapshot replies = state.sessions.shareReplies(); !replies.isEmpty(); ) replies.write(all, 0);
         for (int slot = 0; slot < state.heap.slotCount(); slot++) state.heap.writeSlot(slot, all);
         return state.entries << 32 | Arrays.hashCode(all.toArray()) & 0xFFFFFFFFL;
     }

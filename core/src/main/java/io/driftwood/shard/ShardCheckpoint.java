@@ -9,14 +9,16 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
 /**
- * A shard at one instant. The head (sessions, pins, the cycle's state) is taken at once. The objects are
+ * A shard at one instant. The head (sessions, pins, the cycle's state) is taken at once. The recorded replies
+ * follow it. The objects are
  * copied as the checkpoint is written, or just before they change.
  */
 final class ShardCheckpoint implements StateMachine.Checkpoint {
     private enum Chunk implements Coded {
         PART_OF_HEAD(0),
         END_OF_HEAD(1),
-        SLOTS(2);
+        SLOTS(2),
+        REPLIES(3);
 
         private static final Codes<Chunk> CODES = Codes.of(Chunk.class);
 
@@ -37,10 +39,12 @@ final class ShardCheckpoint implements StateMachine.Checkpoint {
     }
 
     private final Pieces head;
+    private final ReplySnapshot replies;
     private final Snapshot slots;
 
     ShardCheckpoint(ShardState state) {
         head = state.head();
+        replies = state.sessions.beginSnapshot();
         slots = state.heap.beginSnapshot();
     }
 
@@ -48,6 +52,10 @@ final class ShardCheckpoint implements StateMachine.Checkpoint {
     public boolean writeChunk(Writer out, int targetBytes) {
         // The last slot may be as large as an object can be, and the chunk must still fit.
         int target = Math.clamp(targetBytes, 1, 1 << 20);
+        if (head.isEmpty() && !replies.isEmpty()) {
+            replies.write(out.code(Chunk.REPLIES), target);
+            return true;
+        }
         if (head.isEmpty()) return slots.write(out.code(Chunk.SLOTS), target);
         int kindAt = out.length();
         head.moveTo(out.code(Chunk.PART_OF_HEAD), target);
@@ -62,6 +70,7 @@ final class ShardCheckpoint implements StateMachine.Checkpoint {
 
     @Override
     public void abandon() {
+        replies.abandon();
         slots.abandon();
     }
 
@@ -78,6 +87,10 @@ final class ShardCheckpoint implements StateMachine.Checkpoint {
             Chunk kind = Chunk.read(chunk);
             if (kind == Chunk.SLOTS) {
                 while (chunk.hasMore()) state.heap.readSlot(chunk);
+                return;
+            }
+            if (kind == Chunk.REPLIES) {
+                while (chunk.hasMore()) state.sessions.readReply(chunk);
                 return;
             }
             head.raw(chunk.array(), chunk.position(), chunk.remaining());

@@ -2,7 +2,9 @@ package io.driftwood.shard;
 
 import io.driftwood.collector.CollectorSettings;
 import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget;
 import io.driftwood.wire.Routes;
 
 /** What a node lends to its shards. */
-public record ShardContext(Loop loop, Routes routes, CollectorSettings settings, Witness witness) {}
+public record ShardContext(
+        Loop loop, Routes routes, CollectorSettings settings, Witness witness, MemoryBudget budget) {}

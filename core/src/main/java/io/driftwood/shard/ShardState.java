@@ -22,7 +22,7 @@ final class ShardState implements Owner {
     final Pins pins = new Pins();
     final Departures departures;
     final Arrivals arrivals;
-    final Sessions sessions = new Sessions();
+    final Sessions sessions;
 
     /** The shards that are known to be open, which they then are for good. Members' maps differ, so the log says. */
     final BitSet peers = new BitSet();
@@ -42,6 +42,7 @@ final class ShardState implements Owner {
         heap = new Heap(id);
         collector = new Collector(heap, this, new Surroundings(context.loop(), context.routes(), context.settings()));
         mutator = new Mutator(heap, collector);
+        sessions = new Sessions(heap);
         lookahead = new Lookahead(heap);
         channels = new Channels(heap, mutator);
         departures = new Departures(heap, collector);
@@ -57,7 +58,9 @@ final class ShardState implements Owner {
             collector.giveUpCycle();
         }
         clockMs = Math.max(clockMs, entry.i64());
-        mutator.setLimit(entry.i64());
+        long limitBytes = entry.i64();
+        mutator.setLimit(limitBytes);
+        sessions.setLimit(limitBytes);
         for (int i = 0; i < TICKETS_ENDED_PER_ENTRY; i++) {
             Pins.Ticket ticket = pins.nextToEnd();
             if (ticket == null || ticket.endMs() >= clockMs) break;
@@ -91,7 +94,7 @@ final class ShardState implements Owner {
         witness.freeing(ref, locally);
     }
 
-    /** Everything but the heap's slots. */
+    /** Everything but the heap's slots and the recorded replies. */
     Pieces head() {
         Pieces out = new Pieces();
         heap.writeHead(out.next().i64(entries).i64(clockMs));

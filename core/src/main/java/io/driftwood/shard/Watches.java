@@ -1,6 +1,8 @@
 package io.driftwood.shard;
 
 import io.driftwood.platform.Link;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
@@ -10,15 +12,20 @@ import java.util.Map;
 
 /** T2: who has asked to be woken when a channel has a message. Forgetting is harmless, since they ask again. */
 final class Watches {
-    private static final int MAX_WATCHES = 1 << 16;
+    /** An entry of the table, its key and its list. */
+    private static final int WATCH_BYTES = 192;
+
+    /** A shard with fewer than this has some room kept for it. */
+    private static final int FEW_WATCHES = 256;
 
     private final int shard;
     private final Channels channels;
-    private final Map<Long, List<Link>> byChannel = new HashMap<>();
+    private final Account account;
+    private Map<Long, List<Link>> byChannel = new HashMap<>();
     private final Writer out = new Writer();
-    private int count;
 
-    Watches(int shard, Channels channels) {
+    Watches(int shard, Channels channels, Account account) {
+        this.account = account;
         this.shard = shard;
         this.channels = channels;
     }
@@ -28,20 +35,23 @@ final class Watches {
             from.send(out.begin(Message.WAKE, shard).i64(channel));
             return;
         }
-        if (count == MAX_WATCHES) {
-            byChannel.clear();
-            count = 0;
-        }
-        List<Link> watchers = byChannel.computeIfAbsent(channel, _ -> new ArrayList<>(1));
-        if (watchers.contains(from)) return;
-        watchers.add(from);
-        count++;
+        if (byChannel.getOrDefault(channel, List.of()).contains(from)) return;
+        boolean hasFew = account.bytes() < FEW_WATCHES * WATCH_BYTES;
+        // Those who still wait will ask again, and those who have gone will not.
+        if (!account.admits(WATCH_BYTES, hasFew ? Priority.SYSTEM : Priority.BULK)) clear();
+        account.take(WATCH_BYTES);
+        byChannel.computeIfAbsent(channel, _ -> new ArrayList<>(1)).add(from);
+    }
+
+    void clear() {
+        byChannel = new HashMap<>();
+        account.giveBackAll();
     }
 
     void wake(long channel) {
         List<Link> watchers = byChannel.remove(channel);
         if (watchers == null) return;
-        count -= watchers.size();
+        account.giveBack((long) WATCH_BYTES * watchers.size());
         out.begin(Message.WAKE, shard).i64(channel);
         for (Link watcher : watchers) watcher.send(out);
     }

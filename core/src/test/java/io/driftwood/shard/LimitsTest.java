@@ -64,24 +64,6 @@ class LimitsTest {
     }
 
     @Test
-    void allProgramsTogetherAreKeptOnlySoManyUntilTheySayThatTheyHaveThem() {
-        long large = large();
-        for (int program = 2; program < 100; program++) write(program, 1, 0, List.of(read(large)));
-        rig.settle();
-        assertTrue(headBytes() < 66 * MIB);
-        rig.program.frames.clear();
-        assertEquals(Outcome.BUSY, Outcome.read(rig.write(read(large))));
-        rig.allocate();
-
-        Writer notice = new Writer().i64(1).i64(1).bool(false).i32(0).i32(0);
-        for (int program = 2; program < 100; program++)
-            rig.leader.fromProgram(Message.NOTICE, program, rig.program, Reader.of(notice.toArray()));
-        rig.settle();
-        assertTrue(headBytes() < MIB);
-        assertEquals(Outcome.OK, Outcome.read(rig.write(read(large))));
-    }
-
-    @Test
     void aProgramHasOnlySoManyFramesWaiting() {
         long object = rig.allocate();
         for (int number = 1; number <= 1000; number++) {
@@ -196,12 +178,12 @@ class LimitsTest {
         rig.leader.fromProgram(Message.WRITE, program, rig.program, Reader.of(frame.toArray()));
     }
 
-    /** All that a follower keeps but its objects, which a checkpoint's last kind of chunk holds. */
+    /** All that a follower keeps but its objects, which a checkpoint's last chunks hold. */
     private long headBytes() {
         StateMachine.Checkpoint checkpoint = rig.follower.beginCheckpoint();
         long bytes = 0;
         Writer chunk = new Writer();
-        while (checkpoint.writeChunk(chunk.truncate(0), MIB) && chunk.array()[0] < 2) bytes += chunk.length();
+        while (checkpoint.writeChunk(chunk.truncate(0), MIB) && chunk.array()[0] != 2) bytes += chunk.length();
         checkpoint.abandon();
         return bytes;
     }

@@ -8,6 +8,7 @@ import io.driftwood.collector.Command;
 import io.driftwood.collector.Fence;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget;
 import io.driftwood.replication.Group;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Horizon;
@@ -40,6 +41,7 @@ final class Rig implements AutoCloseable {
     long nowNs;
     long term = 1;
     boolean collects = true;
+    boolean isLogStuck;
     private long number;
     private long lastWrite;
     private long notices;
@@ -52,7 +54,11 @@ final class Rig implements AutoCloseable {
     }
 
     Rig(long limitBytes, CollectorSettings settings) {
-        context = new ShardContext(new Clock(), routes, settings, Witness.NONE);
+        this(limitBytes, settings, new MemoryBudget());
+    }
+
+    Rig(long limitBytes, CollectorSettings settings, MemoryBudget budget) {
+        context = new ShardContext(new Clock(), routes, settings, Witness.NONE, budget);
         leader = newMember();
         follower = newMember();
         int[] nodes = {1};
@@ -251,7 +257,7 @@ final class Rig implements AutoCloseable {
 
         @Override
         public boolean canPropose() {
-            return true;
+            return !isLogStuck;
         }
 
         @Override

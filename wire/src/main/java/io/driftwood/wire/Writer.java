@@ -38,6 +38,12 @@ public final class Writer {
         return this;
     }
 
+    /** Empties it, and lets go of a large array: a writer that lives long must not stay as large as it has ever been. */
+    public Writer reset(int maxIdleBytes) {
+        if (array.length > maxIdleBytes) array = new byte[64];
+        return truncate(0);
+    }
+
     /** Makes room for some bytes and returns where they begin. Call {@link #array} afterwards, not before. */
     public int reserve(int bytes) {
         int at = length;

@@ -2,6 +2,7 @@ package io.driftwood.simulator.check;
 
 import io.driftwood.collector.CollectorSettings;
 import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget;
 import io.driftwood.replication.Group;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardContext;
@@ -64,7 +65,7 @@ public final class ShadowShards implements AutoCloseable {
         Routes nowhere = new Routes(_ -> {
             throw new AssertionError("a shadow sends nothing");
         });
-        this.context = new ShardContext(new Stillness(), nowhere, settings, relay);
+        this.context = new ShardContext(new Stillness(), nowhere, settings, relay, new MemoryBudget());
     }
 
     /** The watcher is told of each free once, when it is first applied. */

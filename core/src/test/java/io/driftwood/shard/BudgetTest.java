@@ -1,0 +1,235 @@
+package io.driftwood.shard;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.collector.CollectorSettings;
+import io.driftwood.collector.Command;
+import io.driftwood.collector.Fence;
+import io.driftwood.platform.MemoryBudget;
+import io.driftwood.platform.MemoryBudget.Usage;
+import io.driftwood.platform.MemoryBudget.Use;
+import io.driftwood.replication.StateMachine;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** M1 and M2: whatever programs send, a shard keeps within its limit, and its leader within the node's budget. */
+class BudgetTest {
+    private static final int MIB = 1 << 20;
+    private static final int LIMIT_BYTES = 200 * MIB;
+
+    private final MemoryBudget budget = new MemoryBudget(MemoryBudget.DEFAULT_BYTES / 64);
+    private final Rig rig = new Rig(LIMIT_BYTES, CollectorSettings.DEFAULT, budget);
+
+    @AfterEach
+    void allIsGivenBack() {
+        rig.close();
+        for (Usage usage : budget.usage()) assertEquals(0, usage.bytes(), usage::toString);
+    }
+
+    @Test
+    void repliesStayOffTheJavaHeapAndWithinTheLimitEvenIfTheyAreRefused() {
+        long large = large();
+        long before = javaHeapBytes();
+        hoard(large, 300);
+        assertTrue(javaHeapBytes() - before < 30 * MIB);
+        assertTrue(rig.follower.sizeBytes() > LIMIT_BYTES * 0.9);
+        assertTrue(rig.follower.sizeBytes() < LIMIT_BYTES);
+        assertEquals(Outcome.HEAP_FULL, Outcome.read(rig.write(read(large))));
+        rig.allocate();
+
+        Writer notice = new Writer().i64(1).i64(1).bool(false).i32(0).i32(0);
+        for (int program = 2; program < 302; program++) send(Message.NOTICE, program, notice);
+        rig.settle();
+        assertTrue(rig.follower.sizeBytes() < 3 * MIB);
+        assertEquals(Outcome.OK, Outcome.read(rig.write(read(large))));
+    }
+
+    @Test
+    void deadProgramsRepliesRefuseNobodyWhileTheShardHasRoom() {
+        long large = large();
+        hoard(large, 80);
+        assertEquals(Outcome.OK, Outcome.read(rig.write(read(large))));
+        rig.command(new Command.Open(new Fence(100, new int[] {1})), 0);
+        assertTrue(rig.follower.sizeBytes() < 3 * MIB);
+    }
+
+    @Test
+    void aShardThatIsFullOfObjectsStillGivesALargeResult() {
+        long large = large();
+        for (int longs = 250_000; longs > 100; ) {
+            Writer grow = Rig.allocation(new Writer()).code(Op.GROW).i64(Refs.name(0));
+            if (Outcome.read(rig.write(grow.i32(0).i32(longs).i32(0))) != Outcome.OK) longs /= 2;
+        }
+        assertEquals(Outcome.OK, Outcome.read(rig.write(read(large))));
+    }
+
+    @Test
+    void repliesToMalformedRequestsAreBoundedAndRepeatedExactly() {
+        List<Writer> malformed = Collections.nCopies(Message.MAX_REQUESTS, new Writer().code(Op.READ));
+        hoard(large(), 100);
+        byte[] last = {};
+        for (int program = 200; program < 204; program++) {
+            for (int number = 1; number <= 70; number++) {
+                write(program, number, malformed);
+                rig.settle();
+                assertEquals(number <= Message.MAX_WRITES_IN_FLIGHT ? 1 : 0, rig.program.frames.size());
+                if (!rig.program.frames.isEmpty()) last = rig.program.frames.remove();
+            }
+        }
+        assertTrue(rig.follower.sizeBytes() < LIMIT_BYTES);
+        rig.failOver();
+        write(203, Message.MAX_WRITES_IN_FLIGHT, malformed);
+        assertArrayEquals(last, rig.program.frames.remove());
+    }
+
+    @Test
+    void aCheckpointHasTheRepliesOfItsInstantAndLoadsWithoutTheJavaHeap() {
+        hoard(large(), 60);
+        long digest = rig.follower.digest();
+        StateMachine.Checkpoint checkpoint = rig.follower.beginCheckpoint();
+        for (int program = 2; program < 30; program++)
+            send(Message.WRITE, program, new Writer().i64(2).i64(program % 2).i64(1));
+        rig.settle();
+        long before = javaHeapBytes();
+        Shard copy = rig.newMember();
+        for (boolean more = true; more; ) {
+            Writer chunk = new Writer();
+            more = checkpoint.writeChunk(chunk, MIB);
+            assertTrue(chunk.length() < 4 * MIB);
+            copy.restore(Reader.of(chunk.toArray()));
+        }
+        assertTrue(javaHeapBytes() - before < 30 * MIB);
+        assertEquals(digest, copy.digest());
+        copy.close();
+    }
+
+    @Test
+    void aFloodOfFramesLeavesRoomForASmallOne() {
+        long object = rig.allocate();
+        Writer padding = new Writer();
+        padding.reserve(20_000);
+        for (int program = 2; program < 200; program++) {
+            send(Message.READ, program, new Writer().i64(1).i64(0).bytes(padding.toArray()));
+            write(program, 1, List.of(padding));
+        }
+        assertTrue(usage(Use.READS).refusals() > 0);
+        assertWithinBudget();
+        Rig.Wire modest = new Rig.Wire();
+        Writer frame = new Writer().i64(1).i64(0).bytes(read(object).toArray());
+        rig.leader.fromProgram(Message.READ, 300, modest, Reader.of(frame.toArray()));
+        rig.settle();
+        assertEquals(1, modest.frames.size());
+    }
+
+    @Test
+    void proposalsThatTheLogCannotTakeLeaveRoomForASmallWriteAndTheCollector() {
+        Writer padding = new Writer();
+        padding.reserve(20_000);
+        rig.isLogStuck = true;
+        for (int program = 2; program < 200; program++) write(program, 1, List.of(padding));
+        assertTrue(usage(Use.PROPOSALS).refusals() > 0);
+        assertWithinBudget();
+        long refusals = usage(Use.PROPOSALS).refusals();
+        write(300, 1, List.of(Rig.allocation(new Writer())));
+        rig.leader.participant().command(new Command.Open(Fence.NONE), 0, _ -> {});
+        assertEquals(refusals, usage(Use.PROPOSALS).refusals());
+        rig.isLogStuck = false;
+        rig.settle();
+        assertEquals(1, rig.follower.objects().length);
+    }
+
+    @Test
+    void acknowledgementsThatAwaitConfirmationAreBounded() {
+        Writer notice = new Writer().i64(1).i64(0).bool(true).i32(0).i32(0);
+        for (int i = 0; i < 100_000; i++) send(Message.NOTICE, 2, notice);
+        assertWithinBudget();
+        rig.settle();
+        assertTrue(rig.program.frames.size() < 10_000);
+    }
+
+    @Test
+    void loansPastTheBudgetBecomeExportsAndAreNotFreed() {
+        int programs = 50;
+        for (int program = 2; program < 2 + programs; program++) {
+            write(program, 1, List.of(new Writer().code(Op.RESERVE).u16(4096)));
+            rig.settle();
+        }
+        assertTrue(usage(Use.LOANS).refusals() > 0);
+        assertWithinBudget();
+        rig.notice(0, new long[0]);
+        assertEquals(4096 * programs, rig.follower.objects().length);
+    }
+
+    @Test
+    void watchesAreBoundedAndTheLatestIsKept() {
+        long channel = rig.results(new Writer().code(Op.OPEN_CHANNEL).i32(1)).i64();
+        Rig.Wire watcher = new Rig.Wire();
+        for (int i = 0; i < 5000; i++) {
+            watcher = new Rig.Wire();
+            rig.leader.fromProgram(
+                    Message.WATCH,
+                    2,
+                    watcher,
+                    Reader.of(new Writer().i64(channel).toArray()));
+        }
+        assertTrue(usage(Use.WATCHES).refusals() > 0);
+        assertWithinBudget();
+        rig.results(Rig.allocation(new Writer()).code(Op.SEND).i64(channel).i64(Refs.name(0)));
+        assertFalse(watcher.frames.isEmpty());
+    }
+
+    /** So many programs each write to the object and read it in one request, and then fall silent. */
+    private void hoard(long large, int programs) {
+        for (int program = 2; program < 2 + programs; program++) {
+            write(program, 1, List.of(read(large).code(Op.ADD).i64(large).i32(0).i64(1)));
+            rig.settle();
+            rig.program.frames.clear();
+        }
+    }
+
+    /** An object of nearly 2 MiB. */
+    private long large() {
+        long object = rig.allocate();
+        rig.results(new Writer().code(Op.GROW).i64(object).i32(0).i32(250_000).i32(0));
+        return object;
+    }
+
+    private static Writer read(long object) {
+        return new Writer().code(Op.READ).i64(object);
+    }
+
+    /** It resolves nothing. */
+    private void write(int program, long number, List<Writer> requests) {
+        Writer frame = new Writer().i64(number).i64(0).i64(number - 1);
+        for (Writer request : requests) frame.bytes(request.toArray());
+        send(Message.WRITE, program, frame);
+    }
+
+    private void send(Message type, int program, Writer frame) {
+        rig.leader.fromProgram(type, program, rig.program, Reader.of(frame.toArray()));
+    }
+
+    private Usage usage(Use use) {
+        return budget.usage().get(use.ordinal());
+    }
+
+    private void assertWithinBudget() {
+        for (Usage usage : budget.usage()) assertTrue(usage.bytes() <= usage.limitBytes(), usage::toString);
+    }
+
+    private static long javaHeapBytes() {
+        System.gc();
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
+}

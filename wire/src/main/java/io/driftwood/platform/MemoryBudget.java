@@ -1,0 +1,167 @@
+package io.driftwood.platform;
+
+import static io.driftwood.wire.Invariants.check;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * M1: the memory that peers can make one node hold, on the Java heap or in direct buffers. Whoever would keep something
+ * for a peer beyond the present turn asks here first, and drops or refuses it if there is no room.
+ *
+ * <p>Each {@link Use} has a fixed share, so that a flood of one kind cannot starve another, and no two wait for each
+ * other's memory. Within a share, the last of the room is kept for those of higher {@link Priority}.
+ *
+ * <p>It differs from node to node, so it never decides anything that is replicated (M2). Only the loop touches it.
+ */
+public final class MemoryBudget {
+    /** What the memory is held for, and its share of the default budget. */
+    public enum Use {
+        /** Connections that have not yet said who they are. */
+        HANDSHAKES(64),
+        /** Sockets, and the state of TLS. */
+        CONNECTIONS(192),
+        /** Frames that have partly arrived from programs and operators. */
+        CLIENT_INPUT(48),
+        /** Frames that they have not yet read. */
+        CLIENT_OUTPUT(96),
+        NODE_INPUT(48),
+        NODE_OUTPUT(128),
+        /** Records that wait for a place in a shard's log. */
+        PROPOSALS(48),
+        /** Reads and acknowledgements that wait for a leader to be confirmed, or for an entry to be applied. */
+        READS(16),
+        /** The lists of what programs may hold (L2). */
+        LOANS(48),
+        /** Who waits at which channel (T2). */
+        WATCHES(16);
+
+        private final long defaultBytes;
+
+        Use(int mebibytes) {
+            defaultBytes = (long) mebibytes << 20;
+        }
+    }
+
+    /** How much of a share may be in use for a request to be granted. */
+    public enum Priority {
+        /** A peer that holds something already, or asks for much. */
+        BULK(6),
+        /** A peer that holds little, and asks for little. */
+        SMALL(7),
+        /** The collector, other nodes and operators. */
+        SYSTEM(8);
+
+        private final int eighths;
+
+        Priority(int eighths) {
+            this.eighths = eighths;
+        }
+    }
+
+    /** One share, as it was at some moment. */
+    public record Usage(Use use, long bytes, long limitBytes, long refusals) {}
+
+    public static final long DEFAULT_BYTES = defaultBytes();
+
+    private final Share[] shares = new Share[Use.values().length];
+
+    private static final class Share {
+        final long limitBytes;
+        long bytes;
+        long refusals;
+
+        Share(long limitBytes) {
+            this.limitBytes = limitBytes;
+        }
+    }
+
+    public MemoryBudget() {
+        this(DEFAULT_BYTES);
+    }
+
+    public MemoryBudget(long limitBytes) {
+        for (Use use : Use.values())
+            shares[use.ordinal()] = new Share((long) ((double) limitBytes / DEFAULT_BYTES * use.defaultBytes));
+    }
+
+    private static long defaultBytes() {
+        long sum = 0;
+        for (Use use : Use.values()) sum += use.defaultBytes;
+        return sum;
+    }
+
+    public Account open(Use use) {
+        return new Account(shares[use.ordinal()]);
+    }
+
+    public long limitBytes(Use use) {
+        return shares[use.ordinal()].limitBytes;
+    }
+
+    /** Other threads may ask, and get figures that are a moment old. */
+    public List<Usage> usage() {
+        List<Usage> all = new ArrayList<>();
+        for (Use use : Use.values()) {
+            Share share = shares[use.ordinal()];
+            all.add(new Usage(use, share.bytes, share.limitBytes, share.refusals));
+        }
+        return all;
+    }
+
+    /** What one holder has of a share. A holder that ends gives back all of it at once, so nothing can leak. */
+    public static final class Account {
+        private final Share share;
+        private long bytes;
+
+        private Account(Share share) {
+            this.share = share;
+        }
+
+        /** An idle share grants anything, so that nothing is too large ever to be served. */
+        public boolean hasRoom(long wantedBytes, Priority priority) {
+            return share.bytes + wantedBytes <= share.limitBytes / 8 * priority.eighths || share.bytes == 0;
+        }
+
+        /** As {@link #hasRoom}, for a caller that will refuse something if there is none. */
+        public boolean admits(long wantedBytes, Priority priority) {
+            if (hasRoom(wantedBytes, priority)) return true;
+            share.refusals++;
+            return false;
+        }
+
+        public boolean tryTake(long wantedBytes, Priority priority) {
+            if (!admits(wantedBytes, priority)) return false;
+            take(wantedBytes);
+            return true;
+        }
+
+        /** For what has been admitted already. */
+        public void take(long moreBytes) {
+            set(bytes + moreBytes);
+        }
+
+        public void giveBack(long freedBytes) {
+            set(bytes - freedBytes);
+        }
+
+        public void giveBackAll() {
+            set(0);
+        }
+
+        public void set(long heldBytes) {
+            check(heldBytes >= 0, "M1: no more is given back than was taken");
+            share.bytes += heldBytes - bytes;
+            bytes = heldBytes;
+        }
+
+        public long bytes() {
+            return bytes;
+        }
+
+        /** Whether over half of the share is in use. Holders then keep no spare buffers, and slow peers lose theirs. */
+        public boolean isScarce() {
+            return share.bytes > share.limitBytes / 2;
+        }
+    }
+}
