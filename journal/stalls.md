@@ -13,7 +13,7 @@ judged by whether their own stalls went away, on a machine with other work, and 
 | errands of 13-18 ms | A sweep came in one rush, and under a checkpoint each free was a cache miss. | Sweeps keep the pace of allocation, and fetch ahead. |
 | 14 ms, then errands of 30-80 | The first checkpoint loaded classes, which threw away the compiled code of `apply`. | `Preloader`, and an early, cheap first checkpoint. |
 | slices of 7-8 ms | A loop over a shard's bitmap that runs once a cycle stays in the interpreter. | It is made of `Bitmap`'s small loops, which are compiled once. |
-| turns of 4 ms | The loop waited for an executor's lock, whose holder had lost its core. | `SecondThread` has no lock. |
+| turns of 4 ms | The loop waited for an executor's lock, whose holder had lost its core. | `OffloadThread` has no lock. |
 | syncs of 8-18 ms | The log's thread woke behind the JIT or ZGC, and waited for the scheduler's tick. | `ThreadPriorities` asks Linux for short slices. |
 | safepoints of 15-30 ms | ZGC ran every second or two, and a young collection waited for an old one to walk the compiled code. | `SoftHeapLimit` leaves room for 12 s of allocation, up to 128 MB. |
 | 2-4 ms in each planner, every second | G1's young collections. | Planners used ZGC, and now Shenandoah. |

@@ -56,7 +56,7 @@ final class DialedLink extends SocketLink {
         wanted = busy;
         if (busy) return;
         busy = true;
-        sockets.chores.add(this::resolve);
+        sockets.deferred.add(this::resolve);
     }
 
     private void resolve() {
@@ -75,7 +75,7 @@ final class DialedLink extends SocketLink {
         }
         sockets.helpers.execute(() -> {
             InetSocketAddress resolved = parsed.resolve();
-            sockets.loop.execute(() -> sockets.chores.add(() -> dial(resolved)));
+            sockets.loop.execute(() -> sockets.deferred.add(() -> dial(resolved)));
         });
     }
 
@@ -85,7 +85,7 @@ final class DialedLink extends SocketLink {
     }
 
     @Override
-    void opened(Connection opened) {
+    void opened(TcpConnection opened) {
         super.opened(opened);
         wanted = false;
         backoffNs = MIN_BACKOFF_NS;

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One thread that drives one {@link Actor}. A turn is the input that is ready, the tasks from other threads and the
  * timers that are due, then {@link Actor#endTurn}, one write for each link that has frames, and a slice of the
- * {@link Chores}.
+ * {@link DeferredSocketOps}.
  *
  * <p>Once it has started, other threads may call only {@link #execute}, {@link #wake}, {@link #traffic}, {@link
  * #stopped} and {@link #close}.
@@ -51,7 +51,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private final RandomGenerator random = new SecureRandom();
     private final CompletableFuture<Void> started = new CompletableFuture<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
-    private final SecondThread second = new SecondThread();
+    private final OffloadThread offloadThread = new OffloadThread();
 
     private final Runnable sweep = this::sweep;
     private BiConsumer<String, String> onRefused = (address, reason) -> {};
@@ -159,7 +159,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
 
     @Override
     public void aside(Runnable work, Runnable then) {
-        second.submit(() -> {
+        offloadThread.submit(() -> {
             try {
                 work.run();
                 execute(then);
@@ -263,7 +263,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         boolean more = Objects.requireNonNull(actor).endTurn();
         if (!hasSent) sockets.endTurn();
         hasSent = false;
-        sockets.chores.doSlice(turnBeganNs);
+        sockets.deferred.doSlice(turnBeganNs);
         long endNs = System.nanoTime();
         sockets.counters.turnTook(turnBeganNs, endNs);
         turnBegun = false;
@@ -293,10 +293,10 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     }
 
     private void shutDown() {
-        second.close();
+        offloadThread.close();
         if (listening != null) listening.channel().close();
         sockets.close();
-        for (DialedLink link : links.values()) link.outbox.clear();
+        for (DialedLink link : links.values()) link.sendBuffer.clear();
         var ended = io.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         while (!ended.isDone() && !io.isTerminated()) io.runNow();
     }

@@ -6,12 +6,12 @@ import org.jspecify.annotations.Nullable;
 /** A link as its actor sees it. Sending only queues: the loop writes at the end of the turn. */
 abstract class SocketLink implements Link {
     final Sockets sockets;
-    final Outbox outbox;
+    final SendBuffer sendBuffer;
     /** Set once the hello has been accepted. */
     @Nullable
-    Connection connection;
+    TcpConnection connection;
 
-    /** The other link with the same process, if the two share a connection. Kept by {@link Pairs}. */
+    /** The other link with the same process, if the two share a connection. Kept by {@link ConnectionDeduper}. */
     @Nullable
     SocketLink twin;
 
@@ -21,23 +21,23 @@ abstract class SocketLink implements Link {
 
     SocketLink(Sockets sockets) {
         this.sockets = sockets;
-        this.outbox = new Outbox(sockets);
+        this.sendBuffer = new SendBuffer(sockets);
     }
 
     @Override
     public boolean send(byte[] frame, int offset, int length) {
-        if (length == 0 || length > MAX_FRAME_BYTES || isGone() || !outbox.hasRoomFor(length)) {
+        if (length == 0 || length > MAX_FRAME_BYTES || isGone() || !sendBuffer.hasRoomFor(length)) {
             sockets.counters.framesDropped++;
             return false;
         }
-        outbox.add(frame, offset, length);
+        sendBuffer.add(frame, offset, length);
         needsAttention();
         return true;
     }
 
     @Override
     public int queuedBytes() {
-        return outbox.bytes() + (connection == null ? 0 : connection.unwrittenBytes());
+        return sendBuffer.bytes() + (connection == null ? 0 : connection.unwrittenBytes());
     }
 
     /** Asks for {@link #endTurn} to be called. */
@@ -48,18 +48,18 @@ abstract class SocketLink implements Link {
 
     final void endTurn() {
         listed = false;
-        if (connection != null) connection.write(outbox);
+        if (connection != null) connection.write(sendBuffer);
         else connect();
     }
 
-    void opened(Connection opened) {
+    void opened(TcpConnection opened) {
         connection = opened;
         needsAttention();
     }
 
     void closed() {
         connection = null;
-        outbox.clear();
+        sendBuffer.clear();
         sockets.loop.disconnected(this);
     }
 

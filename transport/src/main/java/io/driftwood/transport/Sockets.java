@@ -50,10 +50,10 @@ final class Sockets {
     final Hello hello;
     final Credentials credentials;
     final ByteBufAllocator allocator = POOL;
-    final Traffic.Counters counters = new Traffic.Counters();
-    final Set<Connection> connections = new HashSet<>();
-    final Pairs pairs;
-    final Chores chores = new Chores(System::nanoTime);
+    final Traffic.TrafficCounters counters = new Traffic.TrafficCounters();
+    final Set<TcpConnection> connections = new HashSet<>();
+    final ConnectionDeduper deduper;
+    final DeferredSocketOps deferred = new DeferredSocketOps(System::nanoTime);
     final byte[] scratch = new byte[ReadBudget.READ_BYTES];
     final Reader reader = new Reader();
     /** For DNS and the arithmetic of TLS handshakes. A link has at most one task here. */
@@ -72,7 +72,7 @@ final class Sockets {
         this.io = io;
         this.hello = hello;
         this.credentials = credentials;
-        pairs = new Pairs(hello);
+        deduper = new ConnectionDeduper(hello);
         helpers.allowCoreThreadTimeOut(true);
     }
 
@@ -98,7 +98,7 @@ final class Sockets {
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .handler(initializer(link))
                 .connect(address);
-        // With no file descriptor left there is no channel, and so no Connection to report the failure.
+        // With no file descriptor left there is no channel, and so no TcpConnection to report the failure.
         if (attempt.cause() != null && !(attempt.channel() instanceof SocketChannel)) {
             complain("cannot open a socket: " + attempt.cause());
             link.closed();
@@ -110,7 +110,7 @@ final class Sockets {
             @Override
             protected void initChannel(Channel channel) {
                 SslContext tls = dialer == null ? credentials.accepting : credentials.dialing;
-                var connection = new Connection(Sockets.this, channel, dialer);
+                var connection = new TcpConnection(Sockets.this, channel, dialer);
                 connections.add(connection);
                 channel.config()
                         .setAllocator(allocator)
@@ -128,7 +128,7 @@ final class Sockets {
 
     private SslHandler handler(SslContext tls) {
         SslHandler handler = tls.newHandler(allocator, helpers);
-        handler.setHandshakeTimeoutMillis(0); // Connection.sweep has the deadline
+        handler.setHandshakeTimeoutMillis(0); // TcpConnection.sweep has the deadline
         handler.setCloseNotifyFlushTimeoutMillis(100);
         return handler;
     }
@@ -146,7 +146,7 @@ final class Sockets {
     }
 
     boolean needsAttention() {
-        return !attention.isEmpty() || !chores.isEmpty();
+        return !attention.isEmpty() || !deferred.isEmpty();
     }
 
     /** One write for each link. A link that asks again meanwhile waits for the next turn. */
@@ -158,7 +158,7 @@ final class Sockets {
     }
 
     void sweep() {
-        for (Connection connection : connections.toArray(new Connection[0])) connection.sweep();
+        for (TcpConnection connection : connections.toArray(new TcpConnection[0])) connection.sweep();
     }
 
     /** Logs what a peer did wrong, but not so often that a peer could fill the disk. */
@@ -170,7 +170,7 @@ final class Sockets {
     }
 
     void close() {
-        for (Connection connection : connections.toArray(new Connection[0])) connection.close();
+        for (TcpConnection connection : connections.toArray(new TcpConnection[0])) connection.close();
         helpers.shutdownNow();
         budget.close();
     }

@@ -22,7 +22,7 @@ public record Traffic(
         long slowTurns) {
 
     /** Written by the loop alone, without fences: other threads may read figures that are a moment old. */
-    static final class Counters {
+    static final class TrafficCounters {
         long packetsSent;
         long packetsReceived;
         long bytesSent;

@@ -4,21 +4,21 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import org.junit.jupiter.api.Test;
 
-class ChoresTest {
+class DeferredSocketOpsTest {
     private static final long MS = 1_000_000;
 
     private long nowNs;
     private int done;
-    private final Chores chores = new Chores(() -> nowNs);
+    private final DeferredSocketOps ops = new DeferredSocketOps(() -> nowNs);
 
     private int doneInSlice(long turnNs, long choreNs) {
         for (int i = 0; i < 1000; i++) {
-            chores.add(() -> {
+            ops.add(() -> {
                 nowNs += choreNs;
                 done++;
             });
         }
-        chores.doSlice(nowNs - turnNs);
+        ops.doSlice(nowNs - turnNs);
         return done;
     }
 

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * hearing nothing for that long is owed something, and closes the connection if it does not come. An idle connection
  * costs no packets, and a busy one no extra ones. The wait is counted in sweeps, so our own pause condemns nobody.
  */
-final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Receiver {
-    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameDecoder.FrameHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(TcpConnection.class);
     private static final long QUIET_NS = 250_000_000;
     private static final int DIALED_PATIENCE_SWEEPS = 4;
     private static final int HELLO_PATIENCE_SWEEPS = 8;
@@ -41,7 +41,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
     private final Sockets sockets;
     private final Channel channel;
     private final @Nullable DialedLink dialer;
-    private final Inbox inbox = new Inbox(this);
+    private final FrameDecoder decoder = new FrameDecoder(this);
     private @Nullable SocketLink link;
     private boolean closed;
     private long heardNs;
@@ -52,7 +52,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
     private int silentSweeps;
     private boolean condemned;
 
-    Connection(Sockets sockets, Channel channel, @Nullable DialedLink dialer) {
+    TcpConnection(Sockets sockets, Channel channel, @Nullable DialedLink dialer) {
         this.sockets = sockets;
         this.channel = channel;
         this.dialer = dialer;
@@ -73,7 +73,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
             while (buffer.isReadable() && !closed) {
                 int count = Math.min(buffer.readableBytes(), sockets.scratch.length);
                 buffer.readBytes(sockets.scratch, 0, count);
-                inbox.take(sockets.scratch, count);
+                decoder.take(sockets.scratch, count);
             }
             if (link != null) heard(link);
         } catch (MalformedException e) {
@@ -88,7 +88,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
     private void heard(SocketLink open) {
         awaitsAnswer = false;
         silentSweeps = 0;
-        if ((sawFrame || inbox.isMidFrame()) && heardNs - sentNs >= QUIET_NS) {
+        if ((sawFrame || decoder.isMidFrame()) && heardNs - sentNs >= QUIET_NS) {
             owesAnswer = true;
             open.needsAttention();
         }
@@ -147,7 +147,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
         if (closed) return;
         link = opened;
         opened.opened(this);
-        sockets.pairs.add(opened, process);
+        sockets.deduper.add(opened, process);
     }
 
     private void greet(Writer frame) {
@@ -178,11 +178,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
         close();
     }
 
-    void write(Outbox outbox) {
-        boolean hasFrames = outbox.bytes() > 0;
-        if (owesAnswer && !hasFrames) outbox.add(EMPTY, 0, 0);
+    void write(SendBuffer sendBuffer) {
+        boolean hasFrames = sendBuffer.bytes() > 0;
+        if (owesAnswer && !hasFrames) sendBuffer.add(EMPTY, 0, 0);
         owesAnswer = false;
-        int written = outbox.writeTo(channel);
+        int written = sendBuffer.writeTo(channel);
         if (written > 0) {
             sentNs = sockets.writingNs;
             sockets.counters.packetsSent++;
@@ -200,15 +200,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        if (link != null && channel.isWritable() && link.outbox.bytes() > 0) link.needsAttention();
+        if (link != null && channel.isWritable() && link.sendBuffer.bytes() > 0) link.needsAttention();
     }
 
     void sweep() {
-        inbox.trim();
+        decoder.trim();
         if (awaitsAnswer) silentSweeps++;
         if (condemned || !isSilent()) return;
         condemned = true;
-        sockets.chores.add(this::closeIfSilent);
+        sockets.deferred.add(this::closeIfSilent);
     }
 
     private boolean isSilent() {
@@ -257,7 +257,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Inbox.Rec
         SocketLink ended = link != null ? link : dialer;
         link = null;
         if (ended == null) return;
-        sockets.pairs.remove(ended);
+        sockets.deduper.remove(ended);
         ended.closed();
     }
 }

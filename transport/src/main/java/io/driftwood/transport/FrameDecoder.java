@@ -5,21 +5,21 @@ import io.driftwood.wire.MalformedException;
 import java.util.Arrays;
 
 /** Cuts a stream into frames. Whole frames are passed on where they lie; only one that spans two reads is copied. */
-final class Inbox {
+final class FrameDecoder {
     private static final byte[] NONE = {};
 
-    private final Receiver receiver;
+    private final FrameHandler receiver;
     private byte[] partial = NONE;
     private int filled;
     private boolean used;
 
-    interface Receiver {
+    interface FrameHandler {
         int maxFrameBytes();
 
         void frame(byte[] bytes, int offset, int length);
     }
 
-    Inbox(Receiver receiver) {
+    FrameDecoder(FrameHandler receiver) {
         this.receiver = receiver;
     }
 

@@ -7,21 +7,21 @@ import java.util.function.LongSupplier;
  * The opening and closing of sockets, a few in each turn. Each takes several system calls, and one turn can call for a
  * thousand: done at once, they would hold up every timer, and with them the calls' deadlines (R6).
  *
- * <p>A link or a connection has at most one chore waiting.
+ * <p>A link or a connection has at most one operation waiting.
  */
-final class Chores {
-    static final long LEAST_SLICE_NS = 500_000;
-    static final long MOST_SLICE_NS = 10_000_000;
+final class DeferredSocketOps {
+    static final long MIN_SLICE_NS = 500_000;
+    static final long MAX_SLICE_NS = 10_000_000;
 
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
     private final LongSupplier clock;
 
-    Chores(LongSupplier clock) {
+    DeferredSocketOps(LongSupplier clock) {
         this.clock = clock;
     }
 
-    void add(Runnable chore) {
-        waiting.add(chore);
+    void add(Runnable op) {
+        waiting.add(op);
     }
 
     boolean isEmpty() {
@@ -32,7 +32,7 @@ final class Chores {
     void doSlice(long turnBeganNs) {
         if (waiting.isEmpty()) return;
         long nowNs = clock.getAsLong();
-        long endNs = nowNs + Math.max(LEAST_SLICE_NS, Math.min(MOST_SLICE_NS, (nowNs - turnBeganNs) / 2));
+        long endNs = nowNs + Math.max(MIN_SLICE_NS, Math.min(MAX_SLICE_NS, (nowNs - turnBeganNs) / 2));
         do waiting.remove().run();
         while (!waiting.isEmpty() && clock.getAsLong() - endNs < 0);
     }

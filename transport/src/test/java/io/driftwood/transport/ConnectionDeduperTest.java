@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** A real node, and a peer played by hand on plain sockets. The node passes each frame on to the peer's address. */
 @Timeout(60)
-class PairsTest {
+class ConnectionDeduperTest {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
     // The node's own number is random, and lies between these.
@@ -32,7 +32,7 @@ class PairsTest {
     private final EventLoop node = EventLoop.forNode(new Address("127.0.0.1", 0), "node:1", Credentials.NONE);
     private final List<Socket> sockets = new ArrayList<>();
 
-    PairsTest() throws IOException {
+    ConnectionDeduperTest() throws IOException {
         node.start(() -> new Actor() {
             @Override
             public void receive(Link from, Reader frame) {

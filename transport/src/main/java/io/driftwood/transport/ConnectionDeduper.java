@@ -10,12 +10,12 @@ import java.util.Map;
  *
  * <p>The other stays open. It is the proof that the process which dialed us is the one at that address.
  */
-final class Pairs {
+final class ConnectionDeduper {
     private final Hello own;
     private final Map<Long, SocketLink> dialed = new HashMap<>();
     private final Map<Long, SocketLink> accepted = new HashMap<>();
 
-    Pairs(Hello own) {
+    ConnectionDeduper(Hello own) {
         this.own = own;
     }
 

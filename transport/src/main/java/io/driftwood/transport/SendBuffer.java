@@ -9,7 +9,7 @@ import java.util.ArrayDeque;
  * A link's frames, each after its length, in pooled native chunks that the socket can take as they are. It holds no
  * memory while it is empty.
  */
-final class Outbox {
+final class SendBuffer {
     /** Room for two of the largest frames. */
     private static final int LIMIT_BYTES = 17 << 20;
     /** Once all links together hold this much, only those that are keeping up may add to it. */
@@ -25,7 +25,7 @@ final class Outbox {
     private int bytes;
     private int lastWriteBytes;
 
-    Outbox(Sockets sockets) {
+    SendBuffer(Sockets sockets) {
         this.sockets = sockets;
     }
 

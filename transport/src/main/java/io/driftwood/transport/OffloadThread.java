@@ -8,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
  * Runs a loop's work aside, in order. Not an executor: those share a lock with their thread, so the loop would wait
  * whenever that thread lost its core. Callers have one piece of work out at a time.
  */
-final class SecondThread {
+final class OffloadThread {
     private final Queue<Runnable> work = new ConcurrentLinkedQueue<>();
     private final Thread thread = new Thread(this::run, "driftwood-aside");
     private boolean started;
