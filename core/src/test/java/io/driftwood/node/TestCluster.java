@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -43,9 +44,13 @@ final class TestCluster implements AutoCloseable {
             new PriorityQueue<>(Comparator.comparingLong(Event::atNs).thenComparingLong(Event::order));
     private final TreeMap<String, Running> running = new TreeMap<>();
     private final Map<String, MemoryDisk> disks = new HashMap<>();
+    private final Map<String, Map<String, byte[]>> firstFiles = new HashMap<>();
     private long nowNs;
     private long order;
     long mostDelayNs = MS;
+
+    /** Sees every frame that one node sends to another. */
+    Consumer<byte[]> tap = _ -> {};
 
     TestCluster(long seed) {
         random = new SplittableRandom(seed);
@@ -70,6 +75,7 @@ final class TestCluster implements AutoCloseable {
         private Running(NodeSettings settings) {
             address = settings.address();
             MemoryDisk disk = disks.compute(address, (_, old) -> old == null ? new MemoryDisk(this) : old.copy(this));
+            if (firstFiles.containsKey(address)) disk.files().putAll(firstFiles.remove(address));
             node = new Node(settings, this, this::link, disk, Host.NONE, Witness.NONE);
         }
 
@@ -78,6 +84,7 @@ final class TestCluster implements AutoCloseable {
                     to,
                     _ -> new Pipe(Link.Role.NODE, frame -> {
                         framesSent++;
+                        tap.accept(frame);
                         Running peer = running.get(to);
                         if (peer != null) peer.deliver(peer.link(address), frame);
                     }));
@@ -172,6 +179,21 @@ final class TestCluster implements AutoCloseable {
     void destroy(String address) {
         kill(address);
         disks.remove(address);
+    }
+
+    /** What the node will find on its disk when it first starts. */
+    void giveFiles(String address, Map<String, byte[]> files) {
+        firstFiles.put(address, files);
+    }
+
+    SortedMap<String, byte[]> files(String address) {
+        return Objects.requireNonNull(disks.get(address)).files();
+    }
+
+    /** A program's connection to a node. What is given to the result is sent. */
+    Consumer<byte[]> connect(String address, Consumer<byte[]> received) {
+        Link back = new Pipe(Link.Role.PROGRAM, received);
+        return frame -> process(address).deliver(back, frame);
     }
 
     void pause(String address, long forNs) {

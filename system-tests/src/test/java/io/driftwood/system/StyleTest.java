@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,10 @@ import org.junit.jupiter.api.Test;
 class StyleTest {
     private static final int MAX_FILE_LINES = 599;
     private static final int MAX_METHOD_LINES = 70;
+
+    private static final Pattern ENUM_ORDER = Pattern.compile("\\bordinal\\b|(\\b[A-Z]\\w*\\.|[^.])\\bvalues\\(\\)");
+    private static final Pattern BYTES =
+            Pattern.compile("\\b(Reader|Writer|Bytes)\\b|\\b(u8|u16|i32|i64|(get|put)(Int|Long))\\(|\\(byte\\)");
 
     private final Set<String> faults = new TreeSet<>();
 
@@ -56,7 +61,7 @@ class StyleTest {
     }
 
     @Test
-    void methodsAreShortAndNoWarningIsSuppressed() throws IOException {
+    void methodsAreShortSuppressNoWarningAndEncodeNoEnumByItsOrder() throws IOException {
         var compiler = ToolProvider.getSystemJavaCompiler();
         try (var files = compiler.getStandardFileManager(null, null, StandardCharsets.UTF_8)) {
             var task = (JavacTask)
@@ -74,6 +79,12 @@ class StyleTest {
                 if (method.getBody() == null) return super.visitMethod(method, null);
                 long first = unit.getLineMap().getLineNumber(positions.getStartPosition(unit, method.getBody()));
                 long lines = unit.getLineMap().getLineNumber(positions.getEndPosition(unit, method)) - first + 1;
+                String text = method.toString();
+                if (file.contains("/src/main/")
+                        && ENUM_ORDER.matcher(text).find()
+                        && BYTES.matcher(text).find())
+                    faults.add(file + ": " + method.getName()
+                            + " handles bytes, so it must use an enum's code and not its order");
                 if (lines > MAX_METHOD_LINES) faults.add(file + ": " + method.getName() + " has " + lines + " lines");
                 return super.visitMethod(method, null);
             }

@@ -14,22 +14,31 @@ public final class AuditFindings {
     private static final int LINKS_PER_PLAN = 6;
 
     enum Count {
-        PLANS,
-        REMOTE_LINKS,
-        SPANNING_PLANS,
+        PLANS(0),
+        REMOTE_LINKS(1),
+        SPANNING_PLANS(2),
         /** The same three, for the plans that replans made. */
-        NEW_PLANS,
-        NEW_REMOTE_LINKS,
-        NEW_SPANNING_PLANS,
-        FORWARDERS,
-        HUB_REFERRERS,
-        WRONG
+        NEW_PLANS(3),
+        NEW_REMOTE_LINKS(4),
+        NEW_SPANNING_PLANS(5),
+        FORWARDERS(6),
+        HUB_REFERRERS(7),
+        WRONG(8);
+
+        static final int KINDS = values().length;
+
+        /** Its place among the counts that pass between processes. */
+        final int code;
+
+        Count(int code) {
+            this.code = code;
+        }
     }
 
     /** The history that the orders carry. */
     final AckedWrites history;
 
-    private final AtomicLongArray counts = new AtomicLongArray(Count.values().length);
+    private final AtomicLongArray counts = new AtomicLongArray(Count.KINDS);
     private final AtomicReference<String> firstWrong = new AtomicReference<>("");
 
     public AuditFindings() {
@@ -41,7 +50,7 @@ public final class AuditFindings {
     }
 
     void add(Count count, long amount) {
-        counts.addAndGet(count.ordinal(), amount);
+        counts.addAndGet(count.code, amount);
     }
 
     void wrong(String what) {
@@ -54,7 +63,7 @@ public final class AuditFindings {
     }
 
     private long get(Count count) {
-        return counts.get(count.ordinal());
+        return counts.get(count.code);
     }
 
     /** Orders that failed their checks, and accounts of acknowledged writes that don't balance. */
@@ -113,7 +122,7 @@ public final class AuditFindings {
         byte[] acked = history.toBytes();
         ByteBuffer out = ByteBuffer.allocate(4 + acked.length + 8 * counts.length() + text.length);
         out.putInt(acked.length).put(acked);
-        for (Count count : Count.values()) out.putLong(get(count));
+        for (int code = 0; code < Count.KINDS; code++) out.putLong(counts.get(code));
         return out.put(text).array();
     }
 
@@ -122,7 +131,7 @@ public final class AuditFindings {
         int ackedEnd = 4 + in.getInt();
         AuditFindings findings = new AuditFindings(AckedWrites.fromBytes(Arrays.copyOfRange(bytes, 4, ackedEnd)));
         in.position(ackedEnd);
-        for (Count count : Count.values()) findings.add(count, in.getLong());
+        for (int code = 0; code < Count.KINDS; code++) findings.counts.set(code, in.getLong());
         findings.noteFirst(StandardCharsets.UTF_8.decode(in).toString());
         return findings;
     }

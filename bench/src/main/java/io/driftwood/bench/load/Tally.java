@@ -15,22 +15,31 @@ public final class Tally {
 
     /** A replan is offered, and ends as won, lost, missed or wrong. */
     public enum Count {
-        OFFERED,
-        WON,
+        OFFERED(0),
+        WON(1),
         /** It did all the work, and another replan of the order published first. */
-        LOST,
+        LOST(2),
         /** It was refused, its outcome was unknown at the deadline, or the planner was too far behind to begin it. */
-        MISSED,
-        WRONG,
-        HANDED_OFF,
-        MIGRATED
+        MISSED(3),
+        WRONG(4),
+        HANDED_OFF(5),
+        MIGRATED(6);
+
+        static final int KINDS = values().length;
+
+        /** Its place among the counts that pass between processes. */
+        final int code;
+
+        Count(int code) {
+            this.code = code;
+        }
     }
 
     private final long[] counts;
     private final Histogram latenciesUs;
 
     public Tally() {
-        this(new long[Count.values().length], new Histogram(DIGITS));
+        this(new long[Count.KINDS], new Histogram(DIGITS));
     }
 
     Tally(long[] counts, Histogram latenciesUs) {
@@ -39,7 +48,7 @@ public final class Tally {
     }
 
     public long get(Count count) {
-        return counts[count.ordinal()];
+        return counts[count.code];
     }
 
     public long acknowledged() {
@@ -57,7 +66,7 @@ public final class Tally {
 
     /** Once the load has stopped, whatever was offered and never heard of again is a miss too. */
     void settle() {
-        counts[Count.MISSED.ordinal()] = get(Count.OFFERED) - acknowledged() - get(Count.WRONG);
+        counts[Count.MISSED.code] = get(Count.OFFERED) - acknowledged() - get(Count.WRONG);
     }
 
     /** A percentile of all the replans that ended, with the misses and the wrong answers as the slowest. */
@@ -82,7 +91,7 @@ public final class Tally {
 
     static Tally fromBytes(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
-        long[] counts = new long[Count.values().length];
+        long[] counts = new long[Count.KINDS];
         Arrays.setAll(counts, _ -> in.getLong());
         try {
             return new Tally(counts, Histogram.decodeFromCompressedByteBuffer(in, 0));

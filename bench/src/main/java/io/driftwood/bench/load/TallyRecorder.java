@@ -7,11 +7,11 @@ import org.HdrHistogram.Recorder;
 
 /** Where a planner's many threads note how their replans went. */
 final class TallyRecorder {
-    private final AtomicLongArray counts = new AtomicLongArray(Count.values().length);
+    private final AtomicLongArray counts = new AtomicLongArray(Count.KINDS);
     private final Recorder latenciesUs = new Recorder(Tally.LONGEST_US, Tally.DIGITS);
 
     void count(Count count) {
-        counts.incrementAndGet(count.ordinal());
+        counts.incrementAndGet(count.code);
     }
 
     void acknowledged(boolean won, long intendedStartNs) {

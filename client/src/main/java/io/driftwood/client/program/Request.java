@@ -78,10 +78,14 @@ public abstract class Request extends Holding {
     }
 
     public final void ref(long ref, Use use) {
+        noteUse(use);
+        ops.i64(ref);
+    }
+
+    private void noteUse(Use use) {
         if (count == uses.length)
             uses = Arrays.copyOf(uses, count == 0 ? Math.max(2, ops.array().length / 24) : 2 * count);
         uses[count++] = ops.length() << 2 | use.ordinal();
-        ops.i64(ref);
     }
 
     public final void where(Where where) {

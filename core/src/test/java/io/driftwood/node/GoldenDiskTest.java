@@ -1,0 +1,126 @@
+package io.driftwood.node;
+
+import static io.driftwood.node.GoldenScripts.GOLDEN;
+import static io.driftwood.node.GoldenScripts.script;
+import static io.driftwood.node.TestCluster.MS;
+import static io.driftwood.node.TestCluster.SEEDS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.storage.StorageException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The data directories in golden/disk: the current version's gives the right answers, and the others are refused. */
+class GoldenDiskTest {
+    /** Every operation is used twice: before the last checkpoint, and in the log after it. */
+    private static final List<String> HALVES = List.of("checkpointed", "logged");
+
+    private static final int VERSION = currentVersion();
+
+    private static int currentVersion() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            byte[] file = cluster.files("n1").firstEntry().getValue();
+            return ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(4);
+        }
+    }
+
+    private static Path sample(int version) {
+        return GOLDEN.resolve("disk").resolve("v" + version);
+    }
+
+    /** Only tools/golden sets the property. */
+    @BeforeAll
+    static void writeIfAskedAndMissing() throws IOException {
+        if (System.getProperty("golden") != null && !Files.exists(sample(VERSION))) write();
+    }
+
+    @Test
+    void theCurrentVersionGivesTheAnswersThatItGaveWhenItWasWritten() throws IOException {
+        assertTrue(Files.exists(sample(VERSION)), "disk version " + VERSION + " has no sample: run tools/golden");
+        try (TestCluster cluster = new TestCluster(2)) {
+            for (String node : SEEDS) cluster.giveFiles(node, read(VERSION, node));
+            SEEDS.forEach(cluster::start);
+            cluster.awaitSettled(3);
+            for (String half : HALVES)
+                new Conversation(cluster).play(Files.readString(sample(VERSION).resolve(half + ".txt")));
+        }
+    }
+
+    @Test
+    void everyEarlierVersionIsRefusedAndLeftAlone() throws IOException {
+        for (int version = 1; version < VERSION; version++) {
+            try (TestCluster cluster = new TestCluster(2)) {
+                cluster.giveFiles("n1", read(version, "n1"));
+                String why = String.valueOf(assertThrows(StorageException.class, () -> cluster.start("n1"))
+                        .getMessage());
+                assertTrue(why.contains("format " + version) && why.contains("format " + VERSION), why);
+                cluster.run(1000 * MS);
+                assertEquals(asText(read(version, "n1")), asText(cluster.files("n1")));
+            }
+        }
+    }
+
+    private static Map<String, byte[]> read(int version, String node) throws IOException {
+        Map<String, byte[]> files = new TreeMap<>();
+        try (Stream<Path> paths = Files.list(sample(version).resolve(node))) {
+            for (Path path : paths.toList()) files.put(path.getFileName().toString(), Files.readAllBytes(path));
+        }
+        return files;
+    }
+
+    private static Map<String, String> asText(Map<String, byte[]> files) {
+        Map<String, String> texts = new TreeMap<>();
+        files.forEach((name, bytes) -> texts.put(name, new String(bytes, ISO_8859_1)));
+        return texts;
+    }
+
+    private static void write() throws IOException {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            Conversation program = GoldenScripts.join(cluster);
+            var checkpointed = GoldenScripts.operate(program, HALVES.get(0), 0);
+            GoldenScripts.causeCheckpoint(cluster, program);
+            var logged = GoldenScripts.operate(program, HALVES.get(1), 100);
+            cluster.run(1000 * MS);
+            for (String node : SEEDS) {
+                assertTrue(isInCheckpoint(cluster.files(node), HALVES.get(0)), "the first half is in a checkpoint");
+                assertFalse(isInCheckpoint(cluster.files(node), HALVES.get(1)), "the second half must be replayed");
+            }
+
+            for (String node : SEEDS) {
+                Path directory = Files.createDirectories(sample(VERSION).resolve(node));
+                for (var file : cluster.files(node).entrySet())
+                    Files.write(directory.resolve(file.getKey()), file.getValue());
+            }
+            writeQuestions(HALVES.get(0), checkpointed, "join", "state", "operations");
+            writeQuestions(HALVES.get(1), logged, "join", "state", "operations", "redeem");
+        }
+    }
+
+    private static boolean isInCheckpoint(Map<String, byte[]> files, String text) {
+        return asText(files).entrySet().stream()
+                .anyMatch(file -> file.getKey().startsWith("checkpoint")
+                        && file.getValue().contains(text));
+    }
+
+    /** A sample keeps its own copy of the scripts, so that they can grow without it. */
+    private static void writeQuestions(String half, Map<String, String> variables, String... scripts)
+            throws IOException {
+        StringBuilder text = new StringBuilder("# What these directories must answer. Written by tools/golden.\n\n");
+        new TreeMap<>(variables).forEach((name, value) -> text.append("let " + name + " " + value + "\n"));
+        for (String name : scripts) text.append('\n').append(script(name));
+        Files.writeString(sample(VERSION).resolve(half + ".txt"), text);
+    }
+}
