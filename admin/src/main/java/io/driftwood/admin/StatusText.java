@@ -4,6 +4,7 @@ import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
 import io.driftwood.wire.ClusterStatus.NodeState;
 import io.driftwood.wire.CycleStatus;
+import io.driftwood.wire.ProcessStats;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -62,7 +63,17 @@ public final class StatusText {
             for (var member : shard.members()) members.merge(member.node(), 1, Integer::sum);
         }
         var table = new Table(
-                "NODE", "ADDRESS", "HOST", "STATE", "LEADS", "SHARDS", "HEAP LIMIT", "RESIDENT", "UP", "JVM PAUSE");
+                "NODE",
+                "ADDRESS",
+                "HOST",
+                "STATE",
+                "LEADS",
+                "SHARDS",
+                "HEAP LIMIT",
+                "RESIDENT",
+                "UP",
+                "JVM PAUSE",
+                "GC SLICE");
         for (var node : status.nodes()) {
             boolean silent = isSilent(node);
             // Only a coordinator has been listening all along.
@@ -77,9 +88,29 @@ public final class StatusText {
                     Units.bytes(node.memoryLimitBytes()),
                     silent ? "-" : Units.bytes(node.process().residentBytes()),
                     silent ? "-" : Units.time(node.uptimeMs()),
-                    silent ? "-" : Units.time(node.process().longestJvmPauseNs() / 1_000_000));
+                    silent ? "-" : jvmPause(node.process()),
+                    silent ? "-" : slices(status, node.id()));
         }
         return table;
+    }
+
+    private static String jvmPause(ProcessStats process) {
+        long pauseNs = process.longestJvmPauseNs();
+        return pauseNs == ProcessStats.UNKNOWN ? "unknown" : Units.time(pauseNs / 1_000_000);
+    }
+
+    /** The longest slice of collection on the node, and the most processor time that any used. */
+    private static String slices(ClusterStatus status, int node) {
+        long wallNs = 0;
+        long cpuNs = 0;
+        for (var shard : status.shards()) {
+            for (var member : shard.members()) {
+                if (member.node() != node) continue;
+                wallNs = Math.max(wallNs, member.stats().longestSliceNs());
+                cpuNs = Math.max(cpuNs, member.stats().longestSliceCpuNs());
+            }
+        }
+        return String.format(Locale.ROOT, "%.1f ms (%.1f CPU)", wallNs / 1e6, cpuNs / 1e6);
     }
 
     private static boolean isSilent(ClusterStatus.Node node) {

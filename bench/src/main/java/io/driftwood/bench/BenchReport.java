@@ -79,6 +79,7 @@ record BenchReport(
         List<String> lines = List.of(
                 "nodes planners seconds warm_up_s offered_per_s",
                 "cycles cycle_s_max stored_over_live_max collector_pause_ms_max",
+                "collector_slice_ms_max collector_slice_cpu_ms_max",
                 "remote_share bytes_per_object_copy packets_per_replan",
                 "server_cores_busy replans_per_server_cpu_s client_cores_busy replans_per_client_cpu_s",
                 "p50_ms p99_ms p999_ms max_ms missed wrong",

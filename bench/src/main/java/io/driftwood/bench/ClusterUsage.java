@@ -3,10 +3,12 @@ package io.driftwood.bench;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.Member;
 import io.driftwood.wire.ClusterStatus.Node;
+import io.driftwood.wire.ProcessStats;
 import io.driftwood.wire.ShardStats;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -23,7 +25,9 @@ final class ClusterUsage {
     private ClusterStatus fullest;
     private long longestCycleMs;
     private long longestSliceNs;
+    private long longestSliceCpuNs;
     private long longestJvmPauseNs;
+    private boolean jvmPauseUnknown;
     private long longestTurnNs;
     private long residentBytesMax;
 
@@ -65,12 +69,14 @@ final class ClusterUsage {
             if (node.uptimeMs() == 0) continue;
             nodes.computeIfAbsent(node.id(), _ -> new NodeUsage(node)).add(node);
             longestJvmPauseNs = Math.max(longestJvmPauseNs, node.process().recentJvmPauseNs());
+            jvmPauseUnknown |= node.process().recentJvmPauseNs() == ProcessStats.UNKNOWN;
             longestTurnNs = Math.max(longestTurnNs, node.process().recentTurnNs());
         }
         if (status.fullCycles() + status.partialCycles() > last.fullCycles() + last.partialCycles()) {
             longestCycleMs = Math.max(longestCycleMs, status.cycle().lastCycleMs());
         }
         members(status).forEach(member -> longestSliceNs = Math.max(longestSliceNs, member.recentSliceNs()));
+        members(status).forEach(member -> longestSliceCpuNs = Math.max(longestSliceCpuNs, member.recentSliceCpuNs()));
         residentBytesMax = Math.max(residentBytesMax, largestResidentBytes(status));
         if (status.objects() > fullest.objects()) fullest = status;
         status.shards().forEach(this::countMarks);
@@ -126,17 +132,22 @@ final class ClusterUsage {
                 .sum();
     }
 
-    /** This and the next two reach back a few seconds before the first sample. */
+    /** This and the next three reach back a few seconds before the first sample. */
     double longestSliceMs() {
         return longestSliceNs / 1e6;
+    }
+
+    double longestSliceCpuMs() {
+        return longestSliceCpuNs / 1e6;
     }
 
     double longestTurnMs() {
         return longestTurnNs / 1e6;
     }
 
-    double longestJvmPauseMs() {
-        return longestJvmPauseNs / 1e6;
+    /** Empty if some node can't see its JVM's pauses. */
+    Optional<Double> longestJvmPauseMs() {
+        return jvmPauseUnknown ? Optional.empty() : Optional.of(longestJvmPauseNs / 1e6);
     }
 
     double collectorCpuS() {

@@ -52,10 +52,17 @@ record TrialFigures(Trial trial, int nodes) {
                 .put("cycles", usage.cycles())
                 .put("partial_cycles", usage.partialCycles())
                 .put("cycle_s_max", usage.longestCycleS())
-                .put("collector_pause_ms_max", round(Math.max(usage.longestSliceMs(), usage.longestJvmPauseMs())))
+                .put(
+                        "collector_pause_ms_max",
+                        usage.longestJvmPauseMs()
+                                .map(ms -> round(Math.max(ms, usage.longestSliceMs())))
+                                .orElse(null))
                 .put("collector_slice_ms_max", round(usage.longestSliceMs()))
+                .put("collector_slice_cpu_ms_max", round(usage.longestSliceCpuMs()))
                 .put("node_turn_ms_max", round(usage.longestTurnMs()))
-                .put("node_jvm_pause_ms_max", round(usage.longestJvmPauseMs()))
+                .put(
+                        "node_jvm_pause_ms_max",
+                        usage.longestJvmPauseMs().map(TrialFigures::round).orElse(null))
                 .put(
                         "collector_cores_per_node",
                         ratio(usage.collectorCpuS(), trial.planners().seconds() * nodes))

@@ -110,6 +110,7 @@ public final class Collector {
 
     public void apply(Reader record) {
         long startNs = around.loop().nanoTime();
+        long startCpuNs = leader == null ? 0 : around.loop().cpuTime(startNs);
         switch (Step.read(record)) {
             case COMMAND -> obey(Command.read(record));
             case SEED -> seed(record);
@@ -123,7 +124,12 @@ public final class Collector {
         }
         // A follower does this aside, where it keeps no request waiting.
         if (leader == null) counters.collectorNs += around.loop().nanoTime() - startNs;
-        else counters.slice(startNs, around.loop().nanoTime());
+        else endSlice(startNs, startCpuNs);
+    }
+
+    private void endSlice(long startNs, long startCpuNs) {
+        long endNs = around.loop().nanoTime();
+        counters.slice(startNs, endNs, around.loop().cpuTime(endNs) - startCpuNs);
     }
 
     private void obey(Command command) {
@@ -211,8 +217,9 @@ public final class Collector {
     public boolean compact() {
         if (!heap.wantsCompaction()) return false;
         long startNs = around.loop().nanoTime();
+        long startCpuNs = around.loop().cpuTime(startNs);
         heap.compact();
-        counters.slice(startNs, around.loop().nanoTime());
+        endSlice(startNs, startCpuNs);
         return true;
     }
 
@@ -232,6 +239,8 @@ public final class Collector {
                 counters.collectorNs,
                 counters.slices.everNs(),
                 counters.slices.recentNs(around.loop().nanoTime()),
+                counters.sliceCpu.everNs(),
+                counters.sliceCpu.recentNs(around.loop().nanoTime()),
                 counters.slowSlices);
     }
 

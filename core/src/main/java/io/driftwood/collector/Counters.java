@@ -14,12 +14,14 @@ final class Counters {
     long marksReceived;
     long collectorNs;
     final Longest slices = new Longest();
+    final Longest sliceCpu = new Longest();
     long slowSlices;
 
-    void slice(long startNs, long endNs) {
+    void slice(long startNs, long endNs, long cpuNs) {
         long tookNs = endNs - startNs;
         collectorNs += tookNs;
         slices.add(tookNs, endNs);
+        sliceCpu.add(Math.min(cpuNs, tookNs), endNs);
         if (tookNs > SLOW_SLICE_NS) slowSlices++;
     }
 }

@@ -137,6 +137,7 @@ public final class Leader implements Participant {
      */
     public boolean slice() {
         long startNs = loop.nanoTime();
+        long startCpuNs = loop.cpuTime(startNs);
         long due = Math.max(
                 WORK_PER_ALLOCATION * (heap.allocated() - allocatedAtSlice),
                 (startNs - sliceEndNs) / NS_PER_LEAST_WORK);
@@ -146,7 +147,7 @@ public final class Leader implements Participant {
         for (int left = budget - STEP_WORK; left > 0 && worked && goesOn(startNs); left -= STEP_WORK)
             step(left, startNs);
         sliceEndNs = worked ? loop.nanoTime() : startNs;
-        if (worked) counters.slice(startNs, sliceEndNs);
+        if (worked) counters.slice(startNs, sliceEndNs, loop.cpuTime(sliceEndNs) - startCpuNs);
         return worked;
     }
 

@@ -67,7 +67,8 @@ final class Metrics {
         counter("cpu.seconds", process.cpuNs() / 1e9, "Processor time");
         gauge("resident.bytes", process.residentBytes(), "Resident memory");
         gauge("memory.limit.bytes", memoryLimitBytes, "The node's --memory");
-        gauge("longest.jvm.pause.seconds", process.longestJvmPauseNs() / 1e9, "The JVM's longest pause");
+        if (process.longestJvmPauseNs() != ProcessStats.UNKNOWN)
+            gauge("longest.jvm.pause.seconds", process.longestJvmPauseNs() / 1e9, "The JVM's longest pause");
     }
 
     private void cluster(ClusterStatus status) {
@@ -104,6 +105,7 @@ final class Metrics {
         counter("shard.received.marks", stats.marksReceived(), "Marks received");
         counter("shard.collector.seconds", stats.collectorNs() / 1e9, "Time in slices of collection");
         gauge("shard.longest.slice.seconds", stats.longestSliceNs() / 1e9, "The longest slice of collection");
+        gauge("shard.longest.slice.cpu.seconds", stats.longestSliceCpuNs() / 1e9, "The most processor time in a slice");
         counter("shard.slow.slices", stats.slowSlices(), "Slices of collection that took over 5 ms");
     }
 

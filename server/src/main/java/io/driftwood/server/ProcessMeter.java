@@ -5,7 +5,6 @@ import io.driftwood.node.Host;
 import io.driftwood.server.jvm.Safepoints;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.transport.Traffic;
-import io.driftwood.wire.Longest;
 import io.driftwood.wire.ProcessStats;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -13,7 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** What this process has used. Figures that the system does not offer are 0. */
+/** What this process has used. */
 final class ProcessMeter implements Host {
     private static final Path STATUS = Path.of("/proc/self/status");
     private static final long RESIDENT_EVERY_NS = 1_000_000_000;
@@ -27,7 +26,7 @@ final class ProcessMeter implements Host {
 
     ProcessMeter(EventLoop loop) {
         this.loop = loop;
-        loop.afterEachTurn(safepoints::look);
+        loop.afterEachTurn(safepoints::look).cpuClock(new CpuClock()::at);
     }
 
     @Override
@@ -39,7 +38,6 @@ final class ProcessMeter implements Host {
             loop.aside(() -> residentBytes = readResidentBytes(), () -> isReading = false);
         }
         Traffic traffic = loop.traffic();
-        Longest pauses = safepoints.pauses();
         return new ProcessStats(
                 Math.max(0, system.getProcessCpuTime()),
                 residentBytes,
@@ -47,9 +45,9 @@ final class ProcessMeter implements Host {
                 traffic.packetsReceived(),
                 traffic.bytesSent(),
                 traffic.bytesReceived(),
-                pauses.everNs(),
+                safepoints.longestPauseNs(),
                 traffic.longestTurnNs(),
-                pauses.recentNs(System.nanoTime()),
+                safepoints.recentPauseNs(System.nanoTime()),
                 traffic.recentTurnNs());
     }
 

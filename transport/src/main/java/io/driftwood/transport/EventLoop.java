@@ -23,6 +23,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private BiConsumer<String, String> onRefused = (address, reason) -> {};
     private LongSupplier spacingNs = () -> 0;
     private LongConsumer afterTurn = nowNs -> {};
+    private LongUnaryOperator cpuClock = nowNs -> nowNs;
     private @Nullable Address listen;
     private @Nullable ChannelFuture listening;
     private @Nullable Supplier<? extends Actor> factory;
@@ -118,6 +120,12 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         return this;
     }
 
+    /** Before {@link #start}: what answers {@link #cpuTime}. */
+    public EventLoop cpuClock(LongUnaryOperator clock) {
+        cpuClock = clock;
+        return this;
+    }
+
     /** Binds, makes the actor on the loop's thread, and returns once it is running. Throws what either threw. */
     public void start(Supplier<? extends Actor> actorFactory) {
         factory = actorFactory;
@@ -150,6 +158,11 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     @Override
     public long nanoTime() {
         return System.nanoTime();
+    }
+
+    @Override
+    public long cpuTime(long nowNs) {
+        return cpuClock.applyAsLong(nowNs);
     }
 
     @Override

@@ -7,6 +7,16 @@ public interface Loop {
     /** Monotonic, from an arbitrary origin. It paces things; no safety rule rests on it. */
     long nanoTime();
 
+    /**
+     * The processor time that the loop's thread has used, from an arbitrary origin, to within a quarter of a millisecond.
+     * It is for statistics alone. A loop that can't tell counts all the time that passes.
+     *
+     * @param nowNs what {@link #nanoTime} has just said
+     */
+    default long cpuTime(long nowNs) {
+        return nowNs;
+    }
+
     /** Runs the task on this loop after at least the delay. There is no cancelling: tasks check if they still matter. */
     void schedule(long delayNs, Runnable task);
 
@@ -15,7 +25,7 @@ public interface Loop {
 
     /**
      * Runs the work on another thread, if this loop has one, and afterwards {@code then} on the loop. Until then the loop
-     * must leave alone what the work touches. Of this interface the work may use only the clock.
+     * must leave alone what the work touches. Of this interface the work may use only {@link #nanoTime}.
      */
     default void aside(Runnable work, Runnable then) {
         work.run();

@@ -1,6 +1,9 @@
 package io.driftwood.wire;
 
-/** What a node's process has used since it started. "Recent" is the longest of the last few seconds. Whatever its host does not measure is 0. */
+/**
+ * What a node's process has used since it started. "Recent" is the longest of the last few seconds. The JVM's pauses are
+ * {@link #UNKNOWN} if they can't be seen, and whatever else its host does not measure is 0.
+ */
 public record ProcessStats(
         long cpuNs,
         long residentBytes,
@@ -12,7 +15,8 @@ public record ProcessStats(
         long longestTurnNs,
         long recentJvmPauseNs,
         long recentTurnNs) {
-    public static final ProcessStats NONE = new ProcessStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    public static final long UNKNOWN = -1;
+    public static final ProcessStats NONE = new ProcessStats(0, 0, 0, 0, 0, 0, UNKNOWN, 0, UNKNOWN, 0);
 
     public void write(Writer out) {
         out.i64(cpuNs).i64(residentBytes).i64(packetsSent).i64(packetsReceived);

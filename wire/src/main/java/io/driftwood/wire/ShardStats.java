@@ -10,6 +10,9 @@ package io.driftwood.wire;
  * @param requests requests that it has answered as leader
  * @param collectorNs time spent in slices of collection
  * @param recentSliceNs the longest of the last few seconds
+ * @param longestSliceCpuNs the most processor time that any slice has used; the rest of a slice is a wait for a core,
+ *     or for the JVM
+ * @param recentSliceCpuNs the same, of the last few seconds
  * @param slowSlices slices that took over 5 ms
  */
 public record ShardStats(
@@ -25,6 +28,8 @@ public record ShardStats(
         long collectorNs,
         long longestSliceNs,
         long recentSliceNs,
+        long longestSliceCpuNs,
+        long recentSliceCpuNs,
         long slowSlices) {
     public void write(Writer out) {
         out.i64(objects)
@@ -39,12 +44,14 @@ public record ShardStats(
                 .i64(collectorNs)
                 .i64(longestSliceNs)
                 .i64(recentSliceNs)
+                .i64(longestSliceCpuNs)
+                .i64(recentSliceCpuNs)
                 .i64(slowSlices);
     }
 
     public static ShardStats read(Reader in) {
         return new ShardStats(
                 in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(),
-                in.i64(), in.i64(), in.i64());
+                in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
     }
 }

@@ -1,6 +1,7 @@
 package io.driftwood.server.jvm;
 
 import io.driftwood.wire.Longest;
+import io.driftwood.wire.ProcessStats;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -24,8 +25,16 @@ public final class Safepoints {
     private long gapNs;
     private long earlierGapNs;
 
-    public Longest pauses() {
-        return pauses;
+    public long longestPauseNs() {
+        return isKnown() ? pauses.everNs() : ProcessStats.UNKNOWN;
+    }
+
+    public long recentPauseNs(long nowNs) {
+        return isKnown() ? pauses.recentNs(nowNs) : ProcessStats.UNKNOWN;
+    }
+
+    private boolean isKnown() {
+        return waitedNs != ProcessStats.UNKNOWN && stoppedNs != ProcessStats.UNKNOWN;
     }
 
     public void look(long nowNs) {
@@ -45,7 +54,7 @@ public final class Safepoints {
         countedNs = waitedNs + stoppedNs;
     }
 
-    /** It stays 0 unless node.options lets us see it. */
+    /** It reads as {@link ProcessStats#UNKNOWN} unless node.options lets us see it. */
     private static MethodHandle counter(String name) {
         try {
             Object bean = Class.forName("sun.management.ManagementFactoryHelper")
@@ -65,7 +74,7 @@ public final class Safepoints {
         } catch (ReflectiveOperationException e) {
             // As in a test, whose JVM is not a node's.
         }
-        return MethodHandles.constant(long.class, 0L);
+        return MethodHandles.constant(long.class, ProcessStats.UNKNOWN);
     }
 
     private static long read(MethodHandle counter) {
