@@ -17,7 +17,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "torture",
-        description = "Breaks a real cluster under load, and checks every promise from outside. See docs/torture.md.")
+        description = "Breaks a real cluster under load, and checks every promise from outside. See docs/torture.md.",
+        footer = "Exits with 0 if the promises were kept, 1 if one was broken, and 3 if the timing was inconclusive.")
 final class TortureCommand implements Callable<Integer> {
     @Option(names = "--minutes", paramLabel = "M", description = "At least this long. Default: ${DEFAULT-VALUE}.")
     double minutes = 5;
@@ -49,6 +50,11 @@ final class TortureCommand implements Callable<Integer> {
 
     @Option(names = "--keep-going", description = "Goes on after a round with a violation.")
     boolean keepGoing;
+
+    @Option(
+            names = "--busy-machine",
+            description = "Other work shares it, so a slow probe is inconclusive unless the control was steady.")
+    boolean busyMachine;
 
     @Option(
             names = "--cluster",
@@ -91,7 +97,7 @@ final class TortureCommand implements Callable<Integer> {
                 ? Torture.run(plan(), System.out)
                 : Torture.check(records, faultLogs, clockError.toNanos() / 1000, System.out);
         if (json != null) summary.write(json);
-        return summary.violations() == 0 ? 0 : 1;
+        return summary.verdict().exitStatus();
     }
 
     private Plan plan() {
@@ -106,6 +112,7 @@ final class TortureCommand implements Callable<Integer> {
                 only,
                 !noMounts,
                 keepGoing,
+                busyMachine,
                 cluster,
                 credentials,
                 shared);

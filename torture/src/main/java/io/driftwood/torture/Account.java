@@ -60,10 +60,18 @@ record Account(PrintStream out, Path file) {
         summary.asMap().forEach((name, value) -> {
             if (!name.equals("first_violations")) say("  " + name + ": " + (value == null ? "not measured" : value));
         });
+        String clean = "no violation in " + summary.operations() + " operations";
         say(
-                summary.violations() == 0
-                        ? "PASSED: no violation in " + summary.operations() + " operations."
-                        : "FAILED: " + summary.violations() + " violations. The record and this account are in "
-                                + file.getParent());
+                switch (summary.verdict()) {
+                    case KEPT ->
+                        "PASSED: " + clean + ". Promise 5 was "
+                                + summary.asMap().get("promise_5") + ".";
+                    case INCONCLUSIVE ->
+                        "INCONCLUSIVE: " + clean + ", but not all of the timing could be judged."
+                                + " See promise_5_doubts and pauses_inconclusive.";
+                    case BROKEN ->
+                        "FAILED: " + summary.violations() + " violations. The record and this account are in "
+                                + file.getParent();
+                });
     }
 }

@@ -28,6 +28,10 @@ enum Act {
         return List.of(COORDINATOR_CUT, TICKETS, RESTORE, NEW_CREDENTIALS);
     }
 
+    boolean hasCalmSpell() {
+        return this != OUTSIDE_FAULTS && !onRequest().contains(this);
+    }
+
     /** How many faults from the deck go on at once. */
     int lanes() {
         return switch (this) {

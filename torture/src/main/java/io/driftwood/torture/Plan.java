@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param nodeCommand starts a node, given its options; its last word is the subcommand
  * @param only the faults and scenes to use; empty for all
  * @param mayMount whether to try to give each node a file system of its own
+ * @param busyMachine whether other work shares the machine, and may hold up a probe unseen
  * @param existing the seeds of a cluster to use as it is, with no faults of ours; empty to start one
  * @param credentials for such a cluster, or empty
  * @param shared names registers that runs on other machines use too, or is empty
@@ -29,6 +30,7 @@ public record Plan(
         List<String> only,
         boolean mayMount,
         boolean keepGoing,
+        boolean busyMachine,
         List<String> existing,
         String credentials,
         String shared) {

@@ -59,6 +59,9 @@ final class Round {
     /** Whatever goes wrong is left in the record. False if the cluster is in no state for another round. */
     boolean play(long faultsMs) {
         Recorder.Entry outside = recorder.begin(Loads.FAULT, Act.OUTSIDE_FAULTS.word(), "");
+        if (!act.hasCalmSpell()) recorder.begin(Loads.WATCH, "untimed", "").done(0);
+        if (rig.plan().busyMachine())
+            recorder.begin(Loads.WATCH, "busy-machine", "").done(0);
         try (Control _ = new Control(recorder, directory.resolve("control"))) {
             if (number == 1) stagehand.plantHeirloom(heirloom());
             if (number == 1 && !rig.sharedRoot().isEmpty()) stagehand.setUpShared(rig.sharedRoot());
@@ -119,7 +122,7 @@ final class Round {
         }
         Scenes scenes = new Scenes(rig.lab(), watcher, recorder, rig.random());
         Clock.sleepMs(number == 1 ? FIRST_WARM_UP_MS : WARM_UP_MS);
-        if (!Act.onRequest().contains(act)) scenes.calm();
+        if (act.hasCalmSpell()) scenes.calm();
         if (act == Act.ONE_NODE_PAUSED) scenes.oneNodePaused();
         if (act == Act.MAINTENANCE) new Maintenance(rig.lab(), watcher, recorder).perform();
         if (act == Act.PROGRAM_OUTAGE) scenes.programOutage(rig.workers().getFirst(), live);

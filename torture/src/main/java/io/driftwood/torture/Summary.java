@@ -3,6 +3,7 @@ package io.driftwood.torture;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.driftwood.torture.check.Checker;
 import io.driftwood.torture.check.GarbageCheck;
+import io.driftwood.torture.check.Verdict;
 import io.driftwood.torture.check.Violation;
 import io.driftwood.torture.record.Call;
 import io.driftwood.torture.record.History;
@@ -45,6 +46,10 @@ public final class Summary {
 
     public long violations() {
         return violations;
+    }
+
+    public Verdict verdict() {
+        return violations > 0 ? Verdict.BROKEN : checker.timing().verdict();
     }
 
     public long operations() {
@@ -110,6 +115,7 @@ public final class Summary {
     /** A figure that the run did not measure is null. */
     Map<String, @Nullable Object> asMap() {
         Map<String, @Nullable Object> all = new LinkedHashMap<>();
+        all.put("verdict", verdict().word());
         all.put("violations", violations);
         all.put("operations_checked", operations);
         all.put("faults", faults);

@@ -3,22 +3,44 @@ package io.driftwood.torture.check;
 import io.driftwood.torture.record.Call;
 import io.driftwood.torture.record.History;
 import io.driftwood.torture.record.Loads;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** What the control saw: how long the machine kept threads waiting that have nothing to do with Driftwood. */
 final class Hiccups {
+    /** A sync that is no more than this over the usual is not a stall. */
+    private static final long SYNC_JITTER_US = 1_000;
+
     private final List<Call> sleeps;
     private final List<Call> syncs;
-    private final List<Call> stalls;
+    private final List<Stall> stalls = new ArrayList<>();
     private final List<Call> crowds;
     private final List<Call> stops;
+
+    private record Stall(long start, long end, boolean ofDisk) {}
 
     Hiccups(History history) {
         sleeps = history.of(Loads.CONTROL, "sleep");
         syncs = history.of(Loads.CONTROL, "sync");
-        stalls = history.of(Loads.CONTROL, "late");
         crowds = history.of(Loads.CONTROL, "crowded");
         stops = history.of(Loads.CONTROL, "stopped");
+        for (Call late : history.of(Loads.CONTROL, "late")) stalls.add(new Stall(late.start(), late.end(), false));
+        history.of(Loads.CONTROL, "synced").stream()
+                .collect(Collectors.groupingBy(Call::key))
+                .values()
+                .forEach(this::addDiskStalls);
+        stalls.sort(Comparator.comparingLong(Stall::start));
+    }
+
+    /** Every write is forgiven the usual wait already, so only the rest of a slow sync counts. */
+    private void addDiskStalls(List<Call> ofOneDisk) {
+        long usualUs = ofOneDisk.stream().mapToLong(Call::waited).sorted().toArray()[(ofOneDisk.size() - 1) / 2];
+        for (Call sync : ofOneDisk) {
+            if (sync.waited() > usualUs + SYNC_JITTER_US)
+                stalls.add(new Stall(sync.start() + usualUs, sync.end(), true));
+        }
     }
 
     /**
@@ -40,14 +62,16 @@ final class Hiccups {
         return crowds.stream().anyMatch(slot -> slot.waitedDuring(from, to));
     }
 
-    /** For how much of the interval some core was keeping its sentry waiting. Stalls that overlap count once. */
-    long stalledUs(long from, long to) {
+    /** For how much of the interval some core, or some disk, was keeping its control waiting. Overlaps count once. */
+    long stalledUs(long from, long to, boolean ofCores, boolean ofDisks) {
         long covered = from;
         long total = 0;
-        for (Call stall : stalls) {
+        for (Stall stall : stalls) {
+            if (stall.start() >= to) break;
+            if (!(stall.ofDisk() ? ofDisks : ofCores)) continue;
             long end = Math.min(stall.end(), to);
             total += Math.max(0, end - Math.max(covered, stall.start()));
-            if (stall.start() < to) covered = Math.max(covered, end);
+            covered = Math.max(covered, end);
         }
         return total;
     }

@@ -26,10 +26,9 @@ public final class Timing {
     private int pausesInconclusive;
 
     public List<Violation> check(History history) {
-        List<Violation> violations = new ArrayList<>();
         Hiccups hiccups = new Hiccups(history);
+        List<Violation> violations = new ArrayList<>(probes.check(history, hiccups));
         for (Call calm : history.of(Loads.WATCH, "calm")) {
-            probes.check(history, calm, hiccups).ifPresent(violations::add);
             for (Call pause : history.of(Loads.WATCH, "one-node-paused")) {
                 checkFreeze(history, pause, hiccups, violations);
                 checkBystanders(history, calm, pause, hiccups, violations);
@@ -84,6 +83,13 @@ public final class Timing {
                             .formatted(ms(usualUs), ms(duringUs)),
                     calm,
                     pause));
+    }
+
+    /** Of promise 5, if it was measured, and inconclusive at best if a measured pause was. */
+    public Verdict verdict() {
+        return probes.verdict()
+                .orElse(Verdict.KEPT)
+                .worse(pausesInconclusive > 0 ? Verdict.INCONCLUSIVE : Verdict.KEPT);
     }
 
     /** A figure that this run could not measure is left out. */

@@ -12,6 +12,8 @@ import io.driftwood.torture.record.Clock;
 import io.driftwood.torture.record.Loads;
 import io.driftwood.torture.record.Recorder;
 import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.ProcessStats;
+import io.driftwood.wire.ShardStats;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -34,10 +36,11 @@ public record Scenes(Lab lab, Watcher watcher, Recorder recorder, SplittableRand
 
     /** No fault at all: the time in which the probe counts, and the usual waits are measured. */
     public void calm() {
-        try (Sentries _ = new Sentries(recorder)) {
+        try (Sentries _ = new Sentries(recorder, lab.nodes())) {
             Clock.sleepMs(SETTLE_MS);
             Recorder.Entry entry = recorder.begin(Loads.WATCH, "calm", "");
             long before = watcher.last().fullCycles();
+            var _ = watcher.operator().collectAsync(); // a spell without a cycle would prove nothing
             Clock.sleepMs(CALM_MS / 2);
             ClusterStatus halfway = watcher.last();
             Clock.sleepMs(CALM_MS / 2);
@@ -51,19 +54,28 @@ public record Scenes(Lab lab, Watcher watcher, Recorder recorder, SplittableRand
     /** The nodes' own word, to help explain a slow probe. It reaches back three to six seconds, and no check reads it. */
     private void noteStalls(String when, ClusterStatus status) {
         for (ClusterStatus.Node node : status.nodes()) {
-            long sliceNs = status.shards().stream()
+            List<ShardStats> members = status.shards().stream()
                     .flatMap(shard -> shard.members().stream())
                     .filter(member -> member.node() == node.id())
-                    .mapToLong(member -> member.stats().recentSliceNs())
-                    .max()
-                    .orElse(0);
-            String note = "%s, %d s old: turn %.1f ms, JVM pause %.1f, slice %.1f"
+                    .map(ClusterStatus.Member::stats)
+                    .toList();
+            long pauseNs = node.process().recentJvmPauseNs();
+            String note = "%s, %d s old: turn %.1f ms, JVM pause %s, slice %.1f (%.1f CPU)"
                     .formatted(
                             when,
                             node.uptimeMs() / 1000,
                             node.process().recentTurnNs() / 1e6,
-                            node.process().recentJvmPauseNs() / 1e6,
-                            sliceNs / 1e6);
+                            pauseNs == ProcessStats.UNKNOWN ? "unknown" : "%.1f".formatted(pauseNs / 1e6),
+                            members.stream()
+                                            .mapToLong(ShardStats::recentSliceNs)
+                                            .max()
+                                            .orElse(0)
+                                    / 1e6,
+                            members.stream()
+                                            .mapToLong(ShardStats::recentSliceCpuNs)
+                                            .max()
+                                            .orElse(0)
+                                    / 1e6);
             recorder.begin(Loads.WATCH, "stalls", node.host()).note(note).done(0);
         }
     }

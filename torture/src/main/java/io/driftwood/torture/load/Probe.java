@@ -10,43 +10,65 @@ import io.driftwood.torture.record.Recorder.Entry;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 
 /**
- * Sends a read every millisecond, to each shard in turn, from a program that does nothing else. The program holds
- * plenty of handles, so that reporting its roots is real work. Any pause of a node or of the client shows as a slow read.
+ * Sends a read every millisecond and a write every two, to each shard in turn, from a program that does nothing else. The
+ * program holds plenty of handles, so that reporting its roots is real work. Any pause of a node or of the client shows as
+ * a slow call.
  */
 final class Probe {
-    private static final long TICK_NS = 1_000_000;
+    private static final long READ_PERIOD_NS = 1_000_000;
+    private static final long WRITE_PERIOD_NS = 2_000_000;
     static final int HANDLES_ON_SHARD = 500;
     private static final int MAX_WAITING = 4_000;
 
     private Probe() {}
 
     static void start(Session session, Scope held, Props props) {
-        for (Ref neighbour : props.settled()) {
-            session.insist(() -> {
-                Batch batch = held.batch(Place.near(neighbour));
-                for (int i = 0; i < HANDLES_ON_SHARD; i++) batch.allocate(Draft.of());
-                session.act("allocate", neighbour, batch::commit);
-                return batch;
-            });
-        }
-        Thread.ofPlatform().daemon().name("probe").start(() -> tick(session, held, props.settled()));
+        List<Ref> own = props.settled().stream()
+                .map(neighbour -> session.insist(() -> allocateNear(session, held, neighbour)))
+                .toList();
+        every(
+                READ_PERIOD_NS,
+                session,
+                "read",
+                props.settled(),
+                (entry, target) -> session.number(entry, () -> held.getLong(target, 0)));
+        // It overwrites a reference, so that the barrier has work to do.
+        every(
+                WRITE_PERIOD_NS,
+                session,
+                "write",
+                own,
+                (entry, target) -> session.run(entry, () -> held.setRef(target, 0, target)));
     }
 
-    private static void tick(Session session, Scope scope, List<Ref> targets) {
+    /** Returns the one object that has a field. */
+    private static Ref allocateNear(Session session, Scope held, Ref neighbour) {
+        Batch batch = held.batch(Place.near(neighbour));
+        Ref first = batch.allocate(Draft.of(0, 1, 0, 0));
+        for (int i = 1; i < HANDLES_ON_SHARD; i++) batch.allocate(Draft.of());
+        session.act("allocate", neighbour, batch::commit);
+        return first;
+    }
+
+    private static void every(
+            long periodNs, Session session, String op, List<Ref> targets, BiConsumer<Entry, Ref> call) {
         Semaphore room = new Semaphore(MAX_WAITING);
-        long due = System.nanoTime();
-        for (int turn = 0; session.isRunning(); turn = (turn + 1) % targets.size()) {
-            due = Math.max(due + TICK_NS, System.nanoTime());
-            LockSupport.parkNanos(due - System.nanoTime());
-            if (!room.tryAcquire()) continue;
-            Ref target = targets.get(turn);
-            Entry entry = session.begin(Loads.PROBE, "read", "").shard(target.homeShard());
-            session.start(() -> {
-                session.inScope(_ -> session.number(entry, () -> scope.getLong(target, 0)));
-                room.release();
-            });
-        }
+        Thread.ofPlatform().daemon().name(op + "-probe").start(() -> {
+            long due = System.nanoTime();
+            for (int turn = 0; session.isRunning(); turn = (turn + 1) % targets.size()) {
+                due = Math.max(due + periodNs, System.nanoTime());
+                LockSupport.parkNanos(due - System.nanoTime());
+                if (!room.tryAcquire()) continue;
+                Ref target = targets.get(turn);
+                Entry entry = session.begin(Loads.PROBE, op, "").shard(target.homeShard());
+                session.start(() -> {
+                    session.inScope(_ -> call.accept(entry, target));
+                    room.release();
+                });
+            }
+        });
     }
 }

@@ -5,6 +5,7 @@ import io.driftwood.client.Scope;
 import io.driftwood.torture.machine.ProgramProcess;
 import io.driftwood.torture.machine.Pulse;
 import io.driftwood.torture.record.Clock;
+import io.driftwood.torture.record.Loads;
 import io.driftwood.torture.record.Recorder;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -47,6 +48,8 @@ public final class Program {
                 Recorder recorder = new Recorder(Path.of(assignment.recordDirectory()), name, clock);
                 Recorder shared = new Recorder(Path.of(assignment.sharedDirectory()), sharedName(), clock);
                 Pulse _ = assignment.sharedRoot().isEmpty() ? null : new Pulse(shared)) {
+            if (!assignment.sharedRoot().isEmpty())
+                shared.begin(Loads.WATCH, "untimed", "").done(0);
             while (running) {
                 long dialledUs = clock.nowUs();
                 assignment

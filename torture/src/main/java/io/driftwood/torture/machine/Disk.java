@@ -37,6 +37,11 @@ public final class Disk implements AutoCloseable {
         return mountPoint.resolve("data");
     }
 
+    /** A file on this disk that is none of the node's. */
+    Path scratch() {
+        return mountPoint.resolve("scratch");
+    }
+
     /** This and the next four are for a node that is not running. */
     public void erase() {
         Os.delete(data());

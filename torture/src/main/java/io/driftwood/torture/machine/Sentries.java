@@ -1,8 +1,16 @@
 package io.driftwood.torture.machine;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.driftwood.torture.record.Clock;
 import io.driftwood.torture.record.Loads;
 import io.driftwood.torture.record.Recorder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -11,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * The control for promise 5: a thread tied to each core, which writes down just when it was kept waiting. A thread that
- * is free to move would miss the stall of one core. One more writes down when the machine was crowded.
+ * is free to move would miss the stall of one core. One for each disk writes down its small syncs, and one more when the machine was crowded.
  */
 public final class Sentries implements AutoCloseable {
     private static final long TICK_US = 500;
@@ -20,17 +28,22 @@ public final class Sentries implements AutoCloseable {
     private static final long LATE_US = 1_000;
 
     private static final long SLOT_MS = 100;
+    private static final long SYNC_REST_MS = 2;
 
     private final Recorder recorder;
     private final List<CompletableFuture<Void>> threads = new ArrayList<>();
     private volatile boolean running = true;
 
-    public Sentries(Recorder recorder) {
+    public Sentries(Recorder recorder, List<NodeProcess> nodes) {
         this.recorder = recorder;
         BitSet cores = Os.cores();
         Crowding crowding = new Crowding(cores);
         cores.stream().forEach(core -> start(() -> watch(core)));
         start(() -> watch(crowding));
+        // Plain directories are all on one disk.
+        for (NodeProcess node : nodes) {
+            if (node.disk().isMounted() || node == nodes.getFirst()) start(() -> watch(node));
+        }
     }
 
     private void start(Runnable work) {
@@ -43,6 +56,19 @@ public final class Sentries implements AutoCloseable {
             Recorder.Entry slot = recorder.begin(Loads.CONTROL, "crowded", "");
             Clock.sleepMs(SLOT_MS);
             crowding.sinceLast().ifPresent(why -> slot.note(why).done(0));
+        }
+    }
+
+    private void watch(NodeProcess node) {
+        try (FileChannel file = FileChannel.open(node.disk().scratch(), CREATE, WRITE, DELETE_ON_CLOSE)) {
+            for (; running; Clock.sleepMs(SYNC_REST_MS)) {
+                Recorder.Entry sync = recorder.begin(Loads.CONTROL, "synced", node.name());
+                file.write(ByteBuffer.allocate(512), 0);
+                file.force(false);
+                sync.done(0);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -37,7 +37,7 @@ public final class Loads {
     /** Steps whose only checks are their outcome and their deadline, such as allocating and migrating. */
     public static final String STEP = "step";
 
-    /** The read that is sent every millisecond. */
+    /** The {@code read} that is sent every millisecond, and the {@code write} every two. */
     public static final String PROBE = "probe";
 
     /** A program's {@code life}, and each status that it got: {@code contact} or {@code unlisted}. The key is its id. */

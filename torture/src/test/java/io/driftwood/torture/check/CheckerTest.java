@@ -243,7 +243,7 @@ class CheckerTest {
         passes(calm, "10-16 probe read done");
         passes(calm, slow, "11-15 control late done");
         passes(calm, slow, "11-13 control late done", "16-18 control late done");
-        passes(calm, slow, "0-100 control sync done result=4000");
+        breaks(PAUSELESS, calm, slow, "0-100 control sync done result=4000");
         breaks(PAUSELESS, calm, slow, "40-60 control late done", "0-100 control sleep done result=20000");
         breaks(PAUSELESS, calm, slow, "0-12 control late done");
         breaks(PAUSELESS, calm, slow, "11-14 control late done key=a", "11-14 control late done key=b");
