@@ -353,3 +353,37 @@ ending loop had stopped, and the refusal was logged: in 73 of 1,000 such closes.
 
 Found by reading. It rested four times as long once two cycles had *begun*, so also when none ended and it was the only collector at work.
 Now each finished sweep begins the rest anew, up to the same limit (`LocalRestTest`). It delayed garbage, and cost no safety.
+
+## Different keys shared an entry
+
+`get` on a map returned another key's value, and a root could be found under a name that was never set. Found by a review, with
+`"LF-🚢".substring(0, 4)`. `String.getBytes` writes `?` for half of a surrogate pair, and `new String` does the like in the other direction, so
+a shard also took different bytes for one root's name. Both directions now refuse what they cannot convert (`Utf8`, `MisuseTest`). Encoding
+the halves, as WTF-8 does, would have kept such keys working, but a client in another language could not have read them as strings.
+The simulator and torture missed it because every name that they use is ASCII.
+
+## A typed write changed an object of another type
+
+`set(Other.x)` through a mistyped handle overwrote a `Box`'s field. Found by a review. Only a read saw the object's type, and a write sent just a
+field's number. Reading first would have doubled the round trips, so the write now carries the type, and the shard checks it in the same request
+(`EXPECT_TYPE`, 11 bytes for each object of a batch; `MisuseTest`). The simulator and torture missed it because their programs are correct:
+they test what the cluster does to a program, and never what a mistaken program does to itself.
+
+## Removing from a map needed room
+
+`HeapMap.remove` threw `HeapFullException` although its own shard had room. Found by a review. A split that met a full shard left its bucket frozen, and
+every writer had to finish the split first, so the one call that could free memory was refused for want of it. A removal now thaws the bucket, and the
+split's last batch expects the version that it copied. Looking for more of the kind found two: setting a list's element to null made its page, and
+clearing a field of an older object grew it to the newest layout (`FullHeapTest`). The simulator cannot run the collections, whose calls block,
+and no test had used one on a full shard.
+
+## Every user could read the data directory
+
+The log, the checkpoints and the cluster's secret were made with the process's umask, and `certs` protected only its keys and tokens. Found by a
+review. All are now private from the moment they are made, and a node closes a directory that it finds open (`FileDiskTest`, `CertificatesTest`). The simulated disk has no
+permissions, and torture runs everything as one user.
+
+## Errors did not say which limit had been met
+
+A program with too many tickets was told only that its shard was busy, and `listRoots` silently gave fewer names than were asked for. Found by listing every bound in the code.
+One enum now has each limit and words its error, and a test holds `docs/limits.md` to it.

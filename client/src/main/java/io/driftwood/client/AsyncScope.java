@@ -3,10 +3,12 @@ package io.driftwood.client;
 import io.driftwood.client.program.Caller;
 import io.driftwood.client.program.Program;
 import io.driftwood.client.program.Where;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Utf8;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -184,6 +186,7 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<List<String>> listRoots(String after, int limit) {
+        if (limit > Limit.LISTED_ROOTS.max()) throw new BadArgumentException(Limit.LISTED_ROOTS.exceededBy(limit));
         Call call = onRoot(Op.LIST_ROOTS, after).field(limit);
         return call.send(call.expect((self, in) -> in.list(Reader::string)));
     }
@@ -260,7 +263,7 @@ public final class AsyncScope {
     private Call onRoot(Op op, String name) {
         Call call = call().begin(op);
         call.where(Where.ROOTS);
-        call.ops.string(name);
+        call.ops.bytes(Utf8.encode(name, BadArgumentException::new));
         return call;
     }
 

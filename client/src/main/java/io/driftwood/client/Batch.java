@@ -96,6 +96,12 @@ public final class Batch {
         return end();
     }
 
+    /** Unless the object is of this type, the batch does nothing and fails with a {@link WrongTypeException}. */
+    public Batch expectType(Ref object, int type) {
+        begin(Op.EXPECT_TYPE).target(object).ops.u16(Draft.checkType(type));
+        return end();
+    }
+
     public Result<View> read(Ref object) {
         begin(Op.READ).target(object);
         return end((self, in) -> self.readView(object.id, in));

@@ -4,7 +4,7 @@ import io.driftwood.client.program.Failure;
 import io.driftwood.client.program.Request;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Image;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -114,9 +114,7 @@ class Call extends Request implements Runnable {
 
     private <T> Promise<T> send(Promise<T> outcome) {
         if (promise != null) throw new IllegalStateException("the batch has been sent already");
-        if (ops.length() > MAX_BYTES)
-            throw new BadArgumentException(
-                    "a request of " + ops.length() + " bytes is over the limit of " + Message.MAX_REQUEST_BYTES);
+        if (ops.length() > MAX_BYTES) throw new BadArgumentException(Limit.REQUEST_BYTES.exceededBy(ops.length()));
         owner.checkOpen();
         promise = outcome;
         dueNs = owner.engine.deadline(timeoutNs);

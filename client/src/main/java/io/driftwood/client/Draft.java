@@ -1,6 +1,7 @@
 package io.driftwood.client;
 
 import io.driftwood.wire.Image;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +23,13 @@ public final class Draft {
     private byte[][] blobs = NO_BLOBS;
 
     private Draft(int type) {
-        if (type < 0 || type > Image.MAX_USER_TYPE)
-            throw new BadArgumentException("a type is from 0 to " + Image.MAX_USER_TYPE + ", not " + type);
-        this.type = type;
+        this.type = checkType(type);
+    }
+
+    static int checkType(int type) {
+        if (type < 0) throw new BadArgumentException("types are numbered from 0, not " + type);
+        if (type > Image.MAX_USER_TYPE) throw new BadArgumentException(Limit.TYPE_NUMBER.exceededBy(type));
+        return type;
     }
 
     /** An object of type 0, with no fields yet. */
@@ -88,8 +93,7 @@ public final class Draft {
         checkCounts(refs.length, longs.length, blobs.length);
         long size = Image.dataOffset(header());
         for (byte[] blob : blobs) size += blob.length;
-        if (size > Image.MAX_BYTES)
-            throw new BadArgumentException("an object of " + size + " bytes is over the limit of " + Image.MAX_BYTES);
+        if (size > Image.MAX_BYTES) throw new BadArgumentException(Limit.OBJECT_BYTES.exceededBy(size));
     }
 
     void writeTo(Call call) {
@@ -110,8 +114,10 @@ public final class Draft {
     }
 
     private static void checkCounts(int refs, int longs, int blobs) {
-        if ((refs | longs | blobs) < 0 || refs > Image.MAX_REFS || longs > Image.MAX_LONGS || blobs > Image.MAX_BLOBS)
+        if ((refs | longs | blobs) < 0)
             throw new BadArgumentException(
                     "an object cannot have " + refs + " references, " + longs + " longs and " + blobs + " byte fields");
+        String excess = Image.tooManyFields(refs, longs, blobs);
+        if (excess != null) throw new BadArgumentException(excess);
     }
 }

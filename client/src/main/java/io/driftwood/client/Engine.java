@@ -8,6 +8,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import java.lang.ref.Cleaner;
 import java.util.concurrent.CompletableFuture;
@@ -17,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins the callers' threads to the {@link Program}, which only the loop may touch. */
 final class Engine implements Actor {
-    private static final int MAX_WAITING_CALLS = 1 << 18;
+    private static final int MAX_WAITING_CALLS = Limit.WAITING_CALLS.max();
     private static final int WORK_PER_TURN = 2048;
-    private static final Failure BEHIND = new Failure(Failure.Kind.REFUSED, "the client has too many calls waiting");
+    private static final Failure BEHIND = new Failure(Failure.Kind.REFUSED, Limit.WAITING_CALLS.reached());
     static final Failure STOPPED = new Failure(Failure.Kind.CLOSED, "the client has been closed");
 
     final Loop loop;

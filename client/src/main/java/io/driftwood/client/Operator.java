@@ -7,8 +7,8 @@ import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Utf8;
 import io.driftwood.wire.Verb;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +98,7 @@ public final class Operator implements AutoCloseable {
     private <T> CompletableFuture<T> ask(@Nullable String address, Verb verb, String words, Function<byte[], T> read) {
         Promise<T> promise = new Promise<>();
         Caller<byte[]> caller = promise.after(read);
-        byte[] arguments = words.getBytes(StandardCharsets.UTF_8);
+        byte[] arguments = Utf8.encode(words, BadArgumentException::new);
         engine.start(
                 () -> engine.program.ask(address, verb.word(), arguments, engine.program.now() + timeoutNs, caller),
                 promise);

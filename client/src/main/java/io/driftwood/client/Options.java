@@ -2,6 +2,7 @@ package io.driftwood.client;
 
 import io.driftwood.transport.Address;
 import io.driftwood.transport.Credentials;
+import io.driftwood.wire.Utf8;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -39,6 +40,7 @@ public final class Options {
 
     /** What the cluster's status calls this program. */
     public Options name(String name) {
+        Utf8.encode(name, BadArgumentException::new);
         Options changed = copy();
         changed.name = name;
         return changed;

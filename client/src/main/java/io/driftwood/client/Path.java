@@ -1,5 +1,6 @@
 package io.driftwood.client;
 
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
@@ -19,8 +20,6 @@ public final class Path {
     /** Follows nothing. */
     public static final Path NONE = new Path(new int[0], new Path[0]);
 
-    private static final int MAX_EDGES = 1024;
-
     final int[] fields;
     final Path[] then;
 
@@ -36,7 +35,7 @@ public final class Path {
         this.fields = fields;
         this.then = then;
         edges = fields.length + Arrays.stream(then).mapToInt(path -> path.edges).sum();
-        if (edges > MAX_EDGES) throw new BadArgumentException("a path has at most " + MAX_EDGES + " edges");
+        if (edges > Limit.PATH_EDGES.max()) throw new BadArgumentException(Limit.PATH_EDGES.exceededBy(edges));
         Writer out = new Writer();
         encode(out, 0);
         ops = out.toArray();

@@ -76,6 +76,7 @@ final class Promise<T extends @Nullable Object> extends CompletableFuture<T> imp
             case CHANNEL_FULL -> new ChannelFullException(why);
             case CONFLICT -> new ConflictException(why);
             case BAD_ARGUMENT -> new BadArgumentException(why);
+            case WRONG_TYPE -> new WrongTypeException(why);
             case FREED -> new FreedException(why);
             case NO_TICKET -> new NoTicketException(why);
             case EXPIRED -> new ExpiredException(why, failure.mayHaveRun());

@@ -178,7 +178,7 @@ public final class Scope implements AutoCloseable {
         return engine.await(blocking().compareAndSetRoot(name, expected, value));
     }
 
-    /** Up to {@code limit} names of roots, in order, from the first that comes after {@code after}. Begin with "". */
+    /** Up to {@code limit} names of roots, in order, from the first that comes after {@code after}. Begin with "". At most 1,024. */
     public List<String> listRoots(String after, int limit) {
         return engine.await(blocking().listRoots(after, limit));
     }

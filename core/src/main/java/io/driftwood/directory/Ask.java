@@ -1,6 +1,7 @@
 package io.driftwood.directory;
 
 import io.driftwood.platform.Link;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -13,10 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An {@link Message#ASK} that its sender is allowed to ask, and the means to answer it now or later. */
 public record Ask(Link from, long id, Verb verb, List<String> arguments) {
-    /** Thousands of questions may wait at the coordinator, so only a search, which is never queued, may be long. */
-    private static final int MAX_ARGUMENT_CHARS = 256;
-
-    private static final int MAX_SEARCH_CHARS = 32 << 10;
     private static final int MAX_WORDS = 8;
 
     /** Returns null if it has answered with an error instead. */
@@ -24,12 +21,13 @@ public record Ask(Link from, long id, Verb verb, List<String> arguments) {
         long id = body.i64();
         Verb verb = Verb.of(body.string());
         String text = body.string().strip();
+        // Thousands of questions may wait at the coordinator, so only a search, which is never queued, may be long.
+        Limit limit = verb == Verb.REFERRERS ? Limit.SEARCH_CHARS : Limit.COMMAND_CHARS;
         String error;
         if (verb == null) error = "This node does not know that verb.";
         else if (verb.isOperatorsOnly() && from.role() != Link.Role.OPERATOR)
             error = "Only an operator may " + verb.word() + ": connect with the operator's credential.";
-        else if (text.length() > (verb == Verb.REFERRERS ? MAX_SEARCH_CHARS : MAX_ARGUMENT_CHARS))
-            error = "The arguments are too long.";
+        else if (text.length() > limit.max()) error = limit.exceededBy(text.length()) + ".";
         else
             return new Ask(
                     from,

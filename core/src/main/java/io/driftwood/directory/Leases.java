@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.driftwood.platform.Link;
 import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
@@ -90,7 +91,7 @@ final class Leases {
     private void welcome(Link to, long nonce) {
         Programs.Entry program = ledger.programs.joinedWith(nonce);
         if (program == null) {
-            refuse(to, nonce, "the cluster has as many programs as it can: " + Programs.MAX_LIVE);
+            refuse(to, nonce, Limit.PROGRAMS.reached());
             return;
         }
         if (ledger.programs.live(program.id()) != null) {

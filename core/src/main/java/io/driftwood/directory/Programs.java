@@ -1,6 +1,7 @@
 package io.driftwood.directory;
 
 import io.driftwood.collector.Fence;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The replicated list of programs. Ids are given out in order, so one that is not listed any more has expired. */
 final class Programs {
     /** With {@link #MAX_NAME_CHARS}, this keeps the list within one chunk of a checkpoint. */
-    static final int MAX_LIVE = 10_000;
+    static final int MAX_LIVE = Limit.PROGRAMS.max();
 
     static final int MAX_NAME_CHARS = 80;
 

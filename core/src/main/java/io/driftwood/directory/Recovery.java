@@ -7,6 +7,7 @@ import io.driftwood.replication.MemberStatus;
 import io.driftwood.replication.Placement;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -90,7 +91,7 @@ public final class Recovery {
         if (isComingBack(group, census, survivors))
             return "has all the nodes that it needs, and is recovering by itself.";
         if (group.epoch() >= Placement.MAX_EPOCH)
-            return "has been forced " + group.epoch() + " times, which is the limit.";
+            return "cannot be forced again: " + Limit.FORCED_RECOVERIES.reached() + ".";
         if (nodes.length < 2) return "needs at least two nodes that are up. Start another.";
         return null;
     }

@@ -1,5 +1,6 @@
 package io.driftwood.replication;
 
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
@@ -15,7 +16,7 @@ import java.util.List;
  *     never afterwards: while they are named, an empty disk is not taken for a lost one.
  */
 public record Placement(List<Integer> nodes, int epoch, List<Identity> founders) {
-    public static final int MAX_EPOCH = 15;
+    public static final int MAX_EPOCH = Limit.FORCED_RECOVERIES.max();
 
     public Placement {
         nodes = List.copyOf(nodes);

@@ -35,7 +35,7 @@ final class Channels {
         int channel = channel(ref);
         if (message == Refs.NULL) throw new Failure("a message cannot be null");
         long length = heap.get(channel, LENGTH);
-        if (length == heap.get(channel, CAPACITY)) throw new Failure(Outcome.CHANNEL_FULL);
+        if (length == heap.get(channel, CAPACITY)) throw new Failure(Outcome.CHANNEL_FULL, length);
         long cell = mutator.create();
         mutator.setRef(mutator.fill(cell, Image.CELL, 2, 0), MESSAGE, message);
         if (length == 0) mutator.setRef(channel, FIRST, cell);

@@ -3,6 +3,7 @@ package io.driftwood.shard;
 import io.driftwood.collector.Collector;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Image;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -20,10 +21,10 @@ import java.util.function.LongConsumer;
  * </pre>
  */
 final class Departures {
-    private static final int MAX_MOVES = 1024;
+    private static final int MAX_MOVES = Limit.MIGRATIONS.max();
 
     /** So that one unreachable destination cannot take every place. */
-    private static final int MAX_MOVES_TO_ONE_SHARD = 128;
+    private static final int MAX_MOVES_TO_ONE_SHARD = Limit.MIGRATIONS_TO_ONE_SHARD.max();
 
     private final Heap heap;
     private final Collector collector;
@@ -38,12 +39,13 @@ final class Departures {
         this.collector = collector;
     }
 
-    /** Step 1. Returns false if too many are under way. */
-    boolean start(int slot, long home, int destination) {
+    /** Step 1. The request ends in BUSY if too many are under way. */
+    void start(int slot, long home, int destination) {
         long sameWay = moves.values().stream()
                 .filter(move -> move.destination == destination)
                 .count();
-        if (moves.size() == MAX_MOVES || sameWay == MAX_MOVES_TO_ONE_SHARD) return false;
+        if (moves.size() == MAX_MOVES) throw Failure.busy(Limit.MIGRATIONS);
+        if (sameWay == MAX_MOVES_TO_ONE_SHARD) throw Failure.busy(Limit.MIGRATIONS_TO_ONE_SHARD);
         // With the epoch, so that a forced recovery does not reuse the number of a move that it lost.
         long id = (long) heap.epoch() << 48 | ++started;
         moves.put(id, new Move(id, heap.refAt(slot), home, destination));
@@ -53,7 +55,6 @@ final class Departures {
         for (int field = Image.refs(heap.header(slot)) - 1; field >= 0; field--)
             collector.export(heap.get(slot, Image.refOffset(field)));
         hasNews = true;
-        return true;
     }
 
     Collection<Move> all() {

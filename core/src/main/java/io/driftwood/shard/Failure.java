@@ -1,5 +1,6 @@
 package io.driftwood.shard;
 
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
 
@@ -19,8 +20,17 @@ final class Failure extends RuntimeException {
     }
 
     Failure(String badArgument) {
-        super(badArgument, null, false, false);
-        this.outcome = Outcome.BAD_ARGUMENT;
-        this.detail = new Writer().string(badArgument).toArray();
+        this(Outcome.BAD_ARGUMENT, badArgument);
+    }
+
+    Failure(Outcome outcome, String why) {
+        super(why, null, false, false);
+        this.outcome = outcome;
+        this.detail = new Writer().string(why).toArray();
+    }
+
+    /** For a limit that time may cure, so that the request is worth trying again. */
+    static Failure busy(Limit limit) {
+        return new Failure(Outcome.BUSY, limit.reached());
     }
 }

@@ -3,6 +3,7 @@ package io.driftwood.shard;
 import io.driftwood.collector.Loans;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Image;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Op;
@@ -10,8 +11,8 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Utf8;
 import io.driftwood.wire.Writer;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
@@ -22,8 +23,8 @@ final class Interpreter {
     /** Once a frame has read, rewritten or undone this much, its other requests get BUSY, and others get a turn. */
     private static final int FRAME_BUDGET_BYTES = 1 << 20;
 
-    private static final int MAX_RESERVE = 4096;
-    private static final int MAX_LISTED_ROOTS = 1024;
+    private static final int MAX_RESERVE = Limit.RESERVED_OBJECTS.max();
+    private static final int MAX_LISTED_ROOTS = Limit.LISTED_ROOTS.max();
     private static final int ABSENT = -1;
 
     private final ShardState state;
@@ -52,9 +53,9 @@ final class Interpreter {
     /** Checks that a frame divides into requests. What is wrong inside one fails only that request. */
     static void checkFraming(Reader frame) {
         if (frame.remaining() > Message.MAX_REQUEST_BYTES)
-            throw new MalformedException("a frame of requests is too long");
+            throw new MalformedException(Limit.FRAME_BYTES.exceededBy(frame.remaining()));
         for (int count = 0; frame.hasMore(); count++) {
-            if (count == Message.MAX_REQUESTS) throw new MalformedException("a frame has too many requests");
+            if (count == Message.MAX_REQUESTS) throw new MalformedException(Limit.FRAME_REQUESTS.reached());
             frame.skip(frame.i32());
         }
     }
@@ -131,6 +132,7 @@ final class Interpreter {
             case PROBE -> probe(in.i64());
             case EXPECT_REF -> expect(nextRef(readable()) == operands.target(in));
             case EXPECT_LONG -> expect(nextLong(readable()) == in.i64());
+            case EXPECT_TYPE -> expectType(readable(), in.u16());
             case GET_ROOT -> results.ref(state.pins.root(rootName()));
             case LIST_ROOTS -> {
                 List<String> names = state.pins.namesAfter(in.string(), Math.clamp(in.i32(), 0, MAX_LISTED_ROOTS));
@@ -216,6 +218,15 @@ final class Interpreter {
         if (!holds) throw new Failure(Outcome.CONFLICT);
     }
 
+    private void expectType(int slot, int expected) {
+        int type = Image.type(heap.header(slot));
+        if (type == expected) return;
+        String found = type == Image.BLANK ? "reserved and not yet filled" : "of type " + type;
+        throw new Failure(
+                Outcome.WRONG_TYPE,
+                "expected type " + expected + ", but " + Refs.format(heap.refAt(slot)) + " is " + found);
+    }
+
     private int visit(int slot) {
         if (visitCount == visits.length) visits = Arrays.copyOf(visits, 2 * visitCount);
         visits[visitCount++] = slot;
@@ -248,7 +259,7 @@ final class Interpreter {
     }
 
     private void reserve(int count) {
-        if (count > MAX_RESERVE) throw new Failure("at most " + MAX_RESERVE + " objects can be reserved at once");
+        if (count > MAX_RESERVE) throw new Failure(Limit.RESERVED_OBJECTS.exceededBy(count));
         for (int i = 0; i < count; i++) results.ref(mutator.create());
     }
 
@@ -260,8 +271,8 @@ final class Interpreter {
     }
 
     private void grow(int slot, int refs, int longs, int blobs) {
-        if (refs > Image.MAX_REFS || longs > Image.MAX_LONGS || blobs > Image.MAX_BLOBS)
-            throw new Failure("too many fields");
+        String excess = Image.tooManyFields(refs, longs, blobs);
+        if (excess != null) throw new Failure(excess);
         long old = heap.header(slot);
         long header = Image.header(
                 Image.type(old),
@@ -307,9 +318,9 @@ final class Interpreter {
 
     private String rootName() {
         byte[] name = in.bytes();
-        if (name.length == 0 || name.length > Pins.MAX_NAME_BYTES)
-            throw new Failure("a root's name is 1 to " + Pins.MAX_NAME_BYTES + " bytes");
-        return new String(name, StandardCharsets.UTF_8);
+        if (name.length == 0) throw new Failure("a root's name cannot be empty");
+        if (name.length > Pins.MAX_NAME_BYTES) throw new Failure(Limit.ROOT_NAME_BYTES.exceededBy(name.length));
+        return Utf8.decode(name);
     }
 
     private void writeRoot(Op op, String name) {
@@ -320,7 +331,7 @@ final class Interpreter {
         results.ref(old);
         if (!matches || ref == old) return;
         if (old == Refs.NULL && pins.rootCount() == Pins.MAX_ROOTS)
-            throw new Failure("there are " + Pins.MAX_ROOTS + " named roots already; keep more in a map");
+            throw new Failure(Limit.ROOTS.reached() + "; keep more in a map");
         state.collector.unpinned(old);
         pins.setRoot(name, ref);
         mutator.onRollback(() -> pins.setRoot(name, old));
@@ -330,7 +341,7 @@ final class Interpreter {
         if (!heap.contains(ref)) throw mutator.missing(ref);
         if (lifeMs <= 0) throw new Failure("a ticket's life must be positive");
         if (state.pins.ticket(number) != null) throw new Failure("that ticket exists already");
-        if (state.pins.ticketCount() == Pins.MAX_TICKETS) throw new Failure(Outcome.BUSY);
+        if (state.pins.ticketCount() == Pins.MAX_TICKETS) throw Failure.busy(Limit.TICKETS);
         var ticket = new Pins.Ticket(number, ref, state.clockMs + Math.min(lifeMs, Long.MAX_VALUE / 2));
         state.pins.add(ticket);
         mutator.onRollback(() -> state.pins.remove(ticket));
@@ -348,13 +359,13 @@ final class Interpreter {
         // Being alone, it cannot be followed by a failure, and so needs no undoing.
         if (!first || in.hasMore()) throw new Failure("a migration must be alone in its request");
         if (destination == heap.shard()) return;
-        if (destination == Refs.DIRECTORY || destination > Refs.MAX_SHARD)
-            throw new Failure("there is no shard " + destination);
+        if (destination == Refs.DIRECTORY) throw new Failure("there is no shard " + destination);
+        if (destination > Refs.MAX_SHARD) throw new Failure(Limit.SHARD_NUMBER.exceededBy(destination));
         // Each step is repeated until it is answered, so a move that named no shard would never end.
         if (!state.peers.get(destination) || !state.peers.get(Refs.shard(home))) throw new Failure(Outcome.BUSY);
         // T4. If the next move began before the last had shortened the way from home, its own compare-and-set there
         // could come first and fail, and then so would every later one: the chain of forwarders would grow for ever.
         if (state.arrivals.isArriving(heap.refAt(slot))) throw new Failure(Outcome.FROZEN);
-        if (!state.departures.start(slot, home, destination)) throw new Failure(Outcome.BUSY);
+        state.departures.start(slot, home, destination);
     }
 }

@@ -4,6 +4,7 @@ import io.driftwood.collector.Collector;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Image;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -17,8 +18,7 @@ import java.util.List;
  * of keeping.
  */
 final class Mutator {
-    /** The most that one request may rewrite. It bounds both the memory and the time that a request can take. */
-    private static final int MAX_REWRITTEN_BYTES = 4 << 20;
+    private static final int MAX_REWRITTEN_BYTES = Limit.REWRITTEN_BYTES.max();
 
     private enum Change {
         CREATED,
@@ -82,7 +82,7 @@ final class Mutator {
     }
 
     long create() {
-        if (!heap.hasRoomToCreate(limitBytes)) throw new Failure(Outcome.HEAP_FULL);
+        if (!heap.hasRoomToCreate(limitBytes)) throw new Failure(Outcome.HEAP_FULL, limitBytes);
         long ref = heap.create();
         collector.born(Refs.slot(ref));
         remember(Change.CREATED, Refs.slot(ref), 0, 0);
@@ -91,7 +91,7 @@ final class Mutator {
 
     /** Gives a blank object its image. */
     void fill(int slot, byte[] image, int at, int size) {
-        if (!heap.hasRoomToReplace(slot, size, limitBytes)) throw new Failure(Outcome.HEAP_FULL);
+        if (!heap.hasRoomToReplace(slot, size, limitBytes)) throw new Failure(Outcome.HEAP_FULL, limitBytes);
         heap.replace(slot, image, at, size);
         remember(Change.FILLED, slot, 0, 0);
     }
@@ -151,8 +151,7 @@ final class Mutator {
 
     private int save(int slot) {
         int at = saved.length();
-        if (workBytes > MAX_REWRITTEN_BYTES)
-            throw new Failure("the request rewrites more than " + MAX_REWRITTEN_BYTES + " bytes of objects");
+        if (workBytes > MAX_REWRITTEN_BYTES) throw new Failure(Limit.REWRITTEN_BYTES.exceededBy(workBytes));
         heap.copyImage(slot, saved);
         return at;
     }
@@ -160,9 +159,8 @@ final class Mutator {
     private void replaceWithScratch(int slot, int savedAt) {
         int size = scratch.length();
         workBytes += Math.max(size, saved.length() - savedAt);
-        if (size > Image.MAX_BYTES)
-            throw new Failure("an object of " + size + " bytes is over the limit of " + Image.MAX_BYTES);
-        if (!heap.hasRoomToReplace(slot, size, limitBytes)) throw new Failure(Outcome.HEAP_FULL);
+        if (size > Image.MAX_BYTES) throw new Failure(Limit.OBJECT_BYTES.exceededBy(size));
+        if (!heap.hasRoomToReplace(slot, size, limitBytes)) throw new Failure(Outcome.HEAP_FULL, limitBytes);
         heap.replace(slot, scratch.array(), 0, size);
         remember(Change.REPLACED, slot, savedAt, saved.length() - savedAt);
     }

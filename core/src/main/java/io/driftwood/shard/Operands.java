@@ -3,13 +3,14 @@ package io.driftwood.shard;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Image;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.util.Arrays;
 
 /** Reads the references in one request, turning names into the objects that it creates. */
 final class Operands {
-    private static final int MAX_NAMES = 1 << 16;
+    private static final int MAX_NAMES = Limit.NEW_OBJECTS.max();
 
     private final Heap heap;
     private final Mutator mutator;
@@ -40,7 +41,7 @@ final class Operands {
     }
 
     private long make(int index) {
-        if (index >= MAX_NAMES) throw new Failure("a request creates at most " + MAX_NAMES + " objects");
+        if (index >= MAX_NAMES) throw new Failure(Limit.NEW_OBJECTS.exceededBy(index + 1L));
         if (index >= named.length) named = Arrays.copyOf(named, 2 * index);
         while (made <= index) {
             named[made] = mutator.create();

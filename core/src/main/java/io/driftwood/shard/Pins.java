@@ -1,6 +1,7 @@
 package io.driftwood.shard;
 
 import io.driftwood.collector.Owner;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -16,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Named roots and tickets: the roots that programs keep in a shard. */
 final class Pins {
-    static final int MAX_NAME_BYTES = 256;
-    static final int MAX_ROOTS = 1 << 14;
-    static final int MAX_TICKETS = 1 << 14;
+    static final int MAX_NAME_BYTES = Limit.ROOT_NAME_BYTES.max();
+    static final int MAX_ROOTS = Limit.ROOTS.max();
+    static final int MAX_TICKETS = Limit.TICKETS.max();
     private static final Ticket BEFORE_ALL = new Ticket(0, Refs.NULL, Long.MIN_VALUE);
 
     private final TreeMap<String, Long> roots = new TreeMap<>();

@@ -4,13 +4,14 @@ import io.driftwood.collector.Loans;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Image;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a request's results. Every reference goes out through here, so that none leaves without a loan (L2). */
 final class Results {
-    private static final int MAX_BYTES = 5 << 19;
+    private static final int MAX_BYTES = Limit.RESULT_BYTES.max();
 
     private final Heap heap;
     private Writer out = new Writer(0);
@@ -66,7 +67,7 @@ final class Results {
 
     void checkSize() {
         if (out.length() - requestAt > MAX_BYTES)
-            throw new Failure("the request's results are over " + MAX_BYTES + " bytes");
+            throw new Failure(Limit.RESULT_BYTES.exceededBy(out.length() - requestAt));
         // One with no results always has room. A migration is such a one, and could not be taken back.
         if (out.length() > Math.max(roomEnd, requestAt + 4))
             throw new Failure(requestAt - 1 == frameAt ? refusal : Outcome.BUSY);

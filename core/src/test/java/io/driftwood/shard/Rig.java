@@ -74,6 +74,17 @@ final class Rig implements AutoCloseable {
         leader.startLeading();
     }
 
+    /** Makes the map list the shards from 1 to this one. All but the first are the other shard's link. */
+    void openShards(int last) {
+        ClusterMap map = routes.map();
+        int[] nodes = {1};
+        List<ClusterMap.ShardEntry> shards = new ArrayList<>();
+        for (int id = 1; id <= last; id++)
+            shards.add(new ClusterMap.ShardEntry(id, nodes, true, routes.limitBytes(SHARD)));
+        routes.update(new ClusterMap(1, map.version() + 1, map.nodes(), nodes, shards, SHARD));
+        failOver();
+    }
+
     Shard newMember() {
         return new Shard(new Log(), context);
     }

@@ -1,12 +1,12 @@
 package io.driftwood.server;
 
+import io.driftwood.server.disk.OwnerOnly;
 import io.driftwood.transport.Credentials;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -57,15 +57,16 @@ public final class Certificates {
 
     private void write(Path directory) throws IOException, GeneralSecurityException, OperatorCreationException {
         String authority = certificate(authorityName, authorityKeys);
+        Files.createDirectories(directory);
         for (String name : new String[] {NODE, PROGRAM, OPERATOR}) {
-            Files.createDirectories(directory.resolve(name));
-            Files.writeString(directory.resolve(name).resolve(Credentials.AUTHORITY_FILE), authority);
+            Files.createDirectory(directory.resolve(name), OwnerOnly.DIRECTORY);
+            writePrivate(directory.resolve(name).resolve(Credentials.AUTHORITY_FILE), authority);
         }
         Path node = directory.resolve(NODE);
         KeyPair nodeKeys = keys();
-        Files.writeString(
+        writePrivate(
                 node.resolve(Credentials.CERTIFICATE_FILE), certificate(new X500Name("CN=Driftwood node"), nodeKeys));
-        writeSecret(
+        writePrivate(
                 node.resolve(Credentials.KEY_FILE),
                 pem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
         token(directory.resolve(PROGRAM), node.resolve(Credentials.PROGRAM_DIGESTS_FILE));
@@ -74,8 +75,8 @@ public final class Certificates {
 
     private void token(Path holder, Path digests) throws IOException {
         String token = secret(32);
-        writeSecret(holder.resolve(Credentials.TOKEN_FILE), token + "\n");
-        Files.writeString(digests, Credentials.digest(token) + "\n");
+        writePrivate(holder.resolve(Credentials.TOKEN_FILE), token + "\n");
+        writePrivate(digests, Credentials.digest(token) + "\n");
     }
 
     private String certificate(X500Name subject, KeyPair keys) throws IOException, OperatorCreationException {
@@ -115,8 +116,8 @@ public final class Certificates {
         return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
     }
 
-    private static void writeSecret(Path file, String text) throws IOException {
-        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    private static void writePrivate(Path file, String text) throws IOException {
+        Files.createFile(file, OwnerOnly.FILE);
         Files.writeString(file, text);
     }
 }

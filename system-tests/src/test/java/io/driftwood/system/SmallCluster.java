@@ -29,9 +29,13 @@ abstract class SmallCluster {
     @BeforeAll
     void start(@TempDir Path directory) {
         cluster = LocalCluster.start(
-                new ClusterPlan(directory, 3).freePorts(17000, 17999).memory(512 << 20));
+                new ClusterPlan(directory, 3).freePorts(17000, 17999).memory(memoryBytes()));
         heap = connect();
         other = connect();
+    }
+
+    long memoryBytes() {
+        return 512 << 20;
     }
 
     Driftwood connect() {

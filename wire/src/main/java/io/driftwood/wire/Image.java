@@ -1,5 +1,7 @@
 package io.driftwood.wire;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * An object's bytes. They are the same on the wire, in the log and in the heap, so moving an object is one copy.
  *
@@ -57,6 +59,13 @@ public final class Image {
         return (int) (header >>> 36) & MAX_BLOBS;
     }
 
+    /** What is wrong with an object of so many fields, or null. */
+    public static @Nullable String tooManyFields(int refs, int longs, int blobs) {
+        if (refs > MAX_REFS) return Limit.REF_FIELDS.exceededBy(refs);
+        if (longs > MAX_LONGS) return Limit.LONG_FIELDS.exceededBy(longs);
+        return blobs > MAX_BLOBS ? Limit.BYTE_FIELDS.exceededBy(blobs) : null;
+    }
+
     public static int refOffset(int field) {
         return HEADER_BYTES + 8 * field;
     }
@@ -93,8 +102,7 @@ public final class Image {
         }
         in.skip(end);
         int size = in.position() - at;
-        if (size > MAX_BYTES)
-            throw new MalformedException("an object of " + size + " bytes is over the limit of " + MAX_BYTES);
+        if (size > MAX_BYTES) throw new MalformedException(Limit.OBJECT_BYTES.exceededBy(size));
         return size;
     }
 }

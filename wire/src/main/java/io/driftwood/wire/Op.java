@@ -28,6 +28,8 @@ public enum Op implements Coded {
     EXPECT_REF(7, Access.READS),
     /** {@code target field i64 ->} */
     EXPECT_LONG(8, Access.READS),
+    /** {@code target type:u16 ->}. The request ends in WRONG_TYPE unless the object is of this type. */
+    EXPECT_TYPE(33, Access.READS),
     /** {@code name:string -> ref}. Named roots live on {@link ClusterMap#rootShard}. */
     GET_ROOT(9, Access.READS),
     /** {@code after:string limit:i32 -> count:i32 string...}. Names in order. */

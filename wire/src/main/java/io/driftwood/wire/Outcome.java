@@ -8,9 +8,14 @@ public enum Outcome implements Coded {
     MOVED(1),
     /** The target is being migrated. It can be read meanwhile; ask again shortly to write. */
     FROZEN(2),
-    /** The shard has too many replies, moves or tickets, or has not heard of a shard that a move names. Ask again. */
+    /**
+     * {@code [string]}. The shard has too many replies, moves or tickets, or has not heard of a shard that a move names.
+     * Ask again. The string, if there is one, names the limit.
+     */
     BUSY(3),
+    /** {@code i64}: the shard's limit, in bytes. */
     HEAP_FULL(4),
+    /** {@code i64}: the channel's capacity. */
     CHANNEL_FULL(5),
     /** An EXPECT did not hold. */
     CONFLICT(6),
@@ -19,7 +24,9 @@ public enum Outcome implements Coded {
     /** The ticket was redeemed already, or its life has ended. */
     NO_TICKET(8),
     /** {@code string}: what was wrong. */
-    BAD_ARGUMENT(9);
+    BAD_ARGUMENT(9),
+    /** {@code string}: an EXPECT_TYPE did not hold. */
+    WRONG_TYPE(10);
 
     private static final Codes<Outcome> CODES = Codes.of(Outcome.class);
 

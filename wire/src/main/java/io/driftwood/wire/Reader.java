@@ -1,6 +1,5 @@
 package io.driftwood.wire;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -92,7 +91,7 @@ public final class Reader {
     }
 
     public String string() {
-        return new String(bytes(), StandardCharsets.UTF_8);
+        return Utf8.decode(bytes());
     }
 
     public int[] ints() {

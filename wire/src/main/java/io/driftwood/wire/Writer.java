@@ -103,6 +103,7 @@ public final class Writer {
         return i32(bytes.length).raw(bytes, 0, bytes.length);
     }
 
+    /** For text that people read: half of a surrogate pair becomes "?". A name goes through {@link Utf8#encode}. */
     public Writer string(String text) {
         return bytes(text.getBytes(StandardCharsets.UTF_8));
     }

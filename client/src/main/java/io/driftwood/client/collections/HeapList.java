@@ -14,6 +14,7 @@ import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.wire.Limit;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -36,10 +37,10 @@ public final class HeapList<T> implements AutoCloseable {
     /** Gives room for 2<sup>30</sup> elements. */
     public static final int DEFAULT_PAGE_SIZE = 1024;
 
-    public static final int MAX_PAGE_SIZE = 1 << 14;
+    public static final int MAX_PAGE_SIZE = Limit.LIST_PAGE_ELEMENTS.max();
 
     private static final int FAN_OUT = 1024;
-    private static final int MAX_PAGES = FAN_OUT * FAN_OUT;
+    private static final int MAX_PAGES = Limit.LIST_PAGES.max();
 
     // The header's longs, and a page's.
     private static final int PAGE_SIZE = 0;
@@ -78,8 +79,11 @@ public final class HeapList<T> implements AutoCloseable {
 
     /** A list of {@code size} nulls, which many programs can then fill in parallel. It has room for 2<sup>20</sup> pages. */
     public static <T> HeapList<T> create(Driftwood heap, Class<T> type, long size, int pageSize) {
-        if (pageSize < 1 || pageSize > MAX_PAGE_SIZE || size < 0 || size > (long) pageSize * MAX_PAGES)
+        if (pageSize < 1 || size < 0)
             throw new BadArgumentException("a list cannot have " + size + " elements in pages of " + pageSize);
+        if (pageSize > MAX_PAGE_SIZE) throw new BadArgumentException(Limit.LIST_PAGE_ELEMENTS.exceededBy(pageSize));
+        if (size > (long) pageSize * MAX_PAGES)
+            throw new BadArgumentException(Limit.LIST_PAGES.exceededBy((size - 1) / pageSize + 1));
         try (Scope scope = heap.scope()) {
             Draft header = Draft.of(Parts.LIST, FAN_OUT, 0, 0).longs(pageSize, size, size / pageSize);
             return open(heap, type, Parts.make(scope, header));
@@ -88,7 +92,8 @@ public final class HeapList<T> implements AutoCloseable {
 
     public static <T> HeapList<T> open(Driftwood heap, Class<T> type, Ref list) {
         try (Scope scope = heap.scope()) {
-            return new HeapList<>(heap, type, Parts.expect(scope.read(list), Parts.LIST, "a list"));
+            return new HeapList<>(
+                    heap, type, Parts.expect(scope.read(list), Parts.LIST, FAN_OUT, FULL_PAGES + 1, "a list"));
         }
     }
 
@@ -128,13 +133,17 @@ public final class HeapList<T> implements AutoCloseable {
                 .thenApply(view -> view == null ? null : scope.snapshot(view, type));
     }
 
+    /** Setting null needs no room. */
     public void set(long index, @Nullable Handle<T> element) {
+        if (element == null && pageOf(index) == null) return;
         try (Scope scope = heap.scope()) {
             scope.setRef(pageNear(index), offset(index), Handle.refOf(element));
         }
     }
 
     public boolean compareAndSet(long index, @Nullable Handle<T> expected, @Nullable Handle<T> element) {
+        // A page that has not been made holds only nulls, and is made only to store something.
+        if ((expected != null || element == null) && pageOf(index) == null) return expected == null;
         try (Scope scope = heap.scope()) {
             return scope.compareAndSetRef(
                     pageNear(index), offset(index), Handle.refOf(expected), Handle.refOf(element));
@@ -185,7 +194,7 @@ public final class HeapList<T> implements AutoCloseable {
                     Parts.mayTryAgain(deadlineNs);
                 }
             }
-            throw new BadArgumentException("the list is full, at " + (long) MAX_PAGES * pageSize + " elements");
+            throw new BadArgumentException(Limit.LIST_PAGES.reached());
         }
     }
 
@@ -315,11 +324,11 @@ public final class HeapList<T> implements AutoCloseable {
         try (Scope scope = heap.scope()) {
             if (branch == null) {
                 Draft empty = Draft.of(Parts.LIST_BRANCH, FAN_OUT, 0, 0);
-                Ref made = scope.allocate(Parts.spread(heap, page / FAN_OUT), empty);
+                Ref made = heap.await(Parts.allocate(heap, scope, page / FAN_OUT, header, empty));
                 scope.compareAndSetRef(header, page / FAN_OUT, null, made);
             } else {
                 Draft empty = Draft.of(Parts.LIST_PAGE, pageSize, 0, 0).longs(initiallyUsed(page));
-                Ref made = scope.allocate(Parts.spread(heap, (long) header.hashCode() + page), empty);
+                Ref made = heap.await(Parts.allocate(heap, scope, (long) header.hashCode() + page, branch.ref, empty));
                 scope.compareAndSetRef(branch.ref, page % FAN_OUT, null, made);
             }
         }

@@ -5,6 +5,7 @@ import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.HeapFullException;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Path;
 import io.driftwood.client.Ref;
@@ -12,8 +13,9 @@ import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Utf8;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,15 +33,18 @@ import org.jspecify.annotations.Nullable;
  * steps, and any writer that finds it frozen carries on from there:
  *
  * <ol>
- *   <li>Freeze it. Its entries can still be read, and are still current, since nobody can write them anywhere.
+ *   <li>Freeze it, so that other writers help instead of getting in the way. Its entries can still be read.
  *   <li>Copy them into sixteen new buckets, spread over the shards.
- *   <li>In one batch, point it at a branch that lists those, and empty it. Only the first such batch succeeds.
+ *   <li>In one batch, point it at a branch that lists those, and empty it, if it is still frozen as it was copied.
  * </ol>
  *
- * Buckets never merge, so a map that has been large keeps its empty buckets.
+ * Letting go of a value never needs room, so it does not depend on a split: a removal thaws the bucket, and so does a
+ * replacement if there is no room to split. The copies are then garbage.
+ *
+ * <p>Buckets never merge, so a map that has been large keeps its empty buckets.
  */
 public final class HeapMap<T> implements AutoCloseable {
-    public static final int MAX_KEY_BYTES = 1024;
+    public static final int MAX_KEY_BYTES = Limit.MAP_KEY_BYTES.max();
 
     private static final int DIGIT_BITS = 4;
     private static final int FAN_OUT = 1 << DIGIT_BITS;
@@ -52,8 +57,11 @@ public final class HeapMap<T> implements AutoCloseable {
     // A bucket's references are its branch, then its values. Its byte fields are the keys; a null value is a free
     // place.
     private static final int BRANCH = 0;
+
+    /** It counts the bucket's writes, and is complemented while the bucket is frozen. No count comes twice. */
     private static final int VERSION = 0;
-    private static final long FROZEN = -1;
+
+    private static final long SPLIT = Long.MIN_VALUE;
     private static final Path WITH_BRANCH = Path.edge(BRANCH);
 
     private final Driftwood heap;
@@ -98,7 +106,7 @@ public final class HeapMap<T> implements AutoCloseable {
 
     public static <T> HeapMap<T> open(Driftwood heap, Class<T> type, Ref map) {
         try (Scope scope = heap.scope()) {
-            return new HeapMap<>(heap, type, Parts.expect(scope.read(map), Parts.MAP, "a map"));
+            return new HeapMap<>(heap, type, Parts.expect(scope.read(map), Parts.MAP, 1, 1, "a map"));
         }
     }
 
@@ -181,17 +189,22 @@ public final class HeapMap<T> implements AutoCloseable {
                 if (Objects.equals(old, next)) return keep(scope, old);
                 if (place < 0) place = freePlace(bucket);
                 long version = bucket.getLong(VERSION);
-                if (version == FROZEN || place >= BUCKET_ENTRIES && leaf.depth < MAX_DEPTH) {
-                    Parts.reshape(() -> split(own, leaf));
-                    continue;
+                boolean isFull = old == null && place >= BUCKET_ENTRIES && leaf.depth < MAX_DEPTH;
+                if (isFull || (version < 0 && next != null)) {
+                    try {
+                        Parts.reshape(() -> split(own, leaf));
+                        continue;
+                    } catch (HeapFullException e) {
+                        if (isFull) throw e;
+                    }
                 }
                 Ref ref = bucket.ref();
                 Batch write = own.batch()
                         .expectLong(ref, VERSION, version)
-                        .setLong(ref, VERSION, version + 1)
-                        .grow(ref, place + 2, 1, place + 1)
-                        .setRef(ref, place + 1, next)
-                        .setBytes(ref, place, next == null ? new byte[0] : bytes);
+                        .setLong(ref, VERSION, (version < 0 ? ~version : version) + 1);
+                if (old == null) write.grow(ref, place + 2, 1, place + 1);
+                if (old == null || next == null) write.setBytes(ref, place, next == null ? new byte[0] : bytes);
+                write.setRef(ref, place + 1, next);
                 Handle<T> replaced = keep(scope, old);
                 Parts.decide(write, replaced);
                 return replaced;
@@ -206,17 +219,18 @@ public final class HeapMap<T> implements AutoCloseable {
         Ref ref = bucket.ref();
         long version = bucket.getLong(VERSION);
         // Freezing the very version that was read means that what is copied is what was frozen.
-        if (version != FROZEN)
+        long frozen = version < 0 ? version : ~version;
+        if (version != frozen)
             scope.batch()
                     .expectLong(ref, VERSION, version)
-                    .setLong(ref, VERSION, FROZEN)
+                    .setLong(ref, VERSION, frozen)
                     .commit();
         List<CompletableFuture<Ref>> made = new ArrayList<>();
         for (int digit = 0; digit < FAN_OUT; digit++) {
-            made.add(scope.async().allocate(Parts.spread(heap, (long) ref.hashCode() + digit), share(leaf, digit)));
+            made.add(Parts.allocate(heap, scope, (long) ref.hashCode() + digit, ref, share(leaf, digit)));
         }
         Ref[] children = made.stream().map(heap::await).toArray(Ref[]::new);
-        Batch batch = scope.batch().expectRef(ref, BRANCH, null);
+        Batch batch = scope.batch().expectLong(ref, VERSION, frozen).setLong(ref, VERSION, SPLIT);
         batch.setRef(ref, BRANCH, batch.allocate(Draft.of(Parts.MAP_BRANCH).refs(children)));
         for (int place = 0; place < bucket.bytesCount(); place++) {
             batch.setRef(ref, place + 1, null).setBytes(ref, place, new byte[0]);
@@ -296,9 +310,8 @@ public final class HeapMap<T> implements AutoCloseable {
     }
 
     private static byte[] bytes(String key) {
-        byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
-        if (bytes.length > MAX_KEY_BYTES)
-            throw new BadArgumentException("a key of " + bytes.length + " bytes is over the limit of " + MAX_KEY_BYTES);
+        byte[] bytes = Utf8.encode(key, BadArgumentException::new);
+        if (bytes.length > MAX_KEY_BYTES) throw new BadArgumentException(Limit.MAP_KEY_BYTES.exceededBy(bytes.length));
         return bytes;
     }
 

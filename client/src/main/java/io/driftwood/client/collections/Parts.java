@@ -4,6 +4,7 @@ import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.HeapFullException;
 import io.driftwood.client.Node;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
@@ -11,7 +12,7 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
-import io.driftwood.client.typed.WrongTypeException;
+import io.driftwood.client.WrongTypeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,9 +29,20 @@ final class Parts {
 
     private Parts() {}
 
-    static View expect(View view, int type, String what) {
-        if (view.type() != type) throw new WrongTypeException(view + " is not " + what);
+    /** An untyped program can give any object the same type's number, so the shape is checked as well. */
+    static View expect(View view, int type, int refs, int longs, String what) {
+        if (view.type() != type || view.refCount() != refs || view.longCount() != longs)
+            throw new WrongTypeException(view + " is not " + what);
         return view;
+    }
+
+    /** Makes a part on the shard whose turn it is, or beside its parent if that shard is full. */
+    static CompletableFuture<Ref> allocate(Driftwood heap, Scope scope, long turn, Ref parent, Draft part) {
+        return scope.async()
+                .allocate(spread(heap, turn), part)
+                .exceptionallyCompose(failure -> failure instanceof HeapFullException
+                        ? scope.async().allocate(Place.near(parent), part)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /**
@@ -81,7 +93,7 @@ final class Parts {
     }
 
     /** Successive turns go round the nodes, and round the shards of each. */
-    static Place spread(Driftwood heap, long turn) {
+    private static Place spread(Driftwood heap, long turn) {
         List<Node> serving = new ArrayList<>(heap.nodes());
         serving.removeIf(node -> node.shards().isEmpty());
         if (serving.isEmpty()) return Place.anywhere();

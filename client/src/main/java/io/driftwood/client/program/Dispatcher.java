@@ -4,6 +4,7 @@ import static io.driftwood.client.program.Program.MS;
 
 import io.driftwood.client.program.Failure.Kind;
 import io.driftwood.client.program.Request.Use;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -60,8 +61,8 @@ final class Dispatcher {
         for (int i = 0; i < request.size(); i++)
             if (request.use(i) == Use.VALUE && Refs.shard(request.get(i)) != shard)
                 program.notices.export(request.get(i));
-        if (!program.lanes.get(shard).offer(request))
-            fail(request, Failure.refused("too many calls are waiting for shard " + shard));
+        Limit limit = program.lanes.get(shard).offer(request);
+        if (limit != null) fail(request, Failure.refused("shard " + shard + ": " + limit.reached()));
     }
 
     /** Points each target at where it was last seen, and returns their shard: NONE without targets, or APART. */
@@ -147,17 +148,25 @@ final class Dispatcher {
                 }
             }
             case FROZEN -> retryAfterMove(request, lane, "the object is being migrated");
-            case BUSY -> retry(request, lane, Failure.refused("shard " + lane.shard + " is busy"));
-            case CHANNEL_FULL -> retry(request, lane, new Failure(Kind.CHANNEL_FULL, "the channel is full"));
+            case BUSY -> {
+                String why = in.hasMore() ? ": " + in.string() : "";
+                retry(request, lane, Failure.refused("shard " + lane.shard + " is busy" + why));
+            }
+            case CHANNEL_FULL -> {
+                String why = "the channel is full" + (in.hasMore() ? ", at its capacity of " + in.i64() : "");
+                retry(request, lane, new Failure(Kind.CHANNEL_FULL, why));
+            }
             case HEAP_FULL -> {
                 lane.fullAtNs = program.now();
-                Failure full = new Failure(Kind.HEAP_FULL, "shard " + lane.shard + " is full");
+                String limit = in.hasMore() ? ", at its limit of " + in.i64() + " bytes" : "";
+                Failure full = new Failure(Kind.HEAP_FULL, "shard " + lane.shard + " is full" + limit);
                 // A collection is probably under way, so give it half of the call's time.
                 if (program.now() - request.startNs < request.deadlineNs - program.now()) retry(request, lane, full);
                 else fail(request, full);
             }
             case CONFLICT -> fail(request, new Failure(Kind.CONFLICT, "an expectation of the batch did not hold"));
             case NO_TICKET -> fail(request, new Failure(Kind.NO_TICKET, "the ticket is spent, or its life has ended"));
+            case WRONG_TYPE -> fail(request, new Failure(Kind.WRONG_TYPE, in.string()));
             case BAD_ARGUMENT -> fail(request, Failure.badArgument(in.string()));
             case OK -> throw new AssertionError(outcome);
         }

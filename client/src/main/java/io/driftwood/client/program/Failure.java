@@ -12,6 +12,7 @@ public record Failure(Kind kind, String message, boolean mayHaveRun) {
         CHANNEL_FULL,
         CONFLICT,
         BAD_ARGUMENT,
+        WRONG_TYPE,
         FREED,
         NO_TICKET,
         EXPIRED,

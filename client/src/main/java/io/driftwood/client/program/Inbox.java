@@ -4,6 +4,7 @@ import static io.driftwood.client.program.Program.MS;
 
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Image;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Op;
@@ -28,7 +29,7 @@ final class Inbox {
     private static final long LIVELY_NS = 10 * MS;
     private static final int MAX_WIDTH = 1024;
     private static final int NARROW = 16;
-    private static final int MAX_RECEIVERS = 1 << 16;
+    private static final int MAX_RECEIVERS = Limit.WAITING_RECEIVES.max();
 
     private final Program program;
     private final long channel;
@@ -83,7 +84,7 @@ final class Inbox {
 
     void receive(Hand hand, long untilNs, long timeoutNs, Caller<byte[]> caller) {
         if (receivers.size() >= MAX_RECEIVERS) {
-            caller.failed(Failure.refused("too many receives are waiting on the channel"));
+            caller.failed(Failure.refused(Limit.WAITING_RECEIVES.reached()));
             return;
         }
         Receiver receiver = new Receiver(hand, caller, untilNs, timeoutNs, lastTake);

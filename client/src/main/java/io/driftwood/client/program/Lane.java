@@ -3,6 +3,7 @@ package io.driftwood.client.program;
 import static io.driftwood.client.program.Program.MS;
 
 import io.driftwood.platform.Link;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -24,8 +25,8 @@ final class Lane {
     private static final int FRAME_REQUESTS = 512;
     private static final int READ_WINDOW = 24;
     private static final int WRITE_WINDOW = 32;
-    private static final int MAX_QUEUED = 1 << 18;
-    private static final long MAX_QUEUED_BYTES = 256 << 20;
+    private static final int MAX_QUEUED = Limit.QUEUED_REQUESTS.max();
+    private static final long MAX_QUEUED_BYTES = Limit.QUEUED_REQUEST_BYTES.max();
     private static final int MAX_LINK_BYTES = 2 << 20;
     private static final long GIVE_AWAY_NS = 600 * MS;
 
@@ -83,15 +84,17 @@ final class Lane {
         fullAtNs = program.now() - 3_600_000 * MS;
     }
 
-    /** False if the lane is full. */
-    boolean offer(Request request) {
-        if (queued() + parked >= MAX_QUEUED || queuedBytes > MAX_QUEUED_BYTES) return false;
+    /** Returns the limit that keeps the request out, or null if it is queued. */
+    @Nullable
+    Limit offer(Request request) {
+        if (queued() + parked >= MAX_QUEUED) return Limit.QUEUED_REQUESTS;
+        if (queuedBytes > MAX_QUEUED_BYTES) return Limit.QUEUED_REQUEST_BYTES;
         if (!hasRequests() || request.deadlineNs - nextDeadlineNs < 0) nextDeadlineNs = request.deadlineNs;
         (request.writes ? writes : reads).add(request);
         queuedBytes += request.ops.length();
         program.lanes.flushSoon(this);
         program.lanes.watch(this);
-        return true;
+        return null;
     }
 
     /** Every frame up to this one has been answered or given up. */
@@ -320,7 +323,8 @@ final class Lane {
             if (outcome != Outcome.BUSY) served++;
             // A read that was refused at its deadline has let go, and its late answer gives the program nothing.
             if (request.released) continue;
-            if (outcome == Outcome.BUSY && served > 0) program.dispatcher.crowdedOut(request, this);
+            if (outcome == Outcome.BUSY && served > 0 && !result.hasMore())
+                program.dispatcher.crowdedOut(request, this);
             else program.dispatcher.settle(request, this, outcome, result);
         }
         // Large objects fill a reply early, so send about as many requests at a time as fit.

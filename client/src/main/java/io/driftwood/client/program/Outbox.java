@@ -2,6 +2,7 @@ package io.driftwood.client.program;
 
 import static io.driftwood.client.program.Program.MS;
 
+import io.driftwood.wire.Limit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -12,7 +13,7 @@ import java.util.PriorityQueue;
  * message has got in ahead of it.
  */
 final class Outbox {
-    private static final int MAX_BACKLOG = 1 << 16;
+    private static final int MAX_BACKLOG = Limit.WAITING_SENDS.max();
     private static final long POLL_NS = 50 * MS;
 
     private final Program program;
@@ -38,7 +39,9 @@ final class Outbox {
         request.sequence = ++lastSequence;
         if (backlog.isEmpty()) launch(request);
         else if (backlog.size() < MAX_BACKLOG) backlog.add(request);
-        else program.dispatcher.fail(request, stall);
+        else
+            program.dispatcher.fail(
+                    request, new Failure(stall.kind(), stall.message() + ", and " + Limit.WAITING_SENDS.reached()));
     }
 
     private void launch(Request request) {

@@ -2,6 +2,7 @@ package io.driftwood.client.program;
 
 import static io.driftwood.client.program.Program.MS;
 
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import java.util.ArrayDeque;
@@ -19,7 +20,7 @@ final class Pools {
     private static final int MOST_STOCK = 2048;
 
     private static final int MOST_AT_ONCE = 1024;
-    private static final int MAX_WAITING = 1 << 18;
+    private static final int MAX_WAITING = Limit.WAITING_RESERVATIONS.max();
     private static final long REVIEW_NS = 500 * MS;
     private static final long REFILL_NS = 2000 * MS;
 
@@ -112,7 +113,7 @@ final class Pools {
             usedLately++;
             if (available > 0) give(order, index);
             else if (waiting.size() < MAX_WAITING) waiting.add(new Wanted(order, index));
-            else order.fail(Failure.refused("too many calls are waiting for blanks of shard " + shard));
+            else order.fail(Failure.refused("shard " + shard + ": " + Limit.WAITING_RESERVATIONS.reached()));
             if (refillDue || available + coming >= target + waiting.size()) return;
             // After this turn's other orders, so that one refill serves them all.
             refillDue = true;

@@ -3,6 +3,7 @@ package io.driftwood.client.program;
 import static io.driftwood.client.program.Program.MS;
 
 import io.driftwood.platform.Link;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Status and operators' commands. They need no lease and no map, and a repeat does no harm, so they are resent. */
 final class Questions {
     private static final long RESEND_NS = 300 * MS;
-    private static final int MAX_OPEN = 1024;
+    private static final int MAX_OPEN = Limit.OPEN_COMMANDS.max();
 
     private final Program program;
     private final Map<Long, Question> open = new LinkedHashMap<>();
@@ -45,7 +46,7 @@ final class Questions {
 
     void ask(@Nullable String address, String verb, byte[] arguments, long deadlineNs, Caller<byte[]> caller) {
         if (open.size() >= MAX_OPEN) {
-            caller.failed(Failure.refused("too many questions are waiting"));
+            caller.failed(Failure.refused(Limit.OPEN_COMMANDS.reached()));
             return;
         }
         Question question = new Question(++lastId, address, verb, arguments, caller);

@@ -1,7 +1,7 @@
 package io.driftwood.client.program;
 
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * long ago its caller gave up (T1). It ends with one call of {@link #onReply} or {@link #onFailure}.
  */
 public abstract class Request extends Holding {
-    /** Leaves room for the frame's header. */
-    public static final int MAX_BYTES = Message.MAX_REQUEST_BYTES - 64;
+    public static final int MAX_BYTES = Limit.REQUEST_BYTES.max();
 
     private static final Use[] USES = Use.values();
     private static final int[] NONE = {};

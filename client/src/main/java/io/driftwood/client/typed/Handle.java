@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Ref} that knows what it points to, and belongs to the same scope. As a record's component, it is a
- * reference field. The type is checked when the object is read.
+ * reference field. The type is checked whenever the object is read or written.
  *
  * @param <T> a record, a sealed interface of records, or {@code Object} for any declared type
  */

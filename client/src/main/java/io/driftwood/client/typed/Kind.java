@@ -1,11 +1,12 @@
 package io.driftwood.client.typed;
 
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.View;
+import io.driftwood.wire.Utf8;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
-import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +129,7 @@ enum Kind {
     }
 
     static byte[] storeString(String value) {
-        return value.getBytes(StandardCharsets.UTF_8);
+        return Utf8.encode(value, BadArgumentException::new);
     }
 
     // The same for one boxed value, when a single field is written.

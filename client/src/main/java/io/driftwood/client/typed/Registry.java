@@ -4,8 +4,10 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
+import io.driftwood.client.WrongTypeException;
 import io.driftwood.wire.Image;
-import java.nio.charset.StandardCharsets;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Utf8;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -18,7 +20,7 @@ final class Registry {
     static final String ROOT = "driftwood/types";
 
     /** The few numbers below this, from 0xF000, are the collections' and the registry's own. */
-    static final int FIRST_NUMBER = 0xF010;
+    static final int FIRST_NUMBER = Image.MAX_USER_TYPE + 1 - Limit.DECLARED_TYPES.max();
 
     private static final int TYPE = FIRST_NUMBER - 1;
 
@@ -35,7 +37,7 @@ final class Registry {
         byte[] toBytes() {
             List<String> parts = new ArrayList<>(List.of(name, Integer.toString(original)));
             parts.addAll(fields);
-            return String.join(";", parts).getBytes(StandardCharsets.UTF_8);
+            return Utf8.encode(String.join(";", parts), DeclarationException::new);
         }
 
         /** One of the two must be the other with fields added at its end. */
@@ -67,8 +69,8 @@ final class Registry {
             List<Entry> wanted = new ArrayList<>(known);
             for (Layout layout : layouts) merge(wanted, layout);
             if (wanted.equals(known)) return known;
-            if (FIRST_NUMBER + wanted.size() - 1 > Image.MAX_USER_TYPE)
-                throw new DeclarationException("the heap has no room for more than " + known.size() + " types");
+            if (wanted.size() > Limit.DECLARED_TYPES.max())
+                throw new DeclarationException(Limit.DECLARED_TYPES.exceededBy(wanted.size()));
             Ref next = scope.allocate(
                     Draft.of(TYPE).bytes(wanted.stream().map(Entry::toBytes).toArray(byte[][]::new)));
             if (scope.compareAndSetRoot(ROOT, current, next)) return wanted;

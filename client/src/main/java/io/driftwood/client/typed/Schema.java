@@ -6,6 +6,7 @@ import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
+import io.driftwood.client.WrongTypeException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -6,6 +6,7 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Result;
 import io.driftwood.client.typed.Kind.Row;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 public final class TypedBatch {
     private final Schema schema;
     private final Batch batch;
+
+    /** The last check of a type, which a run of operations on one object need not repeat. */
+    private @Nullable Ref checked;
+
+    private @Nullable Layout checkedLayout;
 
     TypedBatch(Schema schema, Batch batch) {
         this.schema = schema;
@@ -82,12 +88,23 @@ public final class TypedBatch {
         return batch.getAndAdd(having(object, field), field.slot.number(), delta);
     }
 
-    /** An object that is older than a field gains it when the field is first used. */
+    /**
+     * Every use of a field comes through here. A handle's type is only its holder's claim, so the shard checks it. An
+     * object that is older than the field gains it, and no later one, so that a field that is there needs no room.
+     */
     private Ref having(Handle<?> object, Field<?, ?> field) {
-        Layout layout = field.layout;
+        Ref ref = object.ref();
+        if (field.layout != checkedLayout || !Objects.equals(ref, checked))
+            batch.expectType(ref, schema.number(field.layout));
+        checked = ref;
+        checkedLayout = field.layout;
         if (schema.wasAddedLater(field))
-            batch.grow(object.ref(), layout.length(Row.REFS), layout.length(Row.LONGS), layout.length(Row.BYTES));
-        return object.ref();
+            batch.grow(ref, lengthFor(field, Row.REFS), lengthFor(field, Row.LONGS), lengthFor(field, Row.BYTES));
+        return ref;
+    }
+
+    private static int lengthFor(Field<?, ?> field, Row row) {
+        return field.slot.kind().row == row ? field.slot.number() + 1 : 0;
     }
 
     public void commit() {

@@ -13,9 +13,11 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -48,11 +50,13 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     static FileDisk open(Path directory, Executor loop, boolean preferDirect) {
         try {
-            makeDurably(directory);
+            makeDurably(directory, OwnerOnly.DIRECTORY);
+            OwnerOnly.restrict(directory);
             FileChannel lock = lock(directory);
             var disk = new FileDisk(directory, lock, preferDirect && allowsDirect(directory), loop);
             // R1: a killed process leaves writes that can be read but that a power cut would still take back.
             for (String file : disk.list()) {
+                OwnerOnly.restrict(directory.resolve(file));
                 try (FileChannel channel = FileChannel.open(directory.resolve(file), READ)) {
                     channel.force(false);
                 }
@@ -78,16 +82,17 @@ public final class FileDisk implements Disk, AutoCloseable {
         return new LaneThread("disk-" + lane.name().toLowerCase(Locale.ROOT), files, loop);
     }
 
-    private static void makeDurably(Path directory) throws IOException {
+    private static void makeDurably(Path directory, FileAttribute<?>... attributes) throws IOException {
         Path parent = directory.getParent();
         if (parent == null || Files.isDirectory(directory)) return;
         makeDurably(parent);
-        Files.createDirectories(directory);
+        Files.createDirectories(directory, attributes);
         OpenFiles.syncDirectory(parent);
     }
 
     private static FileChannel lock(Path directory) throws IOException {
-        FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE), WRITE, CREATE);
+        FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE), Set.of(WRITE, CREATE), OwnerOnly.FILE);
+        OwnerOnly.restrict(directory.resolve(LOCK_FILE));
         String holder = "another process";
         try {
             if (channel.tryLock() != null) return channel;

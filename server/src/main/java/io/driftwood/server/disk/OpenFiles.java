@@ -103,7 +103,7 @@ final class OpenFiles {
         Set<OpenOption> options = new HashSet<>(write ? Set.of(WRITE, CREATE) : Set.of(READ));
         if (write && syncsEveryWrite) options.add(DSYNC);
         if (direct) options.add(directOption());
-        channel = FileChannel.open(directory.resolve(file), options);
+        channel = FileChannel.open(directory.resolve(file), options, OwnerOnly.FILE);
         name = file;
         writable = write;
         return channel;

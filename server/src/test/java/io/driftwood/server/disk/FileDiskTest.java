@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,35 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FileDiskTest implements Loop {
     private final LinkedBlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     private final RandomGenerator random = new SplittableRandom(1);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void nobodyElseCanReadTheData(boolean exists, @TempDir Path parent) throws Exception {
+        Path directory = parent.resolve("data");
+        if (exists) {
+            writeRecord(directory, "old");
+            try (var files = Files.walk(directory)) {
+                for (Path file : files.toList())
+                    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwxr-xr-x"));
+            }
+        }
+        writeRecord(directory, "secret");
+        try (var files = Files.walk(directory)) {
+            for (Path file : files.toList()) {
+                String permissions = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+                assertEquals("------", permissions.substring(3), file.toString());
+            }
+        }
+    }
+
+    private void writeRecord(Path directory, String name) throws InterruptedException {
+        try (FileDisk disk = FileDisk.open(directory, tasks::add)) {
+            Storage storage = Storage.open(disk, this, StorageSettings.SMALL);
+            var put = new CompletableFuture<Boolean>();
+            storage.putRecord(name, new byte[] {1}, () -> put.complete(true));
+            runUntil(put::isDone, storage::flush);
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

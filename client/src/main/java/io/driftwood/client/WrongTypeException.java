@@ -1,6 +1,4 @@
-package io.driftwood.client.typed;
-
-import io.driftwood.client.DriftwoodException;
+package io.driftwood.client;
 
 /** An object is not of the type that its handle promised. */
 public final class WrongTypeException extends DriftwoodException {

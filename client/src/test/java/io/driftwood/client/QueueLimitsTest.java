@@ -1,0 +1,80 @@
+package io.driftwood.client;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Outcome;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** Each of the client's queues takes as much as docs/limits.md says, and then refuses with the limit's name. */
+class QueueLimitsTest {
+    private final Stage stage = new Stage();
+    private final Scope scope = stage.heap.scope();
+    private final AsyncScope async = scope.async();
+    private final Ref object = stage.lend(scope, Stage.id(1, 1));
+
+    @Test
+    void calls() {
+        for (int i = 0; i < Limit.WAITING_CALLS.max(); i++)
+            assertFalse(async.getLong(object, 0).isDone());
+        names(Limit.WAITING_CALLS, async.getLong(object, 0));
+    }
+
+    @Test
+    void requests() {
+        overflow(Limit.QUEUED_REQUESTS, Limit.QUEUED_REQUESTS.max(), () -> async.getLong(object, 0));
+    }
+
+    @Test
+    void bytesOfRequests() {
+        byte[] value = new byte[1 << 20];
+        overflow(Limit.QUEUED_REQUEST_BYTES, 256, () -> async.setBytes(object, 0, value));
+    }
+
+    @Test
+    void reservations() {
+        Place place = Place.onShard(1);
+        overflow(Limit.WAITING_RESERVATIONS, Limit.WAITING_RESERVATIONS.max(), () -> async.reserve(place));
+    }
+
+    @Test
+    void sends() {
+        var first = async.send(object, new byte[0]);
+        stage.reply(stage.one(io.driftwood.wire.Message.WRITE), Stage.outcome(Outcome.CHANNEL_FULL, 1));
+        assertFalse(first.isDone());
+        overflow(Limit.WAITING_SENDS, Limit.WAITING_SENDS.max() - 1, () -> async.send(object, new byte[0]));
+    }
+
+    @Test
+    void receives() {
+        overflow(Limit.WAITING_RECEIVES, Limit.WAITING_RECEIVES.max(), () -> async.receive(object, Duration.ofDays(1)));
+    }
+
+    @Test
+    void commands() {
+        overflow(Limit.OPEN_COMMANDS, Limit.OPEN_COMMANDS.max(), stage.heap.operator()::statusAsync);
+    }
+
+    /** Makes calls that nobody answers. Some leave the queue for the network, so more than {@code room} may fit. */
+    private void overflow(Limit limit, int room, Supplier<CompletableFuture<?>> call) {
+        for (int made = 0; made < 2 * room; made++) {
+            CompletableFuture<?> last = call.get();
+            if (made % 1024 == 0 || made >= room) stage.turn();
+            if (!last.isDone()) continue;
+            assertTrue(made >= room, "only " + made + " fitted");
+            names(limit, last);
+            return;
+        }
+        throw new AssertionError("nothing was refused");
+    }
+
+    private static void names(Limit limit, CompletableFuture<?> call) {
+        String message =
+                String.valueOf(Stage.failure(DriftwoodException.class, call).getMessage());
+        assertTrue(message.contains(limit.reached()), message);
+    }
+}

@@ -1,0 +1,39 @@
+package io.driftwood.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.driftwood.platform.Link.Role;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import org.junit.jupiter.api.Test;
+
+/** The directory's refusals name their limits. */
+class ClusterLimitsTest {
+    @Test
+    void programs() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            for (int joined = 1; joined <= Limit.PROGRAMS.max(); joined++) {
+                cluster.send(cluster.coordinator(), Role.PROGRAM, join(joined));
+                if (joined % 500 == 0) cluster.run(300 * TestCluster.MS);
+                // A new coordinator has yet to count the token's programs, which would otherwise be the limit.
+                if (joined % TestCluster.SETTINGS.programsPerToken() == 0) restartCoordinator(cluster);
+            }
+            Reader refusal = cluster.call(cluster.coordinator(), Role.PROGRAM, join(-1), Message.JOIN_REFUSED);
+            refusal.skip(8);
+            assertEquals(Limit.PROGRAMS.reached(), refusal.string());
+        }
+    }
+
+    private static Writer join(long nonce) {
+        return new Writer().begin(Message.JOIN, 0).i64(nonce).string("test").i64(0);
+    }
+
+    private static void restartCoordinator(TestCluster cluster) {
+        String coordinator = cluster.coordinator();
+        cluster.kill(coordinator);
+        cluster.start(coordinator);
+        cluster.awaitSettled(3);
+    }
+}

@@ -1,0 +1,85 @@
+package io.driftwood.wire;
+
+import java.util.Locale;
+
+/**
+ * Each fixed limit that a program or an operator can run into. Errors are worded here, so that every one names its
+ * limit and the value, in the words of docs/limits.md. A test holds that table to this list.
+ */
+public enum Limit {
+    OBJECT_BYTES(Image.MAX_BYTES, "bytes in an object"),
+    REF_FIELDS(Image.MAX_REFS, "reference fields in an object"),
+    LONG_FIELDS(Image.MAX_LONGS, "long fields in an object"),
+    BYTE_FIELDS(Image.MAX_BLOBS, "byte fields in an object"),
+    TYPE_NUMBER(Image.MAX_USER_TYPE, "for a type's number"),
+    DECLARED_TYPES(4064, "declared types in a heap"),
+
+    /** A frame's, less room for its header. */
+    REQUEST_BYTES(Message.MAX_REQUEST_BYTES - 64, "bytes in a request"),
+    RESULT_BYTES(5 << 19, "bytes in a request's results"),
+    /** It bounds both the memory and the time that a request can take. */
+    REWRITTEN_BYTES(4 << 20, "bytes of objects rewritten by a request"),
+    NEW_OBJECTS(1 << 16, "objects created by a request"),
+    RESERVED_OBJECTS(4096, "objects reserved by an operation"),
+    PATH_EDGES(1024, "edges in a path"),
+    FRAME_BYTES(Message.MAX_REQUEST_BYTES, "bytes of requests in a frame"),
+    FRAME_REQUESTS(Message.MAX_REQUESTS, "requests in a frame"),
+
+    ROOT_NAME_BYTES(256, "bytes in a root's name"),
+    ROOTS(1 << 14, "named roots"),
+    LISTED_ROOTS(1024, "roots listed by a call"),
+    TICKETS(1 << 14, "unredeemed tickets on a shard"),
+    MIGRATIONS(1024, "migrations under way from a shard"),
+    MIGRATIONS_TO_ONE_SHARD(128, "migrations under way from one shard to another"),
+
+    MAP_KEY_BYTES(1024, "bytes in a map's key"),
+    LIST_PAGE_ELEMENTS(1 << 14, "elements in a page of a list"),
+    LIST_PAGES(1 << 20, "pages in a list"),
+
+    WAITING_CALLS(1 << 18, "calls waiting for the client's loop"),
+    QUEUED_REQUESTS(1 << 18, "requests of a program waiting for a shard"),
+    QUEUED_REQUEST_BYTES(256 << 20, "bytes of a program's requests waiting for a shard"),
+    WAITING_RESERVATIONS(1 << 18, "reservations of a program waiting for a shard"),
+    WAITING_SENDS(1 << 16, "sends of a program waiting for a channel"),
+    WAITING_RECEIVES(1 << 16, "receives of a program waiting on a channel"),
+    OPEN_COMMANDS(1024, "commands of an operator waiting for an answer"),
+    COMMAND_CHARS(256, "characters in a command's arguments"),
+    SEARCH_CHARS(32 << 10, "characters in a search for referrers"),
+
+    PROGRAMS(10_000, "programs in a cluster"),
+    SHARD_NUMBER(Refs.MAX_SHARD, "for a shard's number"),
+    FORCED_RECOVERIES(15, "forced recoveries of a shard");
+
+    private final int max;
+    private final String unit;
+
+    Limit(int max, String unit) {
+        this.max = max;
+        this.unit = unit;
+    }
+
+    /** The most that is allowed. */
+    public int max() {
+        return max;
+    }
+
+    /** An error's text, for when there is no room for one more. */
+    public String reached() {
+        return "the limit of " + this + " has been reached";
+    }
+
+    /** An error's text, for an amount that is too large. */
+    public String exceededBy(long amount) {
+        return grouped(amount) + " is over the limit of " + this;
+    }
+
+    /** Such as "16,384 named roots". */
+    @Override
+    public String toString() {
+        return grouped(max) + " " + unit;
+    }
+
+    private static String grouped(long number) {
+        return String.format(Locale.ROOT, "%,d", number);
+    }
+}
