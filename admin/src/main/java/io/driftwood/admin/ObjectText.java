@@ -49,7 +49,8 @@ public final class ObjectText {
         return switch (type) {
             case Image.BLANK -> "a reserved blank";
             case Image.CHANNEL -> "a channel (first cell, last cell; length, capacity)";
-            case Image.CELL -> "a cell of a channel (next cell, message)";
+            case Image.CELL -> "a cell of a channel (next cell, message; the message's type)";
+            case Image.MESSAGE -> "a message in a channel,";
             default -> "an object of type " + Table.printable(types.name(type)) + ",";
         };
     }

@@ -109,6 +109,7 @@ public final class Why {
                         switch (referrer.type()) {
                             case Image.FORWARDER -> "which has migrated to";
                             case Image.CHANNEL -> "a channel, whose queue has";
+                            case Image.MESSAGE -> "a queued message, whose reference " + referrer.field() + " is";
                             case Image.CELL ->
                                 "a place in a channel's queue, "
                                         + (referrer.field() == 0 ? "followed by" : "with the message");

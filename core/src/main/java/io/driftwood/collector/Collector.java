@@ -62,7 +62,7 @@ public final class Collector {
     /** G1: the barrier, for every reference that the holder has. */
     public void removedAll(int holder) {
         for (int field = Image.refs(heap.header(holder)) - 1; field >= 0; field--) {
-            removed(holder, heap.get(holder, Image.refOffset(field)));
+            removed(holder, heap.getRef(holder, field));
         }
     }
 

@@ -2,8 +2,6 @@ package io.driftwood.collector;
 
 import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
-import io.driftwood.heap.Memory;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Refs;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +54,8 @@ final class Tracer {
     private int[] stack = new int[BATCH];
     private int depth;
     private final int[] batch = new int[BATCH];
-    private final long[] addresses = new long[BATCH];
+    private final long[] scratch = new long[BATCH];
+    private final long[] fields = new long[PIECE];
 
     /** Q2: old garbage is a seed of every partial cycle, and its stale edges must not keep the slots' new objects. */
     boolean scansGarbage;
@@ -131,10 +130,10 @@ final class Tracer {
 
     /** Like the fields of a wide object: a pin that has gone since the start has been through the barrier. */
     private int takePins(Owner.PinWalk walk, int most) {
-        int count = walk.next(addresses, most);
+        int count = walk.next(scratch, most);
         if (count < most) pins = null;
         for (int i = 0; i < count; i++) {
-            long ref = addresses[i];
+            long ref = scratch[i];
             if (!heap.isLocal(ref)) kind.remote(ref);
             else if (Refs.slot(ref) < heap.slotCount()) shade(Refs.slot(ref));
         }
@@ -155,13 +154,13 @@ final class Tracer {
         // The backlog waits for an empty stack, or a wide object that was put back would be fetched again and again.
         boolean searches = depth == 0;
         int count = searches ? fillFromBacklog(most) : fillFromStack(most);
-        for (int i = 0; i < count; i++) addresses[i] = batch[i];
-        heap.fetchSlots(addresses, count);
+        for (int i = 0; i < count; i++) scratch[i] = batch[i];
+        heap.fetchSlots(scratch, count);
         int work = searches ? most : count;
         for (int i = 0; i < count; i++) {
-            int refs = Image.refs(Memory.getLong(addresses[i]));
+            int refs = heap.getRefs(batch[i], 0, fields);
             if (refs <= PIECE) {
-                scanFields(addresses[i], 0, refs);
+                scanFields(refs);
                 work += refs;
             } else if (wideSlot < 0) {
                 wideSlot = batch[i];
@@ -194,18 +193,17 @@ final class Tracer {
 
     /** The object may have moved or changed shape since the last piece. What it lost has been through the barrier. */
     private int scanWide(int budget) {
-        long address = heap.address(wideSlot);
-        int refs = Image.refs(Memory.getLong(address));
         int from = wideField;
+        int refs = heap.getRefs(wideSlot, from, fields);
         wideField = Math.min(refs, from + Math.min(PIECE, budget));
-        scanFields(address, from, wideField);
+        scanFields(wideField - from);
         if (wideField == refs) wideSlot = -1;
         return Math.max(1, wideField - from);
     }
 
-    private void scanFields(long address, int from, int to) {
-        for (int field = from; field < to; field++) {
-            long ref = Memory.getLong(address + Image.refOffset(field));
+    private void scanFields(int count) {
+        for (int i = 0; i < count; i++) {
+            long ref = fields[i];
             if (!heap.isLocal(ref)) {
                 if (ref != Refs.NULL) kind.remote(ref);
             } else if (Refs.slot(ref) < heap.slotCount()) {

@@ -10,7 +10,13 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
-/** A shard's objects. Callers turn a reference into a slot once, with {@link #contains}, and then work by slot. */
+/**
+ * A shard's objects. Callers turn a reference into a slot once, with {@link #contains}, and then work by slot.
+ *
+ * <p>H3. No caller can read or write outside an object, whatever it passes. An image is checked as it comes in, and gets
+ * a cell that it fits. Its shape then changes only with a new image, so each access is checked against the object's own
+ * header, which is in the cache already. What fails a check throws {@link HeapAccessException}, and changes nothing.
+ */
 public final class Heap {
     private static final int COMPACTION_SLICE_BYTES = 48 << 10;
     private static final int LARGE_BYTES = 256;
@@ -76,7 +82,7 @@ public final class Heap {
     }
 
     /** Where the object's image is until the heap next changes. A free slot looks like a blank object. */
-    public long address(int slot) {
+    private long address(int slot) {
         return pages.address(place(slot));
     }
 
@@ -97,7 +103,7 @@ public final class Heap {
         fetchSlots(refs, here);
     }
 
-    /** As {@link #fetch}, given slots. It leaves their addresses in the array. */
+    /** As {@link #fetch}, given slots. */
     public void fetchSlots(long[] each, int count) {
         for (int i = 0; i < count; i++) each[i] = place((int) each[i]);
         for (int i = 0; i < count; i++) each[i] = pages.address(each[i]);
@@ -111,14 +117,58 @@ public final class Heap {
         return Memory.getLong(address(slot));
     }
 
-    public long get(int slot, int offset) {
-        return Memory.getLong(address(slot) + offset);
+    public int type(int slot) {
+        return Image.type(header(slot));
+    }
+
+    public long getRef(int slot, int field) {
+        return Memory.getLong(refAddress(slot, field));
+    }
+
+    public long getLong(int slot, int field) {
+        return Memory.getLong(longAddress(slot, field));
+    }
+
+    /** Copies out references from this field on, until the array is full. Returns how many the object has in all. */
+    public int getRefs(int slot, int firstField, long[] into) {
+        if (firstField < 0) throw new HeapAccessException("reference field", firstField, 0);
+        long address = address(slot);
+        int refs = Image.refs(Memory.getLong(address));
+        for (int i = 0, count = Math.min(refs - firstField, into.length); i < count; i++)
+            into[i] = Memory.getLong(address + Image.refOffset(firstField + i));
+        return refs;
+    }
+
+    private long refAddress(int slot, int field) {
+        long address = address(slot);
+        return address + Image.refOffset(below(Image.refs(Memory.getLong(address)), field, "reference field"));
+    }
+
+    private long longAddress(int slot, int field) {
+        long address = address(slot);
+        long header = Memory.getLong(address);
+        return address + Image.longOffset(header, below(Image.longs(header), field, "long field"));
+    }
+
+    private static int below(int limit, int index, String what) {
+        if (index < 0 || index >= limit) throw new HeapAccessException(what, index, limit);
+        return index;
     }
 
     /** As {@link Image#blobOffset}. */
     public int blobOffset(int slot, int blob) {
         long address = address(slot);
-        return blobOffset(address, Memory.getLong(address), blob);
+        long header = Memory.getLong(address);
+        return blobOffset(address, header, below(Image.blobs(header) + 1, blob, "byte field"));
+    }
+
+    public int imageBytes(int slot) {
+        return imageBytesAt(address(slot));
+    }
+
+    private static int imageBytesAt(long address) {
+        long header = Memory.getLong(address);
+        return blobOffset(address, header, Image.blobs(header));
     }
 
     private static int blobOffset(long address, long header, int blob) {
@@ -127,15 +177,19 @@ public final class Heap {
 
     public void copyImage(int slot, Writer out) {
         long address = address(slot);
-        long header = Memory.getLong(address);
-        int size = blobOffset(address, header, Image.blobs(header));
+        int size = imageBytesAt(address);
         int at = out.reserve(size);
         Memory.copyOut(address, out.array(), at, size);
     }
 
+    /** Copies out part of an image. */
     public void copy(int slot, int offset, int bytes, Writer out) {
+        long address = address(slot);
+        int size = imageBytesAt(address);
+        below(size + 1, offset, "offset");
+        below(size - offset + 1, bytes, "length");
         int at = out.reserve(bytes);
-        Memory.copyOut(address(slot) + offset, out.array(), at, bytes);
+        Memory.copyOut(address + offset, out.array(), at, bytes);
     }
 
     public boolean isFrozen(int slot) {
@@ -150,15 +204,37 @@ public final class Heap {
         return Refs.of(shard, slot, slots.occupy(slot, epoch));
     }
 
-    public void put(int slot, int offset, long value) {
-        beforeChange(slot);
-        Memory.putLong(address(slot) + offset, value);
+    /** Returns the old value. */
+    public long setRef(int slot, int field, long ref) {
+        return swap(slot, refAddress(slot, field), ref);
     }
 
-    /** Gives the object a new image, which must be valid. */
-    public void replace(int slot, byte[] image, int at, int size) {
+    /** Returns the old value. */
+    public long setLong(int slot, int field, long value) {
+        return swap(slot, longAddress(slot, field), value);
+    }
+
+    /** Returns the old type. A blank object has no cell of its own, so it takes a new image to make or unmake one. */
+    public int setType(int slot, int type) {
+        long header = header(slot);
+        if (Image.type(header) == Image.BLANK || type == Image.BLANK)
+            throw new HeapAccessException("a change of type to or from blank");
+        swap(slot, address(slot), Image.header(type, Image.refs(header), Image.longs(header), Image.blobs(header)));
+        return Image.type(header);
+    }
+
+    private long swap(int slot, long address, long value) {
         beforeChange(slot);
-        long entry = slots.get(slot);
+        long old = Memory.getLong(address);
+        Memory.putLong(address, value);
+        return old;
+    }
+
+    /** Gives the object a new image. */
+    public void replace(int slot, byte[] image, int at, int size) {
+        long entry = liveEntry(slot);
+        if (!Image.isValid(image, at, size)) throw new HeapAccessException("a malformed image of " + size + " bytes");
+        beforeChange(slot);
         long place = entry >>> Slots.PLACE_SHIFT;
         int cellBytes = Image.type(Bytes.i64(image, at)) == Image.BLANK ? 0 : Pages.cellBytes(size);
         if (cellBytes != pages.cellBytesAt(place)) {
@@ -171,9 +247,16 @@ public final class Heap {
         if (cellBytes != 0) Memory.copyIn(image, at, pages.address(place), size);
     }
 
+    private long liveEntry(int slot) {
+        long entry = slots.get(slot);
+        if ((entry & Slots.LIVE) == 0) throw new HeapAccessException("a change to the free slot " + slot);
+        return entry;
+    }
+
     public void setFrozen(int slot, boolean frozen) {
+        long entry = liveEntry(slot);
         beforeChange(slot);
-        slots.put(slot, slots.get(slot) & ~Slots.FROZEN | (frozen ? Slots.FROZEN : 0));
+        slots.put(slot, entry & ~Slots.FROZEN | (frozen ? Slots.FROZEN : 0));
     }
 
     /** These slots of a word are about to be freed. A snapshot will copy them first, a cache miss at a time. */

@@ -8,10 +8,10 @@ import java.lang.invoke.MethodHandle;
 import java.nio.ByteOrder;
 
 /**
- * Raw memory from the C allocator. Nothing here checks bounds: every image is validated before it enters the heap, and
- * every field number before it is used.
+ * Raw memory from the C allocator. Nothing here checks bounds, so no address leaves this package, and {@link Heap} checks
+ * all that comes in (H3).
  */
-public final class Memory {
+final class Memory {
     private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
     private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -42,6 +42,12 @@ public final class Memory {
         return address;
     }
 
+    static long allocateZeroed(int bytes) {
+        long address = allocate(bytes);
+        ALL.asSlice(address, bytes).fill((byte) 0);
+        return address;
+    }
+
     static void free(long address) {
         try {
             FREE.invokeExact(address);
@@ -50,7 +56,7 @@ public final class Memory {
         }
     }
 
-    public static long getLong(long address) {
+    static long getLong(long address) {
         return ALL.get(LONG, address);
     }
 

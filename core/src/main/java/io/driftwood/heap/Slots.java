@@ -1,5 +1,6 @@
 package io.driftwood.heap;
 
+import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -61,6 +62,7 @@ final class Slots {
     }
 
     private long address(int slot) {
+        if (slot < 0 || slot >= end) throw new HeapAccessException("slot", slot, end);
         return chunks[slot >>> CHUNK_BITS] + (long) BYTES * (slot & (1 << CHUNK_BITS) - 1);
     }
 
@@ -80,7 +82,6 @@ final class Slots {
         }
         cursor = end;
         extendTo(end + 1);
-        put(cursor, 0);
         return cursor;
     }
 
@@ -88,7 +89,7 @@ final class Slots {
         end = newEnd;
         while ((long) chunks.length << CHUNK_BITS < end) {
             chunks = Arrays.copyOf(chunks, chunks.length + 1);
-            chunks[chunks.length - 1] = Memory.allocate(BYTES << CHUNK_BITS);
+            chunks[chunks.length - 1] = Memory.allocateZeroed(BYTES << CHUNK_BITS);
         }
     }
 
@@ -125,8 +126,11 @@ final class Slots {
     }
 
     void readHead(Reader in) {
-        extendTo(in.i32());
+        int newEnd = in.i32();
         cursor = in.i32();
+        if (newEnd < end || newEnd > Refs.MAX_SLOTS || cursor < 0 || cursor > newEnd)
+            throw new MalformedException("a table of " + newEnd + " slots, with its cursor at " + cursor);
+        extendTo(newEnd);
     }
 
     long residentBytes() {

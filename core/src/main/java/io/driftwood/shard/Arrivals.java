@@ -2,7 +2,9 @@ package io.driftwood.shard;
 
 import io.driftwood.collector.Collector;
 import io.driftwood.heap.Heap;
+import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Image;
+import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -37,7 +39,12 @@ final class Arrivals {
         in.skip(10);
         Move.Stage stage = Move.Stage.read(in);
         in.skip(8);
-        if (stage == Move.Stage.SAVE) Image.skip(in);
+        if (stage == Move.Stage.SAVE) {
+            int at = in.position();
+            Image.skip(in);
+            if (Image.type(Bytes.i64(in.array(), at)) > Image.MAX_USER_TYPE)
+                throw new MalformedException("the runtime's own objects do not migrate");
+        }
         if (stage == Move.Stage.SHORTEN) in.skip(24);
     }
 
@@ -81,10 +88,10 @@ final class Arrivals {
     /** A compare-and-set, so that a late repeat cannot undo a later move's shortening. */
     static void shorten(Heap heap, Collector collector, long home, long from, long to) {
         int slot = Refs.slot(home);
-        if (!heap.contains(home) || Image.type(heap.header(slot)) != Image.FORWARDER) return;
-        if (heap.get(slot, Image.refOffset(0)) != from) return;
+        if (!heap.contains(home) || heap.type(slot) != Image.FORWARDER) return;
+        if (heap.getRef(slot, 0) != from) return;
         collector.removed(slot, from);
-        heap.put(slot, Image.refOffset(0), to);
+        heap.setRef(slot, 0, to);
     }
 
     private void unpin(Source source, long id) {

@@ -53,8 +53,14 @@ final class Departures {
         collector.departing(slot);
         // The copy will point to these from another shard, and no program will send a notice of that.
         for (int field = Image.refs(heap.header(slot)) - 1; field >= 0; field--)
-            collector.export(heap.get(slot, Image.refOffset(field)));
+            collector.export(heap.getRef(slot, field));
         hasNews = true;
+    }
+
+    /** Takes back {@link #start}, in the same request. What it told the collector only keeps more alive. */
+    void cancelLatest() {
+        heap.setFrozen(Refs.slot(moves.pollLastEntry().getValue().object), false);
+        started--;
     }
 
     Collection<Move> all() {

@@ -2,6 +2,7 @@ package io.driftwood.shard;
 
 import io.driftwood.collector.Loans;
 import io.driftwood.heap.Heap;
+import io.driftwood.heap.HeapAccessException;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
@@ -17,14 +18,19 @@ import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the requests of a frame, each wholly or not at all. {@link Op} gives the layout of each operation. */
 final class Interpreter {
+    private static final Logger LOG = LoggerFactory.getLogger(Interpreter.class);
+
     /** Once a frame has read, rewritten or undone this much, its other requests get BUSY, and others get a turn. */
     private static final int FRAME_BUDGET_BYTES = 1 << 20;
 
     private static final int MAX_RESERVE = Limit.RESERVED_OBJECTS.max();
     private static final int MAX_LISTED_ROOTS = Limit.LISTED_ROOTS.max();
+    private static final int MAX_KEPT_VISITS = 1 << 14;
     private static final int ABSENT = -1;
 
     private final ShardState state;
@@ -38,6 +44,7 @@ final class Interpreter {
     private int[] visits = new int[16];
 
     private int visitCount;
+    private boolean hasLoggedBug;
 
     /** The channels that have been sent to since the owner last cleared this. */
     final LongArrayList sentTo = new LongArrayList();
@@ -89,8 +96,10 @@ final class Interpreter {
                 budgetEnd -= fail(failure);
             } catch (MalformedException e) {
                 budgetEnd -= fail(new Failure("malformed request: " + e.getMessage()));
+            } catch (HeapAccessException bug) {
+                budgetEnd -= fail(survive(bug));
             }
-            budgetEnd -= mutator.finish();
+            budgetEnd -= finish();
         }
         return count;
     }
@@ -100,14 +109,30 @@ final class Interpreter {
         return results.unrun();
     }
 
+    /**
+     * H3. The request is in the log, so to stop here would stop every member, and again at each restart. No other
+     * exception is caught: one that only the leader met would fail the request there, and let it run on the followers.
+     */
+    private Failure survive(HeapAccessException bug) {
+        if (!hasLoggedBug) LOG.error("shard {} refused a request that met a bug; please report it", heap.shard(), bug);
+        hasLoggedBug = true;
+        return new Failure("internal error: " + bug.getMessage());
+    }
+
     private int fail(Failure failure) {
         mutator.rollBack();
         return results.fail(failure);
     }
 
-    private void runRequest(boolean mayWrite) {
-        operands.begin();
+    /** Returns the request's work, in bytes. A node has many shards, so none keeps the buffers of its largest request. */
+    private int finish() {
+        operands.reset();
         visitCount = 0;
+        if (visits.length > MAX_KEPT_VISITS) visits = new int[16];
+        return mutator.finish();
+    }
+
+    private void runRequest(boolean mayWrite) {
         for (boolean first = true; in.hasMore(); first = false) {
             Op op = Op.read(in);
             if (!op.writes()) read(op);
@@ -120,7 +145,7 @@ final class Interpreter {
 
     private void read(Op op) {
         switch (op) {
-            case READ -> results.image(visit(readable()));
+            case READ -> image(visit(readable()));
             case VISIT -> visit(readable());
             case FOLLOW -> follow(in.u16(), in.i32());
             case GET_REF -> results.ref(nextRef(readable()));
@@ -150,7 +175,7 @@ final class Interpreter {
                 results.ref(ref);
             }
             case RESERVE -> reserve(in.u16());
-            case FILL -> fill(operands.target(in));
+            case FILL -> operands.fill(mutator.writable(operands.target(in)), in);
             case GROW -> grow(writable(), in.i32(), in.i32(), in.i32());
             case SET_REF, SWAP_REF, CAS_REF -> writeRef(op, writable());
             case SET_LONG, SWAP_LONG, CAS_LONG, ADD -> writeLong(op, writable());
@@ -163,7 +188,7 @@ final class Interpreter {
             }
             case SEND -> {
                 long channel = operands.target(in);
-                state.channels.send(channel, operands.value(in));
+                state.channels.send(channel, operands.own(in));
                 sentTo.addLong(channel);
             }
             case TAKE -> readIfHere(state.channels.take(operands.target(in)));
@@ -181,9 +206,9 @@ final class Interpreter {
     private int writable() {
         long ref = operands.target(in);
         int slot = mutator.writable(ref);
-        int type = Image.type(heap.header(slot));
+        int type = heap.type(slot);
         if (type == Image.BLANK) throw new Failure(Refs.format(ref) + " is reserved, and has not been filled");
-        if (type > Image.MAX_USER_TYPE) throw new Failure(Refs.format(ref) + " is part of a channel");
+        if (type > Image.MAX_USER_TYPE) throw new Failure(Refs.format(ref) + " is a channel");
         return slot;
     }
 
@@ -194,12 +219,22 @@ final class Interpreter {
     }
 
     private int refField(int slot) {
-        return field(slot, Image.refs(heap.header(slot)), "reference");
+        return field(slot, visibleRefs(slot), "reference");
     }
 
-    private int longOffset(int slot) {
+    /** T2: the references in the runtime's own objects are not for programs. */
+    private int visibleRefs(int slot) {
         long header = heap.header(slot);
-        return Image.longOffset(header, field(slot, Image.longs(header), "long"));
+        return Image.type(header) > Image.MAX_USER_TYPE ? 0 : Image.refs(header);
+    }
+
+    private void image(int slot) {
+        if (heap.type(slot) == Image.CHANNEL) state.channels.writePublicImage(slot, results.plain());
+        else results.image(slot);
+    }
+
+    private int longField(int slot) {
+        return field(slot, Image.longs(heap.header(slot)), "long");
     }
 
     private int blobField(int slot) {
@@ -207,11 +242,11 @@ final class Interpreter {
     }
 
     private long nextRef(int slot) {
-        return mutator.getRef(slot, refField(slot));
+        return heap.getRef(slot, refField(slot));
     }
 
     private long nextLong(int slot) {
-        return heap.get(slot, longOffset(slot));
+        return heap.getLong(slot, longField(slot));
     }
 
     private static void expect(boolean holds) {
@@ -219,7 +254,7 @@ final class Interpreter {
     }
 
     private void expectType(int slot, int expected) {
-        int type = Image.type(heap.header(slot));
+        int type = heap.type(slot);
         if (type == expected) return;
         String found = type == Image.BLANK ? "reserved and not yet filled" : "of type " + type;
         throw new Failure(
@@ -237,15 +272,15 @@ final class Interpreter {
         if (visit >= visitCount)
             throw new Failure("the request follows an edge from visit " + visit + ", which it has not made");
         int from = visits[visit];
-        boolean hasField = from != ABSENT && field >= 0 && field < Image.refs(heap.header(from));
-        readIfHere(hasField ? mutator.getRef(from, field) : Refs.NULL);
+        boolean hasField = from != ABSENT && field >= 0 && field < visibleRefs(from);
+        readIfHere(hasField ? heap.getRef(from, field) : Refs.NULL);
     }
 
     private void readIfHere(long ref) {
-        boolean isHere = heap.contains(ref) && Image.type(heap.header(Refs.slot(ref))) != Image.FORWARDER;
+        boolean isHere = heap.contains(ref) && Mutator.isReadable(heap.type(Refs.slot(ref)));
         results.ref(ref);
         results.plain().bool(isHere);
-        if (isHere) results.image(Refs.slot(ref));
+        if (isHere) image(Refs.slot(ref));
         visit(isHere ? Refs.slot(ref) : ABSENT);
     }
 
@@ -253,21 +288,14 @@ final class Interpreter {
         int slot = Refs.slot(ref);
         Writer out = results.plain();
         if (!heap.contains(ref)) out.code(Presence.GONE).i64(Refs.NULL);
-        else if (Image.type(heap.header(slot)) == Image.FORWARDER)
-            out.code(Presence.FORWARDED).i64(mutator.getRef(slot, 0));
+        else if (heap.type(slot) == Image.FORWARDER)
+            out.code(Presence.FORWARDED).i64(heap.getRef(slot, 0));
         else out.code(heap.isFrozen(slot) ? Presence.MOVING : Presence.HERE).i64(ref);
     }
 
     private void reserve(int count) {
         if (count > MAX_RESERVE) throw new Failure(Limit.RESERVED_OBJECTS.exceededBy(count));
         for (int i = 0; i < count; i++) results.ref(mutator.create());
-    }
-
-    private void fill(long ref) {
-        int slot = mutator.writable(ref);
-        if (Image.type(heap.header(slot)) != Image.BLANK)
-            throw new Failure(Refs.format(ref) + " has been filled already");
-        operands.fill(slot, in);
     }
 
     private void grow(int slot, int refs, int longs, int blobs) {
@@ -284,7 +312,7 @@ final class Interpreter {
 
     private void writeRef(Op op, int slot) {
         int field = refField(slot);
-        long old = mutator.getRef(slot, field);
+        long old = heap.getRef(slot, field);
         boolean matches = op != Op.CAS_REF || operands.target(in) == old;
         long ref = operands.value(in);
         if (matches) mutator.setRef(slot, field, ref);
@@ -292,11 +320,11 @@ final class Interpreter {
     }
 
     private void writeLong(Op op, int slot) {
-        int offset = longOffset(slot);
-        long old = heap.get(slot, offset);
+        int field = longField(slot);
+        long old = heap.getLong(slot, field);
         boolean matches = op != Op.CAS_LONG || in.i64() == old;
         long value = in.i64();
-        if (matches) mutator.setLong(slot, offset, op == Op.ADD ? old + value : value);
+        if (matches) mutator.setLong(slot, field, op == Op.ADD ? old + value : value);
         if (op != Op.SET_LONG) results.plain().i64(old);
     }
 
@@ -338,7 +366,7 @@ final class Interpreter {
     }
 
     private void issueTicket(long ref, long number, long lifeMs) {
-        if (!heap.contains(ref)) throw mutator.missing(ref);
+        mutator.existing(ref);
         if (lifeMs <= 0) throw new Failure("a ticket's life must be positive");
         if (state.pins.ticket(number) != null) throw new Failure("that ticket exists already");
         if (state.pins.ticketCount() == Pins.MAX_TICKETS) throw Failure.busy(Limit.TICKETS);
@@ -356,7 +384,6 @@ final class Interpreter {
     }
 
     private void migrate(boolean first, int slot, long home, int destination) {
-        // Being alone, it cannot be followed by a failure, and so needs no undoing.
         if (!first || in.hasMore()) throw new Failure("a migration must be alone in its request");
         if (destination == heap.shard()) return;
         if (destination == Refs.DIRECTORY) throw new Failure("there is no shard " + destination);
@@ -367,5 +394,6 @@ final class Interpreter {
         // could come first and fail, and then so would every later one: the chain of forwarders would grow for ever.
         if (state.arrivals.isArriving(heap.refAt(slot))) throw new Failure(Outcome.FROZEN);
         state.departures.start(slot, home, destination);
+        mutator.onRollback(state.departures::cancelLatest);
     }
 }

@@ -1,7 +1,6 @@
 package io.driftwood.shard;
 
 import io.driftwood.heap.Heap;
-import io.driftwood.heap.Memory;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.MalformedException;
@@ -125,9 +124,7 @@ final class Lookahead {
 
     private long edge(long parent, int field) {
         if (!heap.contains(parent)) return Refs.NULL;
-        long address = heap.address(Refs.slot(parent));
-        return field < Image.refs(Memory.getLong(address))
-                ? Memory.getLong(address + Image.refOffset(field))
-                : Refs.NULL;
+        int slot = Refs.slot(parent);
+        return field < Image.refs(heap.header(slot)) ? heap.getRef(slot, field) : Refs.NULL;
     }
 }

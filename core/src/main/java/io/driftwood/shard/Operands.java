@@ -11,6 +11,7 @@ import java.util.Arrays;
 /** Reads the references in one request, turning names into the objects that it creates. */
 final class Operands {
     private static final int MAX_NAMES = Limit.NEW_OBJECTS.max();
+    private static final int MAX_KEPT_NAMES = 1 << 13;
 
     private final Heap heap;
     private final Mutator mutator;
@@ -26,7 +27,9 @@ final class Operands {
         this.mutator = mutator;
     }
 
-    void begin() {
+    /** Makes ready for the next request. */
+    void reset() {
+        if (named.length > MAX_KEPT_NAMES) named = new long[16];
         made = 0;
         allocated = 0;
     }
@@ -53,9 +56,19 @@ final class Operands {
     /** An object to operate on. */
     long target(Reader in) {
         long ref = in.i64();
-        if (!Refs.isName(ref)) return ref;
-        if (Refs.slot(ref) >= allocated) throw new Failure("the request uses an object before creating it");
-        return named[Refs.slot(ref)];
+        return Refs.isName(ref) ? created(ref) : ref;
+    }
+
+    /** An object that this request has created, and that no other program can hold yet. */
+    long own(Reader in) {
+        long ref = in.i64();
+        if (!Refs.isName(ref)) throw new Failure(Refs.format(ref) + " is not the name of an object of this request");
+        return created(ref);
+    }
+
+    private long created(long name) {
+        if (Refs.slot(name) >= allocated) throw new Failure("the request uses an object before creating it");
+        return named[Refs.slot(name)];
     }
 
     /** A reference to store. */
@@ -84,8 +97,7 @@ final class Operands {
         for (int field = 0; field < Image.refs(header); field++) {
             long given = Bytes.i64(image, at + Image.refOffset(field));
             long ref = resolve(given);
-            // Past the barrier and the undo log: what it replaces is a name, and undoing the fill undoes this.
-            if (ref != given) heap.put(slot, Image.refOffset(field), ref);
+            if (ref != given) mutator.setRef(slot, field, ref);
         }
     }
 }

@@ -91,7 +91,7 @@ final class Referrers {
                 field = 0;
                 continue;
             }
-            long ref = heap.get(slot, Image.refOffset(field));
+            long ref = heap.getRef(slot, field);
             if (isWanted(ref))
                 found.add(new Referrer(ref, Referrer.Kind.OBJECT, heap.refAt(slot), field, Image.type(header), ""));
             field++;

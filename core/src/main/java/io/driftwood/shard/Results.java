@@ -68,7 +68,7 @@ final class Results {
     void checkSize() {
         if (out.length() - requestAt > MAX_BYTES)
             throw new Failure(Limit.RESULT_BYTES.exceededBy(out.length() - requestAt));
-        // One with no results always has room. A migration is such a one, and could not be taken back.
+        // One with no results always has room.
         if (out.length() > Math.max(roomEnd, requestAt + 4))
             throw new Failure(requestAt - 1 == frameAt ? refusal : Outcome.BUSY);
     }

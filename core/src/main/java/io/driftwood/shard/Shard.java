@@ -208,7 +208,7 @@ public final class Shard implements StateMachine {
     public long[] edges(long ref) {
         if (!contains(ref)) return new long[0];
         long[] edges = new long[Image.refs(state.heap.header(Refs.slot(ref)))];
-        Arrays.setAll(edges, field -> state.mutator.getRef(Refs.slot(ref), field));
+        Arrays.setAll(edges, field -> state.heap.getRef(Refs.slot(ref), field));
         return edges;
     }
 

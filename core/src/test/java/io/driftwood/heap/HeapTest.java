@@ -3,6 +3,7 @@ package io.driftwood.heap;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.wire.Image;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 
 class HeapTest {
     private final Heap heap = new Heap(1);
@@ -42,6 +44,67 @@ class HeapTest {
     void aSmallObjectCostsUnderTwentyBytesMoreThanItsFields() {
         for (int i = 0; i < 200_000; i++) add(8, i);
         assertTrue(heap.residentBytes() / 200_000.0 < 64 + 17);
+    }
+
+    @Test
+    void nothingOutsideAnObjectCanBeReadOrWritten() {
+        int slot = Refs.slot(add(2, 7));
+        int blank = Refs.slot(heap.create());
+        int free = Refs.slot(add(2, 7));
+        heap.free(free);
+        byte[] lie = new Writer().i64(Image.header(0, 0, 100, 0)).i64(0).toArray();
+        byte[] backwards =
+                new Writer().i64(Image.header(0, 0, 0, 2)).i32(99).i32(0).toArray();
+        byte[] empty = new byte[Image.HEADER_BYTES];
+        List<Executable> mistakes = new ArrayList<>(List.of(
+                () -> heap.setRef(slot, 0, 1),
+                () -> heap.setLong(blank, 0, 1),
+                () -> heap.setLong(free, 0, 1),
+                () -> heap.setType(blank, 0),
+                () -> heap.setType(slot, Image.BLANK),
+                () -> heap.setFrozen(free, true),
+                () -> heap.replace(free, empty, 0, empty.length),
+                () -> heap.replace(slot, empty, 1, empty.length),
+                () -> heap.replace(slot, lie, 0, lie.length),
+                () -> heap.replace(slot, backwards, 0, backwards.length),
+                () -> heap.getRefs(slot, -1, new long[1])));
+        // Multiplied by eight, 1 << 29 wraps round to the first field.
+        for (int bad : new int[] {-1, 25, 1 << 29, Integer.MAX_VALUE, Integer.MIN_VALUE}) {
+            mistakes.addAll(List.of(
+                    () -> heap.header(bad),
+                    () -> heap.getRef(slot, bad),
+                    () -> heap.getLong(slot, bad),
+                    () -> heap.setLong(slot, bad, 1),
+                    () -> heap.blobOffset(slot, bad),
+                    () -> heap.copy(slot, bad, 0, new Writer()),
+                    () -> heap.copy(slot, 0, bad, new Writer())));
+        }
+        mistakes.add(() -> heap.setLong(slot, 2, 1));
+        byte[] before = contents(heap);
+        for (Executable mistake : mistakes) assertThrows(HeapAccessException.class, mistake);
+        assertArrayEquals(before, contents(heap));
+    }
+
+    @Test
+    void anySequenceOfChangesIsTakenBack() {
+        SplittableRandom random = new SplittableRandom(1);
+        int slot = Refs.slot(add(3, 7));
+        byte[] before = contents(heap);
+        UndoLog undo = new UndoLog(heap);
+        for (int round = 0; round < 10_000; round++) {
+            for (int left = random.nextInt(12); left > 0; left--) {
+                int longs = Image.longs(heap.header(slot));
+                if (longs > 0 && random.nextInt(4) == 0) undo.setType(slot, random.nextInt(9));
+                if (longs > 0) undo.setLong(slot, random.nextInt(longs), random.nextLong());
+                int next = random.nextInt(1 << random.nextInt(12));
+                Writer image = new Writer().i64(Image.header(next == 0 ? Image.BLANK : 0, 0, next, 0));
+                image.reserve(8 * next);
+                if (random.nextBoolean()) undo.replace(slot, image.array(), 0, image.length());
+            }
+            undo.rollBack();
+            undo.commit();
+            assertArrayEquals(before, contents(heap));
+        }
     }
 
     @Test
@@ -81,8 +144,7 @@ class HeapTest {
                 else heap.free(Refs.slot(batch.get(i)));
             }
         }
-        for (int i = 0; i < survivors.size(); i++)
-            assertEquals(i, heap.get(Refs.slot(survivors.get(i)), Image.HEADER_BYTES));
+        for (int i = 0; i < survivors.size(); i++) assertEquals(i, heap.getLong(Refs.slot(survivors.get(i)), 0));
     }
 
     @Test
@@ -93,7 +155,7 @@ class HeapTest {
             int choice = refs.isEmpty() ? 0 : random.nextInt(4);
             if (choice < 2) refs.add(add(1 + random.nextInt(40), random.nextLong()));
             else if (choice == 2) heap.free(Refs.slot(refs.remove(random.nextInt(refs.size()))));
-            else heap.put(Refs.slot(refs.get(random.nextInt(refs.size()))), Image.HEADER_BYTES, random.nextLong());
+            else heap.setLong(Refs.slot(refs.get(random.nextInt(refs.size()))), 0, random.nextLong());
         };
         for (int i = 0; i < 20_000; i++) change.run();
         byte[] before = contents(heap);

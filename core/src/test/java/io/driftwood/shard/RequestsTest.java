@@ -2,6 +2,7 @@ package io.driftwood.shard;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.replication.StateMachine;
 import io.driftwood.wire.Image;
@@ -46,6 +47,48 @@ class RequestsTest {
         assertArrayEquals(new long[] {object}, rig.leader.objects());
         assertArrayEquals(new long[] {Rig.REMOTE}, rig.leader.edges(object));
         assertEquals(0, rig.leader.pins().length);
+    }
+
+    /** The second fill used to be undone to a blank, on which the earlier changes were then undone, out of bounds. */
+    @Test
+    void anObjectThatWasFilledByItsGuessedReferenceCannotBeAllocatedAgain() {
+        long guessed = Refs.of(Rig.SHARD, 1, 1);
+        Writer request = Rig.allocation(new Writer(), Refs.name(1));
+        request.code(Op.FILL).i64(guessed).i64(Image.header(0, 0, 1, 0)).i64(7);
+        request.code(Op.SET_LONG).i64(guessed).i32(0).i64(0);
+        assertEquals(Outcome.BAD_ARGUMENT, Outcome.read(rig.write(Rig.allocation(request))));
+        assertEquals(0, rig.leader.objects().length);
+    }
+
+    @Test
+    void aQueuedMessageCannotBeReachedChangedOrMoved() {
+        long channel = rig.results(new Writer().code(Op.OPEN_CHANNEL).i32(4)).i64();
+        Writer send = Rig.allocation(new Writer(), Rig.REMOTE);
+        long message =
+                rig.results(send.code(Op.SEND).i64(channel).i64(Refs.name(0))).i64();
+        long cell = rig.leader.edges(channel)[0];
+        for (long part : List.of(channel, cell, message)) {
+            for (Writer attack : List.of(
+                    new Writer().code(Op.GET_REF).i64(part).i32(0),
+                    new Writer().code(Op.SET_REF).i64(part).i32(0).i64(Refs.NULL),
+                    new Writer().code(Op.SEND).i64(channel).i64(part),
+                    new Writer().code(Op.MIGRATE).i64(part).i64(part).u16(Rig.OTHER_SHARD)))
+                assertEquals(Outcome.BAD_ARGUMENT, Outcome.read(rig.write(attack)));
+        }
+        Reader shown = rig.results(new Writer().code(Op.READ).i64(channel));
+        assertEquals(
+                List.of(Image.header(Image.CHANNEL, 0, 2, 0), 1L, 4L), List.of(shown.i64(), shown.i64(), shown.i64()));
+
+        Reader taken = rig.results(new Writer().code(Op.TAKE).i64(channel));
+        assertEquals(message, taken.i64());
+        assertTrue(taken.bool());
+        assertEquals(List.of(Image.header(0, 1, 1, 0), Rig.REMOTE), List.of(taken.i64(), taken.i64()));
+    }
+
+    @Test
+    void aNameThatIsNotUtf8IsRefusedRatherThanTakenForAnother() {
+        Writer request = new Writer().code(Op.SWAP_ROOT).bytes(new byte[] {-1}).i64(Rig.REMOTE);
+        assertEquals(Outcome.BAD_ARGUMENT, Outcome.read(rig.write(request)));
     }
 
     @Test

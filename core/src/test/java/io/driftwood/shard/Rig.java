@@ -42,6 +42,8 @@ final class Rig implements AutoCloseable {
     long term = 1;
     boolean collects = true;
     boolean isLogStuck;
+    Witness leaderWitness = Witness.NONE;
+    private boolean isLeaderApplying;
     private long number;
     private long lastWrite;
     private long notices;
@@ -58,7 +60,7 @@ final class Rig implements AutoCloseable {
     }
 
     Rig(long limitBytes, CollectorSettings settings, MemoryBudget budget) {
-        context = new ShardContext(new Clock(), routes, settings, Witness.NONE, budget);
+        context = new ShardContext(new Clock(), routes, settings, new OnlyOfLeader(), budget);
         leader = newMember();
         follower = newMember();
         int[] nodes = {1};
@@ -108,14 +110,34 @@ final class Rig implements AutoCloseable {
 
     /** Sends one request in a new WRITE frame, and returns the reply from its outcome on. */
     Reader write(Writer request) {
-        Writer frame = new Writer().i64(++number).i64(number - 1).i64(lastWrite).bytes(request.toArray());
-        lastWrite = number;
-        return send(Message.WRITE, frame);
+        submit(Message.WRITE, List.of(request.toArray()));
+        settle();
+        return nextReply();
     }
 
     Reader send(Message type, Writer frame) {
         leader.fromProgram(type, 1, program, Reader.of(frame.toArray()));
         settle();
+        return nextReply();
+    }
+
+    /** Hands the leader a new READ or WRITE frame, and lets nothing else happen yet. */
+    void submit(Message type, List<byte[]> requests) {
+        Writer frame = new Writer().i64(++number).i64(number - 1);
+        if (type == Message.WRITE) {
+            frame.i64(lastWrite);
+            lastWrite = number;
+        }
+        requests.forEach(frame::bytes);
+        leader.fromProgram(type, 1, program, Reader.of(frame.toArray()));
+    }
+
+    void fromOtherShard(Message type, Writer body) {
+        leader.fromNode(type, otherShard, Reader.of(body.toArray()));
+        settle();
+    }
+
+    Reader nextReply() {
         Reader reply = Reader.of(program.frames.remove());
         assertEquals(Message.REPLY, Message.read(reply));
         reply.skip(10);
@@ -185,11 +207,11 @@ final class Rig implements AutoCloseable {
         List<Long> marks = new ArrayList<>();
         while (!otherShard.frames.isEmpty()) {
             Reader frame = Reader.of(otherShard.frames.remove());
-            frame.skip(5);
+            if (Message.read(frame) != Message.SHARD_MARK) continue;
+            frame.skip(4);
             Writer ack = new Writer().u16(OTHER_SHARD).i64(frame.i64()).i64(frame.i64());
             for (long ref : frame.longs()) marks.add(ref);
-            leader.fromNode(Message.SHARD_MARK_ACK, otherShard, Reader.of(ack.toArray()));
-            settle();
+            fromOtherShard(Message.SHARD_MARK_ACK, ack);
         }
         return marks;
     }
@@ -222,6 +244,18 @@ final class Rig implements AutoCloseable {
         @Override
         public int queuedBytes() {
             return 0;
+        }
+    }
+
+    private final class OnlyOfLeader implements Witness {
+        @Override
+        public void applying(int shard, long count, byte[] entry, int offset, int length) {
+            if (isLeaderApplying) leaderWitness.applying(shard, count, entry, offset, length);
+        }
+
+        @Override
+        public void freeing(long ref, boolean locally) {
+            if (isLeaderApplying) leaderWitness.freeing(ref, locally);
         }
     }
 
@@ -276,7 +310,9 @@ final class Rig implements AutoCloseable {
             byte[] copy = Arrays.copyOf(entry, length);
             pending.add(() -> {
                 follower.apply(Reader.of(copy));
+                isLeaderApplying = true;
                 leader.apply(Reader.of(copy));
+                isLeaderApplying = false;
             });
         }
 

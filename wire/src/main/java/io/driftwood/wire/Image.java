@@ -34,8 +34,11 @@ public final class Image {
     /** References: first cell, last cell. Longs: length, capacity. */
     public static final int CHANNEL = 0xFFF2;
 
-    /** A place in a channel's queue. References: next cell, message. */
+    /** A place in a channel's queue. References: next cell, message. Longs: the message's type. */
     public static final int CELL = 0xFFF3;
+
+    /** An object that is waiting in a channel. Its cell remembers its own type, which it gets back when it is taken. */
+    public static final int MESSAGE = 0xFFF4;
 
     private Image() {}
 
@@ -87,6 +90,20 @@ public final class Image {
     public static int blobOffset(byte[] bytes, int at, int blob) {
         long header = Bytes.i64(bytes, at);
         return dataOffset(header) + (blob == 0 ? 0 : Bytes.i32(bytes, at + endOffset(header, blob - 1)));
+    }
+
+    /** Whether exactly these bytes of the array are one image. */
+    public static boolean isValid(byte[] bytes, int at, int size) {
+        if (at < 0 || size < HEADER_BYTES || size > MAX_BYTES || size > bytes.length - at) return false;
+        long header = Bytes.i64(bytes, at);
+        if (dataOffset(header) > size) return false;
+        int end = 0;
+        for (int blob = 0; blob < blobs(header); blob++) {
+            int next = Bytes.i32(bytes, at + endOffset(header, blob));
+            if (next < end) return false;
+            end = next;
+        }
+        return end == size - dataOffset(header);
     }
 
     /** Checks the image at the reader's position, moves past it, and returns its size. */

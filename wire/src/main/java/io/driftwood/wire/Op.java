@@ -67,9 +67,15 @@ public enum Op implements Coded {
     SWAP_ROOT(25, Access.WRITES),
     /** {@code name:string expected:ref ref -> old:ref} */
     CAS_ROOT(26, Access.WRITES),
-    /** {@code capacity:i32 -> ref}. A channel is a queue of references. It cannot migrate. */
+    /**
+     * {@code capacity:i32 -> ref}. A channel is a queue of messages. It cannot migrate. To other operations it looks like
+     * an object with no references and two longs that can't be written: its length and its capacity.
+     */
     OPEN_CHANNEL(27, Access.WRITES),
-    /** {@code target ref ->}. The message is any object, usually one that this request has allocated. */
+    /**
+     * {@code target name ->}. The message is an object that this request has allocated. Until it is taken, no operation
+     * can read it, change it or move it.
+     */
     SEND(28, Access.WRITES),
     /** {@code target -> ref present:bool [image]}. The ref is null if the channel is empty. It is also a visit. */
     TAKE(29, Access.WRITES),

@@ -1,0 +1,275 @@
+package io.driftwood.shard;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.collector.Answer;
+import io.driftwood.collector.Command;
+import io.driftwood.collector.Phase;
+import io.driftwood.replication.StateMachine;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seed of {@link ShardFuzzTest}: frames of requests, among migrations, collections, checkpoints and failovers. Every
+ * reply must be the model's, and after each step so must every object and pin, on both members.
+ *
+ * <p>Its program reports no roots, and goes on using garbage. So the model does not say what is freed. It only insists
+ * that whatever is has been unreachable at some time.
+ */
+final class FuzzRun implements Witness {
+    /** What some seed must come to, or the test has stopped testing it. */
+    enum Event {
+        FREED_LOCALLY,
+        SWEPT,
+        MOVED_OUT,
+        MOVED_IN,
+        RESTORED,
+        FAILED_OVER
+    }
+
+    private static final Set<Outcome> IN_WORDS = Set.of(Outcome.BAD_ARGUMENT, Outcome.WRONG_TYPE, Outcome.BUSY);
+
+    private final SplittableRandom random;
+    private final Map<String, Long> counts;
+    private final Rig rig;
+    private final ShardModel model;
+    private final HostileRequests requests;
+    private final Set<Long> hasBeenGarbage = new HashSet<>();
+
+    /** The frame that the model has yet to run. It does so when the shard has, to keep its place among the frees. */
+    private List<byte[]> unanswered = List.of();
+
+    private boolean mayWrite;
+    private long cycle;
+    private long verdictTerm;
+    private long arrivals;
+    private @Nullable Restore restore;
+
+    /** A checkpoint that is written and loaded bit by bit, and the entries that have been applied since it began. */
+    private record Restore(StateMachine.Checkpoint checkpoint, long digest, Shard copy, List<byte[]> entries) {}
+
+    FuzzRun(int seed, Map<String, Long> counts) {
+        this.random = new SplittableRandom(seed);
+        this.counts = counts;
+        long limitBytes = 1024L << random.nextInt(7);
+        this.rig = new Rig(limitBytes);
+        this.model = new ShardModel(limitBytes);
+        this.requests = new HostileRequests(random, model);
+        rig.leaderWitness = this;
+        rig.collects = false;
+    }
+
+    void run(int steps) {
+        for (int step = 0; step < steps; step++) {
+            rig.nowNs += random.nextLong(20_000_000);
+            switch (random.nextInt(20)) {
+                case 0, 1 -> advanceCycle();
+                case 2 -> collectLocally();
+                case 3 -> answerMove();
+                case 4 -> askMove();
+                case 5, 6 -> advanceCheckpoint();
+                case 7 -> failOver();
+                default -> sendFrame();
+            }
+            rig.settle();
+            checkReply();
+            compare();
+        }
+        while (restore != null) advanceCheckpoint();
+        rig.close();
+    }
+
+    private void count(Enum<?> what) {
+        counts.merge(what.name(), 1L, Long::sum);
+    }
+
+    private void sendFrame() {
+        mayWrite = random.nextInt(6) > 0;
+        List<byte[]> frame = new ArrayList<>();
+        for (int left = random.nextBoolean() ? 1 : random.nextInt(1, 5); left > 0; left--)
+            frame.add(requests.next(mayWrite));
+        unanswered = frame;
+        // So the collector decides on one state, and its records are applied just before the frame or just after it.
+        slices();
+        rig.submit(mayWrite ? Message.WRITE : Message.READ, frame);
+        slices();
+    }
+
+    private void slices() {
+        for (int left = random.nextInt(3); left > 0; left--) rig.leader.slice();
+    }
+
+    private void checkReply() {
+        if (unanswered.isEmpty() || rig.program.frames.isEmpty()) return;
+        Reader reply = rig.nextReply();
+        model.workBytes = 0;
+        for (byte[] request : unanswered) {
+            Outcome outcome = Outcome.read(reply);
+            byte[] body = reply.bytes();
+            count(outcome);
+            if (outcome == Outcome.BUSY && model.workBytes > 128 << 10) continue;
+            ShardModel.Reply expected = model.run(request, mayWrite);
+            String words = IN_WORDS.contains(outcome) && body.length > 0
+                    ? Reader.of(body).string()
+                    : "";
+            assertFalse(words.startsWith("internal error"), words);
+            assertEquals(
+                    expected.outcome(),
+                    outcome,
+                    () -> words + " for " + HexFormat.of().formatHex(request));
+            if (words.isEmpty())
+                assertArrayEquals(
+                        expected.body().toArray(), body, () -> HexFormat.of().formatHex(request));
+            if (outcome == Outcome.OK && mayWrite) noteGarbage();
+        }
+        assertFalse(reply.hasMore());
+        unanswered = List.of();
+    }
+
+    private void noteGarbage() {
+        hasBeenGarbage.addAll(model.state.unreachable());
+    }
+
+    @Override
+    public void applying(int shard, long count, byte[] entry, int offset, int length) {
+        checkReply();
+        if (restore != null) restore.entries.add(Arrays.copyOfRange(entry, offset, offset + length));
+        long clockMs = Math.max(model.state.clockMs, Bytes.i64(entry, offset + 1));
+        model.state.clockMs = clockMs;
+        if (model.state.tickets.values().removeIf(ticket -> ticket.endMs() < clockMs)) noteGarbage();
+    }
+
+    @Override
+    public void freeing(long ref, boolean locally) {
+        checkReply();
+        assertTrue(hasBeenGarbage.remove(ref), () -> Refs.format(ref) + " was always reachable, and is freed");
+        model.state.free(ref);
+        noteGarbage();
+        count(locally ? Event.FREED_LOCALLY : Event.SWEPT);
+    }
+
+    private void compare() {
+        assertTrue(unanswered.isEmpty(), "a frame was not answered");
+        assertEquals(rig.leader.digest(), rig.follower.digest(), "the members agree");
+        ModelState state = model.state;
+        assertEquals(
+                List.copyOf(state.objects.keySet()),
+                Arrays.stream(rig.leader.objects()).boxed().toList(),
+                "objects");
+        assertEquals(
+                state.pins().stream().sorted().toList(),
+                Arrays.stream(rig.leader.pins()).sorted().boxed().toList(),
+                "pins");
+        assertEquals(state.bytes(), rig.leader.sizeBytes(), "bytes");
+        state.objects.forEach((ref, object) -> {
+            // How a queue is linked is the shard's own business.
+            if (object.type() == Image.CHANNEL || object.type() == Image.CELL) return;
+            Writer image = new Writer();
+            rig.leader.copyImage(ref, image);
+            assertArrayEquals(object.write(new Writer()).toArray(), image.toArray(), () -> Refs.format(ref));
+        });
+        noteGarbage();
+    }
+
+    private void advanceCycle() {
+        slices();
+        rig.acknowledgeMarks();
+        Answer answer = rig.poll();
+        if (answer.quiet()) verdictTerm = answer.term();
+        if (answer.phase().isOver()) rig.arm(++cycle);
+        else if (answer.phase() == Phase.ARMED) rig.trace(cycle);
+        else if (answer.quiet() || answer.phase() == Phase.SWEEPING) rig.command(new Command.Sweep(cycle), verdictTerm);
+    }
+
+    private void collectLocally() {
+        rig.collects = random.nextBoolean();
+        if (random.nextInt(3) == 0) rig.notice(0, new long[0]);
+        rig.settle();
+        rig.collects = false;
+    }
+
+    /** Plays the destination of one of this shard's moves. */
+    private void answerMove() {
+        ModelState state = model.state;
+        if (state.departing.isEmpty()) return;
+        long id = random.nextBoolean() ? state.departing.firstKey() : state.departing.lastKey();
+        ModelState.Departure move = requireNonNull(state.departing.remove(id));
+        long copy = random.nextInt(5) == 0 ? Refs.NULL : Refs.of(Rig.OTHER_SHARD, (int) id, 1);
+        Move.Stage next = move.stage() == Move.Stage.SHORTEN ? Move.Stage.UNPIN : null;
+        if (move.stage() == Move.Stage.SAVE && copy != Refs.NULL) {
+            state.put(move.object(), ModelObject.empty(Image.FORWARDER, 1, 0).withRef(0, copy));
+            next = Refs.shard(move.home()) == Rig.SHARD ? Move.Stage.UNPIN : Move.Stage.SHORTEN;
+            count(Event.MOVED_OUT);
+        }
+        if (next != null) state.departing.put(id, new ModelState.Departure(move.object(), move.home(), next));
+        noteGarbage();
+        rig.fromOtherShard(Message.MOVE_ACK, moveFrame(id, move.stage()).i64(copy));
+    }
+
+    /** Plays the source of a move to this shard. */
+    private void askMove() {
+        ModelState state = model.state;
+        if (!state.arriving.isEmpty()) {
+            long id = state.arriving.pollFirstEntry().getKey();
+            rig.fromOtherShard(Message.MOVE, moveFrame(id, Move.Stage.UNPIN).i64(id));
+            return;
+        }
+        var object = ModelObject.empty(0, 2, random.nextInt(40)).withRef(0, Rig.REMOTE);
+        long id = ++arrivals;
+        model.state = state.copy();
+        try {
+            model.state.arriving.put(id, model.state.put(model.state.create(), object));
+            count(Event.MOVED_IN);
+        } catch (Failure full) {
+            model.state = state;
+        }
+        rig.fromOtherShard(
+                Message.MOVE, object.write(moveFrame(id, Move.Stage.SAVE).i64(id)));
+    }
+
+    private static Writer moveFrame(long id, Move.Stage stage) {
+        return new Writer().u16(Rig.OTHER_SHARD).i64(id).code(stage);
+    }
+
+    /** In the end the copy catches up and takes the follower's place, so that a later failover makes it lead. */
+    private void advanceCheckpoint() {
+        if (restore == null) {
+            Shard from = random.nextBoolean() ? rig.leader : rig.follower;
+            restore = new Restore(from.beginCheckpoint(), from.digest(), rig.newMember(), new ArrayList<>());
+        }
+        Writer chunk = new Writer();
+        boolean hasMore = restore.checkpoint.writeChunk(chunk, 1 << random.nextInt(6, 13));
+        restore.copy.restore(Reader.of(chunk.toArray()));
+        if (hasMore) return;
+        assertEquals(restore.digest, restore.copy.digest(), "the checkpoint is of its first instant");
+        for (byte[] entry : restore.entries) restore.copy.apply(Reader.of(entry));
+        rig.follower.close();
+        rig.follower = restore.copy;
+        restore = null;
+        count(Event.RESTORED);
+    }
+
+    private void failOver() {
+        if (random.nextInt(4) > 0) return;
+        rig.failOver();
+        count(Event.FAILED_OVER);
+    }
+}

@@ -1,0 +1,217 @@
+package io.driftwood.shard;
+
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+
+/**
+ * Makes up requests, knowing all that the model knows: every reference, a channel's parts, and the references that have
+ * yet to be given out. A request stops at its first mistake, so most operands are right, and the mistakes come late.
+ */
+final class HostileRequests {
+    private static final int[] EDGES = {
+        -1,
+        0,
+        1,
+        255,
+        4095,
+        4097,
+        65_535,
+        Image.MAX_REFS,
+        1 << 18,
+        1 << 28,
+        1 << 29,
+        Integer.MAX_VALUE,
+        Integer.MIN_VALUE
+    };
+
+    private final SplittableRandom random;
+    private final ShardModel model;
+
+    /** Each run has its own favourite operations, so that rare pairs meet often in some (swarm testing). */
+    private final List<Op> mix = new ArrayList<>();
+
+    /** One operand in so many is wild. */
+    private final int calm;
+
+    // Of the request that is being made.
+    private Writer out = new Writer();
+    private int allocated;
+    private int named;
+    private long target;
+
+    HostileRequests(SplittableRandom random, ShardModel model) {
+        this.random = random;
+        this.model = model;
+        this.calm = 4 << random.nextInt(6);
+        for (Op op : Op.values())
+            for (int weight = random.nextInt(4) == 0 ? 8 : random.nextInt(2); weight > 0; weight--) mix.add(op);
+        for (int weight = mix.size() / 5; weight >= 0; weight--) mix.add(Op.ALLOCATE);
+    }
+
+    byte[] next(boolean mayWrite) {
+        out = new Writer();
+        allocated = 0;
+        named = 0;
+        for (int left = 1 + random.nextInt(1 << random.nextInt(5)); left > 0; left--) {
+            Op op = mix.get(random.nextInt(mix.size()));
+            if (op == Op.SEND && mayWrite && !isWild()) add(Op.ALLOCATE);
+            if (mayWrite || !op.writes() || isWild()) add(op);
+            if (op == Op.MIGRATE && !isWild()) break;
+        }
+        while (allocated < named && !isWild()) add(Op.ALLOCATE);
+        // A failure at the very end has the most to take back.
+        if (random.nextInt(5) == 0) out.code(Op.REDEEM_TICKET).i64(-1);
+        byte[] request = out.toArray();
+        if (request.length == 0 || !isWild()) return request;
+        if (random.nextBoolean()) return Arrays.copyOf(request, random.nextInt(request.length));
+        request[random.nextInt(request.length)] ^= (byte) (1 << random.nextInt(8));
+        return request;
+    }
+
+    private void add(Op op) {
+        out.code(op);
+        operands(op).run();
+    }
+
+    private Runnable operands(Op op) {
+        return switch (op) {
+            case READ, VISIT, PROBE -> () -> target(_ -> true);
+            case EXPECT_TYPE -> () -> target(_ -> true).u16(number(2));
+            case FOLLOW -> () -> out.u16(number(2)).i32(number(3));
+            case GET_REF, GET_LONG, GET_BYTES -> this::field;
+            case EXPECT_REF, SET_REF, SWAP_REF -> () -> field().i64(value());
+            case EXPECT_LONG, SET_LONG, SWAP_LONG, ADD -> () -> field().i64(number(3));
+            case SET_BYTES, SWAP_BYTES -> () -> field().bytes(blob());
+            case CAS_REF -> () -> field().i64(expected()).i64(value());
+            case CAS_LONG -> () -> field().i64(number(3)).i64(random.nextLong());
+            case CAS_BYTES -> () -> field().bytes(blob()).bytes(blob());
+            case GET_ROOT -> this::rootName;
+            case LIST_ROOTS -> () -> rootName().i32(number(5));
+            case SWAP_ROOT -> () -> rootName().i64(value());
+            case CAS_ROOT -> () -> rootName().i64(expected()).i64(value());
+            case ALLOCATE -> () -> object(++allocated).write(out);
+            case RESERVE -> () -> out.u16(number(4));
+            case FILL -> this::fill;
+            case GROW -> () -> userObject().i32(number(6)).i32(number(6)).i32(number(4));
+            case OPEN_CHANNEL -> this::openChannel;
+            case SEND -> () -> channel().i64(isWild() ? anyRef() : Refs.name(Math.max(0, allocated - 1)));
+            case TAKE -> this::channel;
+            case ISSUE_TICKET -> () -> target(_ -> true).i64(number(6)).i64(number(3000));
+            case REDEEM_TICKET -> () -> out.i64(number(6));
+            case MIGRATE -> () -> userObject().i64(home()).u16(isWild() ? number(4) : Rig.OTHER_SHARD);
+        };
+    }
+
+    private boolean isWild() {
+        return random.nextInt(calm) == 0;
+    }
+
+    private int number(int below) {
+        return isWild() ? EDGES[random.nextInt(EDGES.length)] : random.nextInt(below);
+    }
+
+    private Writer field() {
+        return userObject().i32(number(random.nextInt(1, 4)));
+    }
+
+    private Writer userObject() {
+        return target(type -> type <= Image.MAX_USER_TYPE);
+    }
+
+    private Writer channel() {
+        return target(type -> type == Image.CHANNEL);
+    }
+
+    private void openChannel() {
+        allocated++;
+        out.i32(number(5));
+    }
+
+    private void fill() {
+        target(type -> type == Image.BLANK);
+        object(allocated).write(out);
+    }
+
+    /** Often the same one again, since it takes several operations on one object to confuse a rollback. */
+    private Writer target(IntPredicate wanted) {
+        int choice = random.nextInt(10);
+        if (isWild()) target = anyRef();
+        else if (choice < 2 && allocated > 0) target = Refs.name(random.nextInt(allocated));
+        else if (choice < 5 && named > allocated) target = model.state.predict(random.nextInt(allocated, named));
+        else if (choice < 7 || out.length() == 1) target = existing(wanted);
+        return out.i64(target);
+    }
+
+    private long existing(IntPredicate wanted) {
+        List<Long> refs = new ArrayList<>();
+        model.state.objects.forEach((ref, object) -> {
+            if (wanted.test(object.type())) refs.add(ref);
+        });
+        return refs.isEmpty() ? Refs.name(0) : refs.get(random.nextInt(refs.size()));
+    }
+
+    private long anyRef() {
+        return switch (random.nextInt(8)) {
+            case 0 -> random.nextLong();
+            case 1 -> Refs.name(number(4) & Refs.MAX_SLOTS - 1);
+            case 2 -> model.state.predict(random.nextInt(4));
+            case 3 -> existing(_ -> true) ^ 1L << random.nextInt(64);
+            case 4 -> existing(_ -> true) - 1;
+            case 5 -> number(2);
+            default -> existing(type -> type > Image.MAX_USER_TYPE);
+        };
+    }
+
+    private long value() {
+        if (isWild()) return anyRef();
+        int choice = random.nextInt(10);
+        if (choice < 2) return Refs.NULL;
+        if (choice < 3) return Rig.REMOTE;
+        if (choice < 8 && !model.state.objects.isEmpty()) return existing(_ -> true);
+        int name = random.nextInt(allocated + 2);
+        named = Math.max(named, name + 1);
+        return Refs.name(name);
+    }
+
+    private long expected() {
+        return random.nextBoolean() ? Refs.NULL : existing(_ -> true);
+    }
+
+    private long home() {
+        return isWild() ? anyRef() : random.nextInt(4) == 0 ? Rig.REMOTE : target;
+    }
+
+    private ModelObject object(int madeSoFar) {
+        int type = isWild() ? Image.MAX_USER_TYPE + random.nextInt(8) : random.nextInt(3);
+        var object = new ModelObject(type, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        // Or each object that is made to answer a name would, on average, name another.
+        for (int left = count(); left > 0; left--) object.refs().add(madeSoFar > 8 ? Refs.NULL : value());
+        for (int left = count(); left > 0; left--) object.longs().add((long) number(3));
+        for (int left = count(); left > 0; left--) object.blobs().add(blob());
+        return object;
+    }
+
+    private int count() {
+        return random.nextInt(8) == 0 ? random.nextInt(2) : random.nextInt(2, 4);
+    }
+
+    private byte[] blob() {
+        byte[] blob = new byte[random.nextInt(100) == 0 ? random.nextInt(12_000) : random.nextInt(3) * 7];
+        if (random.nextBoolean()) random.nextBytes(blob);
+        return blob;
+    }
+
+    private Writer rootName() {
+        if (!isWild()) return out.string("root-" + random.nextInt(8));
+        byte[] name = new byte[random.nextBoolean() ? random.nextInt(3) : random.nextInt(255, 258)];
+        Arrays.fill(name, (byte) random.nextInt(256));
+        return out.bytes(name);
+    }
+}

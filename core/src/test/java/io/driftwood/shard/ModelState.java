@@ -1,0 +1,170 @@
+package io.driftwood.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Refs;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** All that the {@link ShardModel} knows, in ordinary collections of values that never change. */
+final class ModelState {
+    private final long limitBytes;
+
+    /** Shared by all copies: a request that fails has still used up the references that it was given (H1). */
+    private final SlotTable slots;
+
+    final TreeMap<Long, ModelObject> objects = new TreeMap<>();
+    final TreeMap<String, Long> roots = new TreeMap<>();
+    final TreeMap<Long, Pins.Ticket> tickets = new TreeMap<>();
+    private final TreeMap<Long, List<Queued>> queues = new TreeMap<>();
+
+    /** By the number of the move. */
+    final TreeMap<Long, Departure> departing = new TreeMap<>();
+
+    final TreeMap<Long, Long> arriving = new TreeMap<>();
+    private final BitSet liveSlots = new BitSet();
+    long departures;
+    long clockMs;
+    private long bytes;
+
+    record Queued(long cell, long message, ModelObject body) {}
+
+    record Departure(long object, long home, Move.Stage stage) {}
+
+    /** References are given out by next fit, which is what makes them easy to guess. */
+    private static final class SlotTable {
+        final List<Integer> generations = new ArrayList<>();
+        int cursor;
+
+        int next(BitSet live) {
+            int end = generations.size();
+            if (live.nextClearBit(cursor) < end) return live.nextClearBit(cursor);
+            return end - live.cardinality() > end / 8 ? live.nextClearBit(0) : end;
+        }
+
+        long nextRefAt(int slot) {
+            return Refs.of(Rig.SHARD, slot, slot < generations.size() ? generations.get(slot) + 1 : 1);
+        }
+    }
+
+    ModelState(long limitBytes) {
+        this(limitBytes, new SlotTable());
+    }
+
+    private ModelState(long limitBytes, SlotTable slots) {
+        this.limitBytes = limitBytes;
+        this.slots = slots;
+    }
+
+    ModelState copy() {
+        var copy = new ModelState(limitBytes, slots);
+        copy.objects.putAll(objects);
+        copy.roots.putAll(roots);
+        copy.tickets.putAll(tickets);
+        copy.queues.putAll(queues);
+        copy.departing.putAll(departing);
+        copy.arriving.putAll(arriving);
+        copy.liveSlots.or(liveSlots);
+        copy.departures = departures;
+        copy.clockMs = clockMs;
+        copy.bytes = bytes;
+        return copy;
+    }
+
+    ModelObject get(long ref) {
+        return requireNonNull(objects.get(ref));
+    }
+
+    long create() {
+        charge(8);
+        slots.cursor = slots.next(liveSlots);
+        long ref = slots.nextRefAt(slots.cursor);
+        if (slots.cursor == slots.generations.size()) slots.generations.add(0);
+        slots.generations.set(slots.cursor, Refs.generation(ref));
+        liveSlots.set(slots.cursor);
+        objects.put(ref, ModelObject.empty(Image.BLANK, 0, 0));
+        return ref;
+    }
+
+    /** The reference that an object will get if so many others are made first. */
+    long predict(int others) {
+        var table = new SlotTable();
+        table.generations.addAll(slots.generations);
+        table.cursor = slots.cursor;
+        var future = new ModelState(Long.MAX_VALUE, table);
+        future.liveSlots.or(liveSlots);
+        for (int i = 0; i < others; i++) future.create();
+        return future.create();
+    }
+
+    long put(long ref, ModelObject object) {
+        charge(cellBytes(object) - cellBytes(get(ref)));
+        objects.put(ref, object);
+        return ref;
+    }
+
+    void free(long ref) {
+        charge(-8 - cellBytes(get(ref)));
+        objects.remove(ref);
+        queues.remove(ref);
+        liveSlots.clear(Refs.slot(ref));
+    }
+
+    private void charge(int more) {
+        if (more > 0 && bytes + more > limitBytes) throw new Failure(Outcome.HEAP_FULL, limitBytes);
+        bytes += more;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    private static int cellBytes(ModelObject object) {
+        int size = object.bytes();
+        int step = size <= 256 || size > 8192 ? 8 : Integer.highestOneBit(size - 1) / 16;
+        return object.type() == Image.BLANK ? 0 : Math.max(16, Math.ceilDiv(size, step) * step);
+    }
+
+    boolean isFrozen(long ref) {
+        return departing.values().stream().anyMatch(move -> move.object == ref && move.stage == Move.Stage.SAVE);
+    }
+
+    List<Queued> queue(long channel) {
+        return queues.getOrDefault(channel, List.of());
+    }
+
+    long setQueue(long channel, List<Queued> queue) {
+        queues.put(channel, queue);
+        return put(channel, get(channel).withLong(0, queue.size()));
+    }
+
+    List<Long> pins() {
+        List<Long> pins = new ArrayList<>(roots.values());
+        tickets.values().forEach(ticket -> pins.add(ticket.ref()));
+        departing.values().forEach(move -> pins.add(move.object));
+        pins.addAll(arriving.values());
+        return pins;
+    }
+
+    Set<Long> unreachable() {
+        Set<Long> white = new HashSet<>(objects.keySet());
+        for (var grey = new ArrayDeque<>(pins()); !grey.isEmpty(); ) {
+            long ref = grey.remove();
+            if (!white.remove(ref)) continue;
+            grey.addAll(get(ref).refs());
+            // A queue is linked, and one that has been garbage may have lost a link.
+            for (Queued queued : queue(ref)) {
+                if (!objects.containsKey(queued.cell)) break;
+                grey.addAll(List.of(queued.cell, queued.message));
+            }
+        }
+        return white;
+    }
+}

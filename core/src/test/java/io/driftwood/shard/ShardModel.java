@@ -1,0 +1,359 @@
+package io.driftwood.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.driftwood.wire.Image;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Presence;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * What each operation means, as plainly as it can be said. A request runs on a copy of the whole {@link ModelState},
+ * which is thrown away if it fails, so there is no undoing to get wrong. It decodes the request for itself.
+ */
+final class ShardModel {
+    ModelState state;
+
+    /** Roughly the bytes that requests have handled. A shard may answer BUSY to the rest of a frame that handles many. */
+    long workBytes;
+
+    // Of the request that is running.
+    private Reader in = new Reader();
+    private Writer out = new Writer();
+    private final List<Long> named = new ArrayList<>();
+    private int allocated;
+    private final List<Long> visits = new ArrayList<>();
+
+    /** @param body the results, or what follows another outcome, unless that is words */
+    record Reply(Outcome outcome, Writer body) {}
+
+    ShardModel(long limitBytes) {
+        state = new ModelState(limitBytes);
+    }
+
+    Reply run(byte[] request, boolean mayWrite) {
+        ModelState before = state;
+        state = before.copy();
+        in = Reader.of(request);
+        out = new Writer();
+        named.clear();
+        visits.clear();
+        allocated = 0;
+        try {
+            for (boolean first = true; in.hasMore(); first = false) {
+                Op op = Op.read(in);
+                require(mayWrite || !op.writes());
+                step(op, first);
+            }
+            require(named.size() == allocated);
+            return new Reply(Outcome.OK, out);
+        } catch (Failure | MalformedException e) {
+            state = before;
+            Writer detail = new Writer();
+            if (!(e instanceof Failure failure)) return new Reply(Outcome.BAD_ARGUMENT, detail);
+            return new Reply(failure.outcome, detail.raw(failure.detail, 0, failure.detail.length));
+        } finally {
+            workBytes += out.length() + 32L * named.size();
+        }
+    }
+
+    /** A new operation does not compile until it has a meaning here, and operands in {@link HostileRequests}. */
+    private Object step(Op op, boolean first) {
+        return switch (op) {
+            case READ -> state.get(visit(readable(target()))).publicImage().write(out);
+            case VISIT -> visit(readable(target()));
+            case FOLLOW -> follow(in.u16(), in.i32());
+            case GET_REF -> out.i64(refField());
+            case GET_LONG -> out.i64(longField());
+            case GET_BYTES -> out.bytes(pick(visible().blobs()));
+            case PROBE -> probe(in.i64());
+            case EXPECT_REF -> expect(refField() == target());
+            case EXPECT_LONG -> expect(longField() == in.i64());
+            case EXPECT_TYPE -> expectType(visible(), in.u16());
+            case GET_ROOT -> out.i64(state.roots.getOrDefault(rootName(), Refs.NULL));
+            case LIST_ROOTS -> listRoots(in.string(), in.i32());
+            case ALLOCATE -> out.i64(fill(make(allocated++)));
+            case RESERVE -> reserve(in.u16());
+            case FILL -> fill(unfrozen(target()));
+            case GROW -> grow(writable(), in.i32(), in.i32(), in.i32());
+            case SET_REF, SWAP_REF, CAS_REF -> writeRef(op, writable());
+            case SET_LONG, SWAP_LONG, CAS_LONG, ADD -> writeLong(op, writable());
+            case SET_BYTES, SWAP_BYTES, CAS_BYTES -> writeBytes(op, writable());
+            case SWAP_ROOT, CAS_ROOT -> writeRoot(op, rootName());
+            case OPEN_CHANNEL -> openChannel(make(allocated++), in.i32());
+            case SEND -> send(target(), in.i64());
+            case TAKE -> take(channel(target()));
+            case ISSUE_TICKET -> issueTicket(target(), in.i64(), in.i64());
+            case REDEEM_TICKET -> redeemTicket(in.i64());
+            case MIGRATE -> migrate(first, writable(), in.i64(), in.u16());
+        };
+    }
+
+    private static void require(boolean holds) {
+        require(holds, Outcome.BAD_ARGUMENT);
+    }
+
+    private static void require(boolean holds, Outcome otherwise) {
+        if (!holds) throw new Failure(otherwise);
+    }
+
+    private Writer expect(boolean holds) {
+        require(holds, Outcome.CONFLICT);
+        return out;
+    }
+
+    private Writer expectType(ModelObject object, int type) {
+        require(object.type() == type, Outcome.WRONG_TYPE);
+        return out;
+    }
+
+    private long make(int name) {
+        require(name < 1 << 16);
+        while (named.size() <= name) named.add(state.create());
+        return named.get(name);
+    }
+
+    private long target() {
+        return target(in.i64());
+    }
+
+    private long target(long ref) {
+        if (!Refs.isName(ref)) return ref;
+        require(Refs.slot(ref) < allocated);
+        return named.get(Refs.slot(ref));
+    }
+
+    private long value(long ref) {
+        if (Refs.isName(ref)) return make(Refs.slot(ref));
+        require(ref == Refs.NULL || Refs.shard(ref) != Refs.DIRECTORY);
+        return Refs.shard(ref) == Rig.SHARD ? existing(ref) : ref;
+    }
+
+    private long existing(long ref) {
+        require(Refs.shard(ref) == Rig.SHARD);
+        if (!state.objects.containsKey(ref)) throw new Failure(Outcome.FREED, ref);
+        return ref;
+    }
+
+    private long readable(long ref) {
+        ModelObject object = state.get(existing(ref));
+        if (object.type() == Image.FORWARDER)
+            throw new Failure(Outcome.MOVED, ref, object.refs().getFirst());
+        require(object.isReadable());
+        return ref;
+    }
+
+    private long unfrozen(long ref) {
+        require(!state.isFrozen(readable(ref)), Outcome.FROZEN);
+        return ref;
+    }
+
+    private long writable() {
+        long ref = unfrozen(target());
+        require(state.get(ref).type() <= Image.MAX_USER_TYPE);
+        return ref;
+    }
+
+    private ModelObject visible() {
+        return state.get(readable(target())).publicImage();
+    }
+
+    private long refField() {
+        return pick(visible().refs());
+    }
+
+    private long longField() {
+        return pick(visible().longs());
+    }
+
+    private <T> T pick(List<T> fields) {
+        return fields.get(field(fields));
+    }
+
+    private int field(List<?> fields) {
+        int field = in.i32();
+        require(field >= 0 && field < fields.size());
+        return field;
+    }
+
+    private long visit(long ref) {
+        visits.add(ref);
+        return ref;
+    }
+
+    private long follow(int visit, int field) {
+        require(visit < visits.size());
+        long from = visits.get(visit);
+        boolean hasRefs = from != Refs.NULL && state.get(from).type() <= Image.MAX_USER_TYPE;
+        List<Long> refs = hasRefs ? state.get(from).refs() : List.of();
+        return show(field >= 0 && field < refs.size() ? refs.get(field) : Refs.NULL);
+    }
+
+    private long show(long ref) {
+        ModelObject object = state.objects.get(ref);
+        out.i64(ref).bool(object != null && object.isReadable());
+        if (object == null || !object.isReadable()) return visit(Refs.NULL);
+        object.publicImage().write(out);
+        return visit(ref);
+    }
+
+    private Writer probe(long ref) {
+        ModelObject object = state.objects.get(ref);
+        if (object == null) return out.code(Presence.GONE).i64(Refs.NULL);
+        if (object.type() == Image.FORWARDER)
+            return out.code(Presence.FORWARDED).i64(object.refs().getFirst());
+        return out.code(state.isFrozen(ref) ? Presence.MOVING : Presence.HERE).i64(ref);
+    }
+
+    private Writer listRoots(String after, int limit) {
+        var names = state.roots.tailMap(after, false).keySet().stream();
+        return out.list(names.limit(Math.clamp(limit, 0, 1024)).toList(), (name, to) -> to.string(name));
+    }
+
+    private Writer reserve(int count) {
+        require(count <= 4096);
+        workBytes += 32L * count;
+        for (int i = 0; i < count; i++) out.i64(state.create());
+        return out;
+    }
+
+    private long fill(long blank) {
+        ModelObject given = ModelObject.read(in);
+        require(given.type() <= Image.MAX_USER_TYPE && state.get(blank).type() == Image.BLANK);
+        state.put(blank, given);
+        List<Long> refs = new ArrayList<>();
+        for (long ref : given.refs()) refs.add(value(ref));
+        return state.put(blank, new ModelObject(given.type(), refs, given.longs(), given.blobs()));
+    }
+
+    private long grow(long ref, int refs, int longs, int blobs) {
+        require(refs <= Image.MAX_REFS && longs <= Image.MAX_LONGS && blobs <= Image.MAX_BLOBS);
+        return rewrite(ref, state.get(ref).grown(refs, longs, blobs));
+    }
+
+    private long rewrite(long ref, ModelObject object) {
+        workBytes += object.bytes() + state.get(ref).bytes();
+        require(object.bytes() <= Image.MAX_BYTES);
+        return state.put(ref, object);
+    }
+
+    private Writer writeRef(Op op, long ref) {
+        int field = field(state.get(ref).refs());
+        long old = state.get(ref).refs().get(field);
+        boolean matches = op != Op.CAS_REF || target() == old;
+        long value = value(in.i64());
+        if (matches) state.put(ref, state.get(ref).withRef(field, value));
+        return op == Op.SET_REF ? out : out.i64(old);
+    }
+
+    private Writer writeLong(Op op, long ref) {
+        int field = field(state.get(ref).longs());
+        long old = state.get(ref).longs().get(field);
+        boolean matches = op != Op.CAS_LONG || in.i64() == old;
+        long value = in.i64() + (op == Op.ADD ? old : 0);
+        if (matches) state.put(ref, state.get(ref).withLong(field, value));
+        return op == Op.SET_LONG ? out : out.i64(old);
+    }
+
+    private Writer writeBytes(Op op, long ref) {
+        int field = field(state.get(ref).blobs());
+        byte[] old = state.get(ref).blobs().get(field);
+        boolean matches = op != Op.CAS_BYTES || Arrays.equals(in.bytes(), old);
+        byte[] value = in.bytes();
+        if (matches) rewrite(ref, state.get(ref).withBlob(field, value));
+        return op == Op.SET_BYTES ? out : out.bytes(old);
+    }
+
+    private String rootName() {
+        byte[] name = in.bytes();
+        require(name.length >= 1 && name.length <= 256);
+        try {
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(name))
+                    .toString();
+        } catch (CharacterCodingException e) {
+            throw new MalformedException(e.toString());
+        }
+    }
+
+    private Writer writeRoot(Op op, String name) {
+        long old = state.roots.getOrDefault(name, Refs.NULL);
+        boolean matches = op != Op.CAS_ROOT || target() == old;
+        long value = value(in.i64());
+        if (matches && value == Refs.NULL) state.roots.remove(name);
+        else if (matches) state.roots.put(name, value);
+        return out.i64(old);
+    }
+
+    private Writer openChannel(long blank, int capacity) {
+        require(capacity > 0 && state.get(blank).type() == Image.BLANK);
+        state.put(blank, ModelObject.empty(Image.CHANNEL, 2, 2).withLong(1, capacity));
+        return out.i64(blank);
+    }
+
+    private long channel(long ref) {
+        require(state.get(readable(ref)).type() == Image.CHANNEL);
+        return ref;
+    }
+
+    private long send(long target, long name) {
+        require(Refs.isName(name));
+        long message = target(name);
+        long channel = channel(target);
+        ModelObject body = state.get(message);
+        require(body.type() <= Image.MAX_USER_TYPE);
+        var queue = new ArrayList<>(state.queue(channel));
+        if (queue.size() == state.get(channel).longs().get(1)) throw new Failure(Outcome.CHANNEL_FULL, queue.size());
+        long cell = state.put(state.create(), ModelObject.empty(Image.CELL, 2, 1));
+        if (!queue.isEmpty()) existing(queue.getLast().cell());
+        state.put(message, body.withType(Image.MESSAGE));
+        queue.add(new ModelState.Queued(cell, message, body));
+        return state.setQueue(channel, queue);
+    }
+
+    /** What comes out is what went in, whatever has been tried on it since. */
+    private long take(long channel) {
+        var queue = new ArrayList<>(state.queue(channel));
+        if (queue.isEmpty()) return show(Refs.NULL);
+        ModelState.Queued first = queue.removeFirst();
+        existing(first.cell());
+        state.put(existing(first.message()), first.body());
+        state.setQueue(channel, queue);
+        return show(first.message());
+    }
+
+    private Writer issueTicket(long ref, long number, long lifeMs) {
+        existing(ref);
+        require(lifeMs > 0 && !state.tickets.containsKey(number));
+        state.tickets.put(number, new Pins.Ticket(number, ref, state.clockMs + Math.min(lifeMs, Long.MAX_VALUE / 2)));
+        return out;
+    }
+
+    private Writer redeemTicket(long number) {
+        require(state.tickets.containsKey(number), Outcome.NO_TICKET);
+        return out.i64(requireNonNull(state.tickets.remove(number)).ref());
+    }
+
+    private Writer migrate(boolean first, long ref, long home, int destination) {
+        require(first && !in.hasMore());
+        if (destination == Rig.SHARD) return out;
+        require(destination != Refs.DIRECTORY && destination <= Refs.MAX_SHARD);
+        boolean isHomeKnown = Refs.shard(home) == Rig.SHARD || Refs.shard(home) == Rig.OTHER_SHARD;
+        require(destination == Rig.OTHER_SHARD && isHomeKnown, Outcome.BUSY);
+        require(!state.arriving.containsValue(ref), Outcome.FROZEN);
+        require(state.departing.size() < 128, Outcome.BUSY);
+        state.departing.put(++state.departures, new ModelState.Departure(ref, home, Move.Stage.SAVE));
+        return out;
+    }
+}
