@@ -1,5 +1,8 @@
 # One append in flight, or several
 
+**Decision.** Keep several appends in flight where the network is quick, and space them by the round trip where it is slow.
+On loopback, eight gave a p50 of 3.2 ms against 4.3 for one. On a slow network, one of everything took half the packets.
+
 **The problem.** With one append in flight, as MicroRaft has it, batches grow by themselves and packets are few, but a
 write may wait for a whole round trip and a sync before it is even sent.
 

@@ -1,5 +1,9 @@
 # The barrier and the termination test
 
+**Decision.** Trace the whole heap from a snapshot at the beginning (SATB), with Yuasa's deletion barrier applied from the
+log on every member. End the mark with two waves of polls, which ignore marks that the barrier has made since a shard's
+latest scan.
+
 **The problem.** With 30% of links remote, a plan of five two-way links lies on one node only 0.7^5 = 17% of the time.
 Five dead plans in six are cross-node cycles, so whatever collects those is the main collector, and runs all day, while
 nodes crash and pause.

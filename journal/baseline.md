@@ -1,5 +1,8 @@
 # The baseline
 
+**Decision.** Measure all tuning against the first commit that did the whole job. At 10,000 replans a second its p99 was 36
+to 58 ms.
+
 The first commit that did the whole job is **`7a6a2c7`**, tagged `baseline`. It builds a plan in steps, runs each replan
 on a virtual thread, applies everything on the node's one loop, and fetches objects from memory one at a time.
 

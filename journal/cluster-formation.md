@@ -1,5 +1,8 @@
 # How a cluster forms, and how a node finds it again
 
+**Decision.** A cluster forms only when every seed says that it has no map. Forming only starts the directory's Raft group,
+whose first entry makes the cluster's id.
+
 ## The problem
 
 Nodes start with nothing but a few seed addresses, and nothing else may have to be installed or run. An empty disk

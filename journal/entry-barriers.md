@@ -1,5 +1,8 @@
 # The slow turns after a phase of ZGC
 
+**Decision.** Collect a node's Java heap half as often, for 48 MB more memory, and let a read go round a follower that stands
+still. The slow turns are rarer, and no shorter.
+
 **The problem.** With [lambdas linked beforehand](prelinking.md), torture's hour at `4b52575` still broke promise 5, by 6.0 ms. Three shards' reads had waited together. The one node that they shared had had a JVM pause
 of 0.2 ms, a slice of 0.4 and a turn of 3.3 in that spell. Nodes that had no pause in it had no turn over 1.2 ms. We had known such turns since [the third look](stalls.md#third-look-follow-the-slow-probe), and not their cause.
 

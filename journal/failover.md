@@ -1,5 +1,8 @@
 # What calls wait for when a node is paused or replaced
 
+**Decision.** Keep the election's timeout at 300 ms, and remove the waits that came on top of it: the longest call under a
+pause went from 1,205 ms to 482. Feed a new member its backlog at 33 MB/s.
+
 ## A pause
 
 **The problem.** With one node paused, torture's longest wait was 480 to 580 ms, and once 908. The election's timeout is

@@ -1,5 +1,8 @@
 # Handles and roots
 
+**Decision.** Only the client's loop records what a program holds. Calls, copies and closes reach it through one queue, so it
+has an exact instant without stopping any thread.
+
 ## The problem
 
 Twice, the collector needs to know exactly what a program holds at one instant: for its report in a global mark (G2),

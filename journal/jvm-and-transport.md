@@ -1,5 +1,8 @@
 # The JVM and the transport
 
+**Decision.** Drive Netty from our own loop, so that a turn has an end at which to batch. Nodes use ZGC, whose pauses had at
+most 0.3 ms of work, with a soft limit that follows the live data.
+
 A packet costs more than the work that it carries, a node may not pause for over 5 ms, and a thousand idle nodes must
 be cheap. All figures here were measured on one 32-core VM, on loopback, **while other work kept its load average
 between 30 and 130**. Processor times, sizes and medians survive that. Tails do not, and are given as they were seen.

@@ -1,5 +1,8 @@
 # Marks: saved in the log, or only in memory
 
+**Decision.** Marks go in the replicated log. That cost nothing that we could measure, and without it any failover would
+waste a whole cycle.
+
 **The problem.** A shard acknowledges the marks that reach it, and the sender then forgets them. If its leader dies, the next
 must either have them or give up the cycle.
 

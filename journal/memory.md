@@ -1,5 +1,8 @@
 # A node's memory
 
+**Decision.** Each object keeps its own header, and the target for memory is missed. Sharing headers met the
+target, and added an eighth to a replan's latency.
+
 **The problem.** A node should be resident in at most 1.3 times the payload and references that it stores, plus 300 MB.
 It was 13 to 20% over, and we did not know where it all went.
 

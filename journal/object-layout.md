@@ -1,5 +1,8 @@
 # Object layout
 
+**Decision.** A table of slots over pages of equal cells. Objects can move and grow, a sweep only clears bits, and 64 bytes
+of fields take under 81.
+
 **The problem.** Two billion objects of about 64 bytes, three copies each, off the Java heap, with at most 24 bytes of
 overhead a copy. Byte fields change length, types gain fields, a reserved object gets its shape later, and freed space
 must be reusable when the mix of sizes changes. Every member must hand out the same references.

@@ -1,5 +1,8 @@
 # Collecting through an outage
 
+**Decision.** While a shard or a program is absent, go on collecting the objects that were born since it left, which it
+cannot know of. That costs one bit for each object.
+
 **The problem.** At 5 million allocations a second, a heap of 2 billion doubles in about seven minutes. One
 unreachable shard, or one planner that hangs with nine minutes of lease left, would stop every cycle for that long.
 

@@ -1,5 +1,8 @@
 # Placing shards
 
+**Decision.** A greedy planner, which is a pure function from the map and the latest heartbeats to a slightly better map. A
+join costs at most two copies, and leaves the nodes even to within one.
+
 ## The problem
 
 Each shard needs three members on different hosts. Members and leaders should be even over any number of nodes, whether

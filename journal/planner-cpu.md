@@ -1,5 +1,8 @@
 # What a replan costs a planner, and what it waits for
 
+**Decision.** Planners use Shenandoah, bound what they have in flight, and don't linger on a quick network. A saturated one
+takes 11.6 to 14.3 µs a replan, where it took 31. The aim was 10 to 12.
+
 **The problem.** A replan took about 31 µs of a planner's CPU at best, so 8 cores could not reach 300,000 a second. Worse, a
 planner that fell behind during warm-up took three times that, and might never catch up. The aim was 10 to 12 µs.
 

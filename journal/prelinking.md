@@ -1,6 +1,9 @@
 # Linking at build time
 
-**The problem.** Torture's hour at `f165629` had one node stand still for 10 ms. A trace had [eight kinds of cause](stalls.md#sixth-look-the-hour-failed-again) for 19 slow
+**Decision.** The build rewrites a node's jars so that each lambda is an ordinary class, loaded at the start. Nine of ten
+slow turns had been loading a class, and afterwards none was.
+
+**The problem.** Torture's hour at `f165629` had one node stand still for 10 ms. A trace had [eight kinds of cause](../results/stall-traces.md#sixth-look-the-hour-failed-again) for 19 slow
 probes, which is too few to rank them.
 
 **How we knew.** A tracer that saves a second of every core can catch only the worst turns. So a scratch build wrote one line for *every* turn of over 1.5 ms: its processor time, faults and

@@ -1,5 +1,8 @@
 # A read in one round trip
 
+**Decision.** The leader answers a read at once, and the program confirms the leader's term with a follower itself. That is
+two turns in place of four, and trusts no clock.
+
 **The problem.** A replan makes one to four reads in sequence, and each went from the program to the leader, to a follower and
 back: four turns of some loop. The leader's trip is R2's proof that it still leads.
 

@@ -1,5 +1,8 @@
 # What broke at each size
 
+**Decision.** Pace everything that repeats by the round trip and the size of the cluster, but never hold back a full entry.
+With longer timeouts, that took a cycle on 400 nodes from 114 s to between 24 and 34.
+
 All on virtual machines whose network is a tunnel in user space: about 50 µs of the node's CPU for each packet, and a round
 trip of 1 ms or more. Figures are measured, from one run each, unless they are called a guess. The results are in
 [docs/scaling.md](../docs/scaling.md).

@@ -1,5 +1,8 @@
 # The simulator
 
+**Decision.** Run the production nodes and the public client in one thread, in virtual time, with faults aimed at messages
+and an oracle that sees the whole heap. It caught all 25 planted bugs within 1,425 seeds.
+
 **The problem.** The collector's races need several rare things within a few milliseconds, and real processes can neither
 aim at them nor repeat them. The design had been checked only as a model, in which a commit is one step.
 
@@ -46,23 +49,7 @@ holds up every move and closes the programs, and that caught it three times in 5
 ## Long runs
 
 Any change to the code deals every seed afresh, so each run is new evidence. Some were stopped for a newer commit.
-
-| commit | seeds run | failed |
-|---|---|---|
-| 3a15ab1 | over 58,000 | 16910 and 29322: a replacement taken for growth |
-| 93baec8 | over 40,000 | 23303: too long a rest. 39722: stale edges in old garbage. 44633: the check's mistake |
-| d9f066a | over 30,000 | 47338: laggards kept each other behind. 44633 again |
-| 1a59fa2 | 3,000 | 240: the check's mistake |
-| 391aa7b | 100,000 | 71673: followers one entry behind |
-| b5f14ce | 100,000, from 100,000 on | none |
-| f50593a | 100,001, from 0 on | 90773: the check's mistake |
-| 79ebe05 | 100,000, from 0 on | none |
-| 4c2cb32 | 40,000, from 200,000 on | none |
-| 8a6a34f | 100,000, from 1 on | 40540: the check's mistake |
-| ae5b104 | the same | none |
-| a2be8da | 100,000, from 1 on, with a 31st kind of fault | none |
-| 0deaee1 | 100,000, from 1 on | none |
-| f165629 | 30,000, from 400,000 on | none |
+They are all in [results/simulator.csv](../results/simulator.csv), with the seeds that failed.
 
 The run for f50593a was built from ec80717, which differs in one test of torture. In seed 90773 a read of a path waited
 1.8 s for the absent shard, and held an object whose last edge was cut meanwhile. The workload's books don't show that.

@@ -1,5 +1,8 @@
 # Slices of collection
 
+**Decision.** Bound every step of collection, take roots in slices, and share bitmaps rather than copy them. The longest step
+went from 10.5 ms of CPU to 2.4.
+
 **The problem.** At 5 million objects a node one slice took 7.7 ms, and one 6.1 ms after a failover ([stalls.md](stalls.md)).
 
 **How we knew.** A scratch build timed each kind of slice, and each of the collector's records as it was applied, by the

@@ -1,5 +1,9 @@
 # Stalls
 
+**Decision.** Trace each slow turn and remove its cause: pace checkpoints and sweeps, load classes early, keep arrays small,
+and have Linux run the loop and the log ahead of the JIT and ZGC. With quicker reads, that took the rate within 10 ms from
+under 40,000 to 135,000.
+
 **The problem.** At 100,000 replans a second most seconds had a p99 of 11 to 20 ms, and a few had 50 to 100. One stall of 40 ms
 every four seconds, in any of seven processes, is the whole of the worst 1%. A profile can't show that.
 
@@ -140,41 +144,12 @@ The loop waited for a lock that the JIT held. So no two threads may be far apart
 
 Five minutes on a quick and quiet host had a few slow turns left. They came 120.0 s apart, on several nodes at once, in ordinary code. They were [the machine's](#the-machines-own-stall-every-two-minutes).
 
-## Fifth look: starts and failovers
+## Fifth and sixth looks: cold code
 
-At `f165629`, ten minutes at 148,000/s had no slice over 3.5 ms and no pause over 3.7, and another at 112,000 had 4.0 and 1.9. Without class unloading, the code cache then held 15 to 19 MB of its 240.
-But one of three runs with a kill had a pause of 5.3 ms, so we looked again, with `-Xlog:safepoint`, and later with `perf` and a scratch build that logged slow slices.
-
-| runs at 92,000/s, each with a kill | over 5 ms, while measuring |
-|---|---|
-| 2 of full length | One pause of 6.6 ms, at the failover. The burst of retries had set off a collection, which waited for one thread. |
-| 8 short, two clusters at a time, with data in memory | Slices of 20 and 11 ms, not traced. A pause of 6.6, *before* the kill, which waited for the loop itself, while the host was taking 30 to 80 ms a second from its cores. |
-| 8 short, one at a time, with `perf` over the failover | One slice of 12 ms, in the warm-up and so not traced. None in a failover. |
-| 6 short, with `perf` from the warm-up's third second | None, so the trace shows nothing. |
-
-The logs also had many slices of 5 to 14 ms, and pauses of up to 12, from their nodes' first ten seconds under load. We guessed that a failover would show the same every time, as it too runs
-new code. Of these 24, it did for certain in only one. We changed nothing: the cure would be to run that code before serving, and a failover's 150 ms hides it from the callers of the failed shard, though not from the rest.
-
-## Sixth look: the hour failed again
-
-Torture's hour at `f165629` [broke promise 5 once](torture.md#results): one node stood still for 10 ms, on a quiet machine. Its record can't say why. So a scratch copy ran six spells of 50 s, with seed 77,
-and `perf` saved the last second of all 24 cores after each probe of over 5 ms. Of 300,000 probes, that caught 19, under a tracer that adds to every one:
-
-| how many | the probe, in ms | what it met |
-|---|---|---|
-| 4 | 5.3 to 6.6 | **The loop linked a lambda or a method handle for the first time**, in turns of 4 to 7 ms. Two were one lambda of `SharedLog`, when a node first releases its log, and one was in `FilePool`. The linking itself runs in the interpreter. |
-| 4 | 5.6 to 6.3 | It came just after a phase of ZGC. In one, the loop committed a page for 3 ms. |
-| 3 | 6.4 to 14.6 | The host had the core: the samples and the real-time sentry were late too. |
-| 3 | 5.0 to 16.2 | A thread on the path queued for a core. |
-| 1 | 6.6 | The kernel's memory monitor took the loop's core for 4.6 ms. |
-| 1 | 6.1 | Torture's own JVM, which has the proxies, paused for 3.7 ms. |
-| 1 | 9.5 | Two turns of 4.5 ms in ordinary code, with no collection of either kind in the samples, and the sentry nearly on time. |
-| 2 | 5.1, 5.6 | Nothing stood out. |
-
-Our own collector was in the samples of just one slow turn, at its end. That copy also broke the promise once, by 8.1 ms, 0.14 s after the longest of the host's stalls, and probably while that one's trace was being saved.
-
-That led to [linking at build time](prelinking.md), and to torture noting each node's own longest turn, pause and slice in a spell. The next hour failed too, and those notes led to
-[ZGC's entry barriers](entry-barriers.md).
+We guessed that a failover would always pause as a node's first ten seconds do, since it too runs new code. Of 24 runs with a kill, only one
+did for certain, and we changed nothing. Then an hour of torture failed again, and a trace of 19 slow probes had eight kinds of cause, none of them
+more than four times. That led to [linking at build time](prelinking.md), and the next failure to [ZGC's entry barriers](entry-barriers.md).
+The runs are in [results/stall-traces.md](../results/stall-traces.md).
 
 ## The machine's own stall, every two minutes
 

@@ -1,5 +1,8 @@
 # The third member: eager or lazy
 
+**Decision.** Send to both followers at once where the round trip is 0.4 ms or under, and to one elsewhere. That gave a p99
+of 8.1 to 9.7 ms against 11.6 to 15.7, for 3 to 11% more CPU.
+
 **The problem.** A commit, and a read's confirmation, need the leader and one of its two followers. What should the other get?
 
 - **Lazy** (`d65b4e7` is the last code with only this). One follower gets each entry and probe at once. The other gets entries

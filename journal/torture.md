@@ -1,6 +1,9 @@
 # Checking the promises from outside
 
-Torture was written from the promises, by someone who did not write the system, before there was a cluster to run it on.
+**Decision.** Judge real processes from outside, in rounds of about 300,000 calls. No value is written twice, so that
+linearizability can be checked exactly, in seconds.
+
+Torture was written from the promises, independently of the system, before there was a cluster to run it on.
 [docs/torture.md](../docs/torture.md) says what it does. This is why. Figures are measured unless they say otherwise, on
 one 32-core machine that other work kept at a load of 30 to 120.
 
@@ -52,15 +55,7 @@ A run from before that change, with nothing unexplained over 3.7 ms, does not co
 With `--nodes 3 --programs 1 --intensity 0.4 --only one-node-paused --seed 12` on 8 cores, **six runs of seven failed**. From 830e8a1 on they had `--keep-going`.
 The traced runs were made to find causes, and a tracer adds waits of its own.
 
-| commit | probes; uncrowded; over 5 ms | p50, p99.9, max | unexplained max | spells within 5 ms, explained, broken | what the record shows |
-|---|---|---|---|---|---|
-| 6992519 | 20,000; 16,943; 1 | 0.37, 2.7, 5.7 ms | 5.1 ms | 3, 0, 1 | All shards' probes ended together |
-| f50593a | 34,998; 29,188; 6 | 0.37, 2.9, 8.1 ms | 7.7 ms | 5, 1, 1 | Two shards of three waited together |
-| 830e8a1 | 75,000; 69,995; 3 | 0.36, 1.5, 7.4 ms | 7.0 ms | 14, 0, 1 | All ended together; a compiler was at work |
-| the same, scheduler traced | 50,001; 47,778; 0 | 0.35, 1.6, 5.2 ms | 4.7 ms | 10, 0, 0 | |
-| 0d6713e, nodes' loops profiled | 35,001; 28,454; 5 | 0.39, 1.7, 8.2 ms | 7.6 ms | 5, 0, 2 | One of each cause below |
-| 27a0008, probe profiled for a part, after the failure | 74,980; 65,651; 7 | 0.35, 1.7, 12.1 ms | 8.0 ms | 13, 1, 1 | The probe sent nothing for 8 ms, while another program was answered in 0.7 |
-| the same, probe's `fallocate` traced | 34,995; 31,197; 6 | 0.45, 2.3, 6.7 ms | 6.2 ms | 5, 0, 2 | All shards, on cores 53% busy; then one shard, with a compiler at work |
+They are in [results/torture.csv](../results/torture.csv). The failures had 5.1 to 8.0 ms unexplained. In several, the probes of all shards ended together.
 
 When all shards' probes ended together, the first guess was the probe's own client. **That was probably wrong.** With three nodes, every read
 involves two, and `perf` showed that in six of seven waits over 3.3 ms one node's loop was on a core for 3.1 to 4.8 ms. In the seventh it was queued behind its own JVM's
@@ -157,82 +152,9 @@ The last four are played only on request, so that an hour that has failed can be
 
 ## Results
 
-Six nodes on a shared virtual machine, with each node's file system in memory, on 4 and 5 January 2027. Each was run once.
-
-| | an hour | an hour | 21 minutes | an hour, ended at 37 minutes | an hour | an hour | an hour | an hour, ended at 15 minutes | an hour |
-|---|---|---|---|---|---|---|---|---|---|
-| commit, seed, cores | cc4c8be, 7, 8 | 6992519, 21, 8 | f50593a, 21, 8 | b56dfe0, 21, 8 | 8a6a34f, 21, 24 | a2be8da, 21, 24 | f165629, 21, 24 | 4b52575, 21, 24 | 1bec3ed, 21, 24 |
-| **violations** | **1** | **2** | 0 | **1** | **2** | 0 | **1** | **1** | 0 |
-| calls checked | 13,980,305 | 19,755,444 | 7,207,988 | 12,346,990 | 28,704,940 | 29,598,989 | 34,052,370 | 7,588,161 | 31,066,419 |
-| faults; complete cycles | 297; 2,852 | 365; 5,420 | 131; 1,686 | 202; 2,896 | 349; 7,158 | 325; 7,014 | 372; 7,360 | 81; not known | 350; 7,803 |
-| forced recoveries | 23 | 24 | 6 | 15 | 17 | 24 | 13 | 5 | 17 |
-| one node paused: longest wait | 908 ms | 341 ms | 330 ms | 341 ms | 376 ms | 345 ms | 335 ms | not known | 329 ms |
-| the same: bystanders' p99 over their usual | 0.77 | 0.52 | 0.28 | 0.70 | 0.82 | 1.10 | 0.84 | not known | 1.17 |
-| outages: most stored over live | 2.08 | 1.89 | 1.90 | 1.88 | 1.90 | 1.88 | 1.90 | 1.87 | 1.89 |
-| probe: p50, p99.9, max, in ms | 2.2, 72, 120 | 0.9, 11, 32 | 0.9, 20, 39 | 0.8, 14, 30 | 0.8, 6.1, 30 | 0.6, 3.2, 7.0 | 0.5, 4.4, 60 | 0.5, 4.6, 71 | 0.6, 5.8, 70 |
-| calm spells inconclusive | 36 of 36 | 39 of 39 | 15 of 15 | 22 of 23 | 29 of 42 | 7 of 40 | 2 of 43 | 1 of 9 | 2 of 41 |
-
-- **The first four hours failed.** The first had the late receive, which 0268d47 fixed. The second had the empty receive, which ec80717 fixed.
-  The third and fourth had no wrong answer, and broke promise 5: by 6.3 ms, and by 9.9 and 5.7, on crowded cores with a steady control.
-  The fourth had new faults, so the same seed dealt another order, and more cores, so the full intensity.
-  At ae5b104, 14 minutes (seed 23, 6,775,126 calls) broke it twice more, by 7.9 and 5.8 ms.
-- **The fifth passed.** It repeated the fourth's command, `torture --minutes 60 --seed 21 --keep-going`, with the same loads and limits, after the fixes in [stalls.md](stalls.md)
-  and [slices.md](slices.md). It reached every kind of fault in the deck. Of its spells, 32 had no slow probe, and one was explained by a stall.
-- **That pass is narrow for promise 5.** Nine probes of 199,871 were slow. The worst had 6.2 ms unexplained, on a crowded machine; in a spell with a steady control it would have been a violation.
-  How many spells were steady is not in the summary, and some core was stalled for 2.3% of their time. Only 65,249 probes were uncrowded, and their worst had 4.8 ms unexplained.
-- At a2be8da the four scenes on request passed too, on four nodes and busy cores: 1,568,426 calls and 25 faults.
-- **The sixth failed promise 5,** with the same command, and had no wrong answer. It skipped nothing. One of its seven measured pauses was inconclusive for promise 7.
-  Torture's nodes don't use `--loop-core`, so it did not exercise the niceness and the wake-up that 0dd5c9e and f165629 changed.
-  **An earlier hour at f165629 has no result.** It was cut off by a restart of the machine, and its record was lost unread.
-- **That failure has no known cause.** In round 8 a probe of shard 1 took 9.2 ms, against a median of 0.45. All four programs' calls to that shard waited, for up to 10.5 ms, and ended together,
-  while probes of the other five took under 0.8. So it was most likely its leader that stood still, and not the client or the whole proxy. That node was three minutes old, and not the coordinator.
-  The cores were not crowded, no sentry was late, and the control was under 0.5 ms late just then. The spell had four cycles, but the record has neither their phases nor the node's own pauses,
-  so it can't tell a slice of collection from a pause of the JVM or a wait for a core. [stalls.md](stalls.md#what-is-left) lists stalls of this size that remain without `--loop-core`.
-- The machine was less steady than in the fifth: some core was stalled for 6.8% of the spells' time, and the control was up to 13.5 ms late. Of 214,471 probes, 84 were slow, and 64,871 uncrowded.
-  Seven spells were explained by stalls.
-- At f165629 the four scenes on request passed, on six nodes and 24 cores (seed 549203, 8 minutes): 5,863,681 calls and 31 faults. They don't measure promise 5.
-- **The seventh failed promise 5 too,** with the same command, after lambdas were linked at build time. It was interrupted in its tenth round, which was not checked, and wrote no summary.
-  Its figures are from the account of nine rounds, and from copies of their calm spells, checked again. Those rounds had no wrong answer, and two measured pauses with no violation.
-  They did not reach `directory-outage`, `program-half-cut` or `maintenance`.
-- **That failure has no known cause either.** In round 5 a probe of shard 5 took 6.5 ms, against a median of 0.45, on uncrowded cores and with no sentry late. Probes of shards 3 and 4 waited with it,
-  and those of the other three did not. Just one node was a member of all three, and it was 73 s old. By its own account its longest turn in that spell was 3.3 ms, its longest JVM pause 0.2 and its longest slice 0.4.
-  So no one slice or pause explains the wait. Several turns in a row, a wait for a core, or that node's proxy could. The coordinator had a turn of 5.5 ms at about that time, but was no member of shard 5.
-- Of its 44,813 probes, 29 were slow, and 15,481 uncrowded. Four spells had no slow probe, three were explained by stalls, and one was inconclusive, with 5.7 ms unexplained.
-  No node reported a slice over 1.7 ms, or a JVM pause over 0.4, in any spell.
-- At 4b52575 the scenes on request were interrupted after 3 minutes (seed 404571). `coordinator-cut` passed, in 1,105,926 calls. **`tickets`, `restore` and `new-credentials` have no result there.**
-- **The eighth passed,** with the same command and torture unchanged, after the changes in [entry-barriers.md](entry-barriers.md). It skipped nothing, and none of its seven measured pauses was inconclusive.
-- **That pass is narrow for promise 5.** Of 203,836 probes, 173 were slow. Fifteen spells had no slow probe, and 24 were explained by stalls. The other two had one probe each with 6.1 and 6.0 ms unexplained,
-  which only crowding excused: the seventh failed on as much. In each of those spells a node reported a turn of 5.8 or 6.3 ms, and none a slice over 1.6 or a JVM pause over 0.2. Neither was traced.
-- **The machine excused more than in the fifth or sixth.** No spell had a steady control, some core was stalled for 13.3% of their time, and only 31,446 probes were uncrowded. The worst of those had 2.9 ms unexplained,
-  against 4.8 in the fifth. So one pass does not show that the cause of the earlier failures is gone. In all the spells, the longest slice that a node reported was 3.4 ms, the longest JVM pause 0.7 and the longest turn 36.
-- Six nodes crowd 8 cores, so those runs say little of promise 5, and the bystanders' ratio is flattered: the "usual" p99 is taken just after the loads start. On the small cluster it was 1.1 to 1.2.
-- Two runs of the new faults, 8 and 11 minutes on cores that other work kept 100% busy, had 102 faults and 2,730,167 calls. No answer was wrong, but **both failed promise 5**, in three spells,
-  by 101 to 231 ms. That is more than crowding may excuse.
-- Shorter runs found nothing: 4.0 million calls at d7b1a7c, and 3.0 million at 79ebe05. Three were stopped, with no violation so far, to make way for other work: at 1513e13 after four rounds, and at 0d6713e after none and after five.
-
-On separate machines, with 8 nodes and 3 machines of programs ([the faults](../docs/scaling.md#faults-on-separate-machines)):
-
-| | just before 1513e13 | f50593a | 8a6a34f | a2be8da | f165629 | 4b52575 | 1bec3ed |
-|---|---|---|---|---|---|---|---|
-| faults; of them, power cuts of all eight | 19; 4 | 17; 4 | 22; 4 | 22; 4 | 22; 4 | 22; 4 | 22; 4 |
-| each machine's own check | 0 violations in 4,431,298 calls | 0 in 3,475,885 | 0 in 5,286,978 | 0 in 5,199,001 | 0 in 4,618,022 | 0 in 4,297,736 | 0 in 4,245,930 |
-| the joint check | 0 in 159,399 | **453** in 126,105 | 0 in 175,035 | 0 in 178,047 | 0 in 165,609 | 0 in 154,518 | 0 in 154,344 |
-
-The second run also froze two machines of programs, for 10 s each, and all 453 are late calls of those two that span their own freeze. That was
-[a gap in the joint check](#mistakes-in-torture-itself), whose new rule was reviewed by someone who did not write it. The third run had the faults of the first, and froze each
-of the three machines once. The earlier timetables had not been kept, so its own was new. One freeze fell between loads. Without the pulse's lines its record fails, with 3 late calls.
-
-The last four had one timetable. At f165629 torture drew the seeds 913513, 435691 and 372977, and the faults at seconds 160, 297, 380 and 417 found one or two of the
-machines between loads. At 4b52575, whose nodes ran prelinked jars, it drew 390526, 541700 and 305070. **There the partitions at 160 and 270 found all three between loads.**
-The freeze at 345 met under a second of one machine's load, and the faults at 247 and 360 met only one machine's. The timetable goes by the clock, and the rounds don't.
-At 1bec3ed it drew 397480, 441186 and 530518. **The partition at 270 again met no load,** and the freeze at 345 under a second of one machine's.
-The partition at 160 met only one machine's, and the power cuts at 95 and 247 found one or two between loads.
-After each of the four, a run from one machine counted the garbage exactly, and passed: in 560,113 calls, in 489,139, in 494,678 and in 443,308.
-**An earlier run at f165629 has no result.** It was begun, and its record was lost unread when the machine that drove it was restarted.
-
-At 1bec3ed the four scenes on request passed, on four nodes and an otherwise idle machine of 8 cores (seed 209028, 12 minutes, 3,090,857 calls and 24 faults),
-but **`tickets` had no `clock-step`:** that machine lacked libfaketime, and the scene left the fault out without listing it under `skipped`.
-It lists it now. The authors then ran `tickets` at 1bec3ed with all six faults, and it passed: 1,184,181 calls, seed 973974.
+Every run is in [results/torture.csv](../results/torture.csv) and [torture-machines.csv](../results/torture-machines.csv), with [notes on each failure](../results/torture-notes.md).
+Of the first eight runs of an hour, two found bugs in `receive`, four broke promise 5, and two passed it narrowly. Those failures led to
+[stalls.md](stalls.md), [prelinking.md](prelinking.md) and [entry-barriers.md](entry-barriers.md).
 
 ## Not covered
 

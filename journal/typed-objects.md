@@ -1,5 +1,8 @@
 # Typed objects, the list and the map
 
+**Decision.** Types are records, copied by method handles, which decode a plan in under 2 µs. The list has three fixed
+levels, and the map is a trie whose buckets split in place.
+
 All of this is reasoning, except where a figure says that it was measured.
 
 ## Types

@@ -1,5 +1,8 @@
 # Where a replan's time goes
 
+**Decision.** First overlap the cache misses, which took the p99 at 80,000 replans a second from about 300 ms to under 30.
+After that a replan waits for turns and syncs, not for CPU, so shorten those and have fewer.
+
 Unless it says otherwise, each comparison is three alternating runs on a 32-core virtual machine that ran nothing else:
 4 nodes on 8 cores, 1 million orders, `--plain`. Different rows ran on different hosts, which differ by a third or more,
 so compare only within a row.

@@ -1,0 +1,168 @@
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Formatter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.DoubleUnaryOperator;
+
+/** Draws docs/charts from the tables in results/. At the project's root: {@code ./driftwood run tools/DrawCharts.java}. */
+public final class DrawCharts {
+    private static final String BLUE = "#0072b2";
+    private static final String ORANGE = "#d55e00";
+    private static final String GREY = "#888888";
+    private static final int WIDTH = 760;
+
+    /** A comma that has an even number of quotes after it, and so is not inside any. */
+    private static final String SEPARATOR = ",(?=(?:[^\"]*\"[^\"]*\")*[^\"]*$)";
+
+    private final Formatter svg = new Formatter(Locale.ROOT);
+    private int legendX = 10;
+
+    private record Row(Map<String, String> cells) {
+        String text(String column) {
+            return cells.get(column);
+        }
+
+        double number(String column) {
+            return Double.parseDouble(text(column));
+        }
+    }
+
+    private record Line(String legend, String colour, String... columns) {}
+
+    /** Takes the directory to draw into, if that is not docs/charts. */
+    public static void main(String[] args) throws IOException {
+        Path charts = Path.of(args.length > 0 ? args[0] : "docs/charts");
+        Files.writeString(charts.resolve("peers.svg"), new DrawCharts().peers(read("throughput")));
+        Files.writeString(
+                charts.resolve("ten-minutes.svg"),
+                new DrawCharts()
+                        .latency(
+                                "148,000 replans a second for ten minutes: the slow seconds follow the disk",
+                                read("timeline-ten-minutes"),
+                                100,
+                                new Line("slowest sync of a separate 4 KB write", GREY, "control_sync_ms"),
+                                new Line("p50", BLUE, "p50_ms"),
+                                new Line("p99 of the worst second in each ten", ORANGE, "worst_p99_ms")));
+        Files.writeString(
+                charts.resolve("kill.svg"),
+                new DrawCharts()
+                        .latency(
+                                "92,000 replans a second. A node is killed at 5 s, and replaced from 35 s",
+                                read("timeline-kill"),
+                                10,
+                                new Line("p50, one run", BLUE, "p50_ms_one_run"),
+                                new Line("p99, three runs", ORANGE, "p99_ms_run_1", "p99_ms_run_2", "p99_ms_run_3")));
+    }
+
+    private static List<Row> read(String table) throws IOException {
+        List<String> lines = Files.readAllLines(Path.of("results", table + ".csv"));
+        String[] columns = lines.getFirst().split(SEPARATOR, -1);
+        List<Row> rows = new ArrayList<>();
+        for (String line : lines.subList(1, lines.size())) {
+            String[] values = line.split(SEPARATOR, -1);
+            if (values.length != columns.length) throw new IOException(table + ".csv has a bad row: " + line);
+            Map<String, String> cells = new HashMap<>();
+            for (int i = 0; i < columns.length; i++) cells.put(columns[i], values[i]);
+            rows.add(new Row(cells));
+        }
+        return rows;
+    }
+
+    /** A row for each session that ran Redis, the latest first. Driftwood's runs that did not qualify are counted. */
+    private String peers(List<Row> runs) {
+        List<String> sessions = runs.stream()
+                .filter(run -> run.text("system").equals("Redis"))
+                .map(run -> run.text("session"))
+                .distinct()
+                .toList()
+                .reversed();
+        List<Row> qualified =
+                runs.stream().filter(run -> run.text("qualifies").equals("yes")).toList();
+        double most = qualified.stream().mapToDouble(run -> run.number("replans_per_s")).max().orElseThrow();
+        int step = most > 300_000 ? 100_000 : 50_000;
+        double limit = Math.ceil(most / step) * step;
+        DoubleUnaryOperator x = rate -> 100 + 490 * rate / limit;
+        int bottom = 58 + 30 * sessions.size();
+        begin("Replans a second at a p99 within 10 ms, on 8 server cores. A dot for each run", bottom + 26);
+        legend("Driftwood", BLUE);
+        legend("Redis", ORANGE);
+        legend("Hazelcast and Ignite", GREY);
+        for (int rate = 0; rate <= limit; rate += step) {
+            svg.format("<path d='M%.1f 58V%d' stroke='#e4e4e4'/>\n", x.applyAsDouble(rate), bottom);
+            text(x.applyAsDouble(rate), bottom + 16, "middle", String.format(Locale.ROOT, "%,d", rate));
+        }
+        for (int i = 0; i < sessions.size(); i++) {
+            String session = sessions.get(i);
+            List<Row> own = runs.stream().filter(run -> run.text("session").equals(session)).toList();
+            session(i == 0 ? "latest build" : i == sessions.size() - 1 ? "earliest" : "", own, x, 73 + 30 * i);
+        }
+        return end();
+    }
+
+    private void session(String label, List<Row> runs, DoubleUnaryOperator x, int y) {
+        Map<String, String> colours = Map.of("Driftwood", BLUE, "Redis", ORANGE, "Hazelcast", GREY, "Ignite", GREY);
+        svg.format("<path d='M100 %dh490' stroke='#e4e4e4'/>\n", y);
+        text(88, y + 4, "end", label);
+        for (Row run : runs) {
+            String colour = colours.get(run.text("system"));
+            if (colour == null || !run.text("qualifies").equals("yes")) continue;
+            svg.format(
+                    "<circle cx='%.1f' cy='%d' r='5.5' fill='%s' fill-opacity='0.8' stroke='white'/>\n",
+                    x.applyAsDouble(run.number("replans_per_s")), y, colour);
+        }
+        List<Row> ours = runs.stream().filter(run -> run.text("system").equals("Driftwood")).toList();
+        long failed = ours.stream().filter(run -> !run.text("qualifies").equals("yes")).count();
+        if (failed > 0)
+            svg.format("<text x='606' y='%d' fill='%s'>%d of %d did not qualify</text>\n", y + 4, BLUE, failed, ours.size());
+    }
+
+    /** Milliseconds on a logarithmic scale, against seconds. */
+    private String latency(String title, List<Row> seconds, int tickS, Line... lines) {
+        double lastS = seconds.getLast().number("second");
+        DoubleUnaryOperator x = second -> 60 + 675 * second / lastS;
+        DoubleUnaryOperator y = ms -> 230 - 60 * Math.log10(ms);
+        begin(title, 258);
+        for (int ms : List.of(1, 2, 5, 10, 20, 50, 100, 200, 500)) {
+            svg.format("<path d='M60 %.1fh675' stroke='%s'/>\n", y.applyAsDouble(ms), ms == 10 ? "#555" : "#e4e4e4");
+            text(54, y.applyAsDouble(ms) + 4, "end", ms + " ms");
+        }
+        for (int second = 0; second <= lastS; second += tickS) text(x.applyAsDouble(second), 248, "middle", second + " s");
+        for (Line line : lines) {
+            legend(line.legend(), line.colour());
+            for (String column : line.columns()) {
+                svg.format("<polyline fill='none' stroke='%s' stroke-width='1.4' points='", line.colour());
+                for (Row row : seconds)
+                    svg.format("%.1f,%.1f ", x.applyAsDouble(row.number("second")), y.applyAsDouble(row.number(column)));
+                svg.format("'/>\n");
+            }
+        }
+        return end();
+    }
+
+    private void begin(String title, int height) {
+        svg.format(
+                "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 %d %d' font-family='sans-serif' font-size='12'>\n",
+                WIDTH, height);
+        svg.format("<rect width='100%%' height='100%%' fill='white'/>\n");
+        svg.format("<text x='10' y='20' font-size='14' font-weight='bold'>%s</text>\n", title);
+    }
+
+    private void legend(String name, String colour) {
+        svg.format("<circle cx='%d' cy='39' r='5' fill='%s'/>\n", legendX + 5, colour);
+        text(legendX + 15, 43, "start", name);
+        legendX += 40 + 13 * name.length() / 2;
+    }
+
+    private void text(double x, double y, String anchor, String text) {
+        if (!text.isEmpty()) svg.format("<text x='%.1f' y='%.1f' text-anchor='%s'>%s</text>\n", x, y, anchor, text);
+    }
+
+    private String end() {
+        return svg + "</svg>\n";
+    }
+}
