@@ -12,14 +12,14 @@ away, and may share its disk with three others.
 
 ## What was measured
 
-`DiskTrial` (in the server module's tests) plays four nodes on one disk. Each logs at a fixed rate with group commit,
+`tools/DiskTrial.java` plays four nodes on one disk. Each logs at a fixed rate with group commit,
 and writes a 200 MiB checkpoint every 5 s in pages of 256 KiB. Latency runs from a record's arrival to the end of its
 sync. The disk was a virtio device with ext4 (no journal, mounted with `discard`), on a 32-core VM that was also
 compiling code. Each figure is one run of 10 s; where there are two, they are two runs.
 
 ```
-mvn -q -Dquick -pl server -am test-compile && mkdir -p trial
-java -cp server/target/classes:server/target/test-classes io.driftwood.server.disk.DiskTrial trial 100 10 APPEND RECYCLE_DIRECT_DSYNC
+mkdir -p trial
+./driftwood run tools/DiskTrial.java trial 100 10 APPEND RECYCLE_DIRECT_DSYNC
 ```
 
 At 100 MB/s for each node. Times are in ms, and CPU is a share of one core for each node.

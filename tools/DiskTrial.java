@@ -1,9 +1,8 @@
-package io.driftwood.server.disk;
-
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -26,7 +25,7 @@ import java.util.stream.LongStream;
  * fixed rate with group commit, and writes a 200 MiB checkpoint every 5 s. Latency runs from a record's arrival to the
  * end of its sync, so a stall counts once for every record that it holds up.
  *
- * <p>Arguments: an empty directory, MB/s for each log, seconds, and the names of some {@link Way}s.
+ * <p>An experiment, for {@code ./driftwood run}. Arguments: an empty directory, MB/s for each log, seconds, and the names of some {@link Way}s.
  */
 record DiskTrial(Path directory, Way way, long logBytesPerSecond, long runNs) {
     private static final int NODES = 4;
@@ -155,7 +154,7 @@ record DiskTrial(Path directory, Way way, long logBytesPerSecond, long runNs) {
 
     private FileChannel open(Path file, boolean log) throws IOException {
         Set<OpenOption> options = new HashSet<>(Set.of(WRITE, CREATE));
-        if (way.has("DIRECT")) options.add(OpenFiles.directOption());
+        if (way.has("DIRECT")) options.add(ExtendedOpenOption.DIRECT);
         if (way.has("DSYNC") && log) options.add(DSYNC);
         return FileChannel.open(file, options);
     }
