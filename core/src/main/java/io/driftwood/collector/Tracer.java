@@ -2,6 +2,7 @@ package io.driftwood.collector;
 
 import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
+import io.driftwood.heap.ScanBatch;
 import io.driftwood.wire.Refs;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +55,8 @@ final class Tracer {
     private int[] stack = new int[BATCH];
     private int depth;
     private final int[] batch = new int[BATCH];
-    private final long[] scratch = new long[BATCH];
-    private final long[] fields = new long[PIECE];
+    private final long[] pinned = new long[BATCH];
+    private final ScanBatch fetched;
 
     /** Q2: old garbage is a seed of every partial cycle, and its stale edges must not keep the slots' new objects. */
     boolean scansGarbage;
@@ -66,6 +67,7 @@ final class Tracer {
     Tracer(Heap heap, Kind kind) {
         this.heap = heap;
         this.kind = kind;
+        this.fetched = new ScanBatch(heap, BATCH);
     }
 
     /** Starts afresh. From now on, whatever is born must be marked. */
@@ -130,10 +132,10 @@ final class Tracer {
 
     /** Like the fields of a wide object: a pin that has gone since the start has been through the barrier. */
     private int takePins(Owner.PinWalk walk, int most) {
-        int count = walk.next(scratch, most);
+        int count = walk.next(pinned, most);
         if (count < most) pins = null;
         for (int i = 0; i < count; i++) {
-            long ref = scratch[i];
+            long ref = pinned[i];
             if (!heap.isLocal(ref)) kind.remote(ref);
             else if (Refs.slot(ref) < heap.slotCount()) shade(Refs.slot(ref));
         }
@@ -154,13 +156,12 @@ final class Tracer {
         // The backlog waits for an empty stack, or a wide object that was put back would be fetched again and again.
         boolean searches = depth == 0;
         int count = searches ? fillFromBacklog(most) : fillFromStack(most);
-        for (int i = 0; i < count; i++) scratch[i] = batch[i];
-        heap.fetchSlots(scratch, count);
+        fetched.fetch(batch, count);
         int work = searches ? most : count;
         for (int i = 0; i < count; i++) {
-            int refs = heap.getRefs(batch[i], 0, fields);
+            int refs = fetched.refCount(i);
             if (refs <= PIECE) {
-                scanFields(refs);
+                scanFields(i, 0, refs);
                 work += refs;
             } else if (wideSlot < 0) {
                 wideSlot = batch[i];
@@ -194,16 +195,18 @@ final class Tracer {
     /** The object may have moved or changed shape since the last piece. What it lost has been through the barrier. */
     private int scanWide(int budget) {
         int from = wideField;
-        int refs = heap.getRefs(wideSlot, from, fields);
+        batch[0] = wideSlot;
+        fetched.fetch(batch, 1);
+        int refs = fetched.refCount(0);
         wideField = Math.min(refs, from + Math.min(PIECE, budget));
-        scanFields(wideField - from);
+        scanFields(0, from, wideField);
         if (wideField == refs) wideSlot = -1;
         return Math.max(1, wideField - from);
     }
 
-    private void scanFields(int count) {
-        for (int i = 0; i < count; i++) {
-            long ref = fields[i];
+    private void scanFields(int index, int from, int to) {
+        for (int field = from; field < to; field++) {
+            long ref = fetched.ref(index, field);
             if (!heap.isLocal(ref)) {
                 if (ref != Refs.NULL) kind.remote(ref);
             } else if (Refs.slot(ref) < heap.slotCount()) {

@@ -30,6 +30,7 @@ public final class Heap {
 
     private int epoch;
     private long allocated;
+    private long layoutVersion;
     private long extraBytes;
     private @Nullable Snapshot snapshot;
 
@@ -86,6 +87,11 @@ public final class Heap {
         return pages.address(place(slot));
     }
 
+    /** Changes whenever an object may have lost its address, or its shape. */
+    long layoutVersion() {
+        return layoutVersion;
+    }
+
     private long place(int slot) {
         return slots.get(slot) >>> Slots.PLACE_SHIFT;
     }
@@ -103,8 +109,8 @@ public final class Heap {
         fetchSlots(refs, here);
     }
 
-    /** As {@link #fetch}, given slots. */
-    public void fetchSlots(long[] each, int count) {
+    /** As {@link #fetch}, given slots. It leaves their addresses in the array. */
+    void fetchSlots(long[] each, int count) {
         for (int i = 0; i < count; i++) each[i] = place((int) each[i]);
         for (int i = 0; i < count; i++) each[i] = pages.address(each[i]);
         long sum = 0;
@@ -129,16 +135,6 @@ public final class Heap {
         return Memory.getLong(longAddress(slot, field));
     }
 
-    /** Copies out references from this field on, until the array is full. Returns how many the object has in all. */
-    public int getRefs(int slot, int firstField, long[] into) {
-        if (firstField < 0) throw new HeapAccessException("reference field", firstField, 0);
-        long address = address(slot);
-        int refs = Image.refs(Memory.getLong(address));
-        for (int i = 0, count = Math.min(refs - firstField, into.length); i < count; i++)
-            into[i] = Memory.getLong(address + Image.refOffset(firstField + i));
-        return refs;
-    }
-
     private long refAddress(int slot, int field) {
         long address = address(slot);
         return address + Image.refOffset(below(Image.refs(Memory.getLong(address)), field, "reference field"));
@@ -150,7 +146,7 @@ public final class Heap {
         return address + Image.longOffset(header, below(Image.longs(header), field, "long field"));
     }
 
-    private static int below(int limit, int index, String what) {
+    static int below(int limit, int index, String what) {
         if (index < 0 || index >= limit) throw new HeapAccessException(what, index, limit);
         return index;
     }
@@ -235,6 +231,7 @@ public final class Heap {
         long entry = liveEntry(slot);
         if (!Image.isValid(image, at, size)) throw new HeapAccessException("a malformed image of " + size + " bytes");
         beforeChange(slot);
+        layoutVersion++;
         long place = entry >>> Slots.PLACE_SHIFT;
         int cellBytes = Image.type(Bytes.i64(image, at)) == Image.BLANK ? 0 : Pages.cellBytes(size);
         if (cellBytes != pages.cellBytesAt(place)) {
@@ -268,6 +265,7 @@ public final class Heap {
         long entry = slots.get(slot);
         check((entry & (Slots.LIVE | Slots.FROZEN)) == Slots.LIVE, "T4: what is freed is live and not moving");
         beforeChange(slot);
+        layoutVersion++;
         pages.free(entry >>> Slots.PLACE_SHIFT);
         slots.vacate(slot);
     }
@@ -327,6 +325,7 @@ public final class Heap {
             compactionCursor = 0;
         }
         if (!pages.chooseSparse()) return;
+        layoutVersion++;
         for (int cost = 0; cost < COMPACTION_SLICE_BYTES && compactionCursor < slots.end(); compactionCursor++) {
             long from = place(compactionCursor);
             cost += 32;
@@ -388,6 +387,7 @@ public final class Heap {
 
     public void close() {
         if (snapshot != null) snapshot.abandon();
+        layoutVersion++;
         pages.close();
         slots.close();
     }

@@ -1,5 +1,6 @@
 package io.driftwood.heap;
 
+import io.driftwood.wire.Image;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
@@ -22,11 +23,14 @@ public final class UndoLog {
         SET_REF,
         SET_LONG,
         SET_TYPE,
+        FILL,
         REPLACE,
         OTHER
     }
 
     private static final Change[] CHANGES = Change.values();
+    private static final byte[] BLANK =
+            new Writer().i64(Image.header(Image.BLANK, 0, 0, 0)).toArray();
 
     private final Heap heap;
 
@@ -60,6 +64,12 @@ public final class UndoLog {
     }
 
     public void replace(int slot, byte[] image, int at, int size) {
+        // Every allocation comes here, and all blank objects are alike, so theirs is not copied.
+        if (heap.type(slot) == Image.BLANK) {
+            heap.replace(slot, image, at, size);
+            add(Change.FILL, slot, 0, 0);
+            return;
+        }
         int oldAt = oldImages.length();
         heap.copyImage(slot, oldImages);
         heap.replace(slot, image, at, size);
@@ -94,6 +104,7 @@ public final class UndoLog {
                 case SET_REF -> heap.setRef(slot, index, old);
                 case SET_LONG -> heap.setLong(slot, index, old);
                 case SET_TYPE -> heap.setType(slot, (int) old);
+                case FILL -> heap.replace(slot, BLANK, 0, BLANK.length);
                 case REPLACE -> heap.replace(slot, oldImages.array(), index, (int) old);
                 case OTHER -> others.removeLast().run();
             }

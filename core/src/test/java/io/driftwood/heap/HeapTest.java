@@ -66,8 +66,7 @@ class HeapTest {
                 () -> heap.replace(free, empty, 0, empty.length),
                 () -> heap.replace(slot, empty, 1, empty.length),
                 () -> heap.replace(slot, lie, 0, lie.length),
-                () -> heap.replace(slot, backwards, 0, backwards.length),
-                () -> heap.getRefs(slot, -1, new long[1])));
+                () -> heap.replace(slot, backwards, 0, backwards.length)));
         // Multiplied by eight, 1 << 29 wraps round to the first field.
         for (int bad : new int[] {-1, 25, 1 << 29, Integer.MAX_VALUE, Integer.MIN_VALUE}) {
             mistakes.addAll(List.of(
@@ -83,6 +82,20 @@ class HeapTest {
         byte[] before = contents(heap);
         for (Executable mistake : mistakes) assertThrows(HeapAccessException.class, mistake);
         assertArrayEquals(before, contents(heap));
+    }
+
+    @Test
+    void aBatchDoesNotReadWhereAnObjectUsedToBe() {
+        int slot = Refs.slot(heap.create());
+        byte[] image = new Writer().i64(Image.header(0, 1, 1, 0)).i64(5).i64(6).toArray();
+        heap.replace(slot, image, 0, image.length);
+        ScanBatch batch = new ScanBatch(heap, 2);
+        batch.fetch(new int[] {slot}, 1);
+        assertEquals(5, batch.ref(0, 0));
+        assertThrows(HeapAccessException.class, () -> batch.ref(0, 1));
+        assertThrows(HeapAccessException.class, () -> batch.ref(1, 0));
+        heap.free(slot);
+        assertThrows(HeapAccessException.class, () -> batch.ref(0, 0));
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.driftwood.replication.StateMachine;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -138,6 +139,7 @@ final class FuzzRun implements Witness {
             if (words.isEmpty())
                 assertArrayEquals(
                         expected.body().toArray(), body, () -> HexFormat.of().formatHex(request));
+            for (Op op : model.completed) counts.merge((outcome == Outcome.OK ? "" : "undone ") + op, 1L, Long::sum);
             if (outcome == Outcome.OK && mayWrite) noteGarbage();
         }
         assertFalse(reply.hasMore());

@@ -61,7 +61,7 @@ final class HostileRequests {
         named = 0;
         for (int left = 1 + random.nextInt(1 << random.nextInt(5)); left > 0; left--) {
             Op op = mix.get(random.nextInt(mix.size()));
-            if (op == Op.SEND && mayWrite && !isWild()) add(Op.ALLOCATE);
+            if (mayWrite && !isWild()) prepareFor(op);
             if (mayWrite || !op.writes() || isWild()) add(op);
             if (op == Op.MIGRATE && !isWild()) break;
         }
@@ -73,6 +73,16 @@ final class HostileRequests {
         if (random.nextBoolean()) return Arrays.copyOf(request, random.nextInt(request.length));
         request[random.nextInt(request.length)] ^= (byte) (1 << random.nextInt(8));
         return request;
+    }
+
+    private void prepareFor(Op op) {
+        boolean needsChannel = op == Op.SEND || op == Op.TAKE;
+        if (needsChannel && Refs.isName(existing(type -> type == Image.CHANNEL))) {
+            add(Op.OPEN_CHANNEL);
+            out.code(Op.SWAP_ROOT).string("channel").i64(Refs.name(allocated - 1));
+        }
+        if (op == Op.SEND) add(Op.ALLOCATE);
+        if (op == Op.FOLLOW) add(Op.VISIT);
     }
 
     private void add(Op op) {
@@ -126,16 +136,19 @@ final class HostileRequests {
     }
 
     private Writer channel() {
-        return target(type -> type == Image.CHANNEL);
+        target = isWild() ? anyRef() : existing(type -> type == Image.CHANNEL);
+        return out.i64(target);
     }
 
     private void openChannel() {
         allocated++;
-        out.i32(number(5));
+        out.i32(1 + number(5));
     }
 
     private void fill() {
-        target(type -> type == Image.BLANK);
+        boolean guesses = named > allocated && random.nextBoolean();
+        target = guesses ? model.state.predict(allocated) : existing(type -> type == Image.BLANK);
+        out.i64(isWild() ? anyRef() : target);
         object(allocated).write(out);
     }
 

@@ -2,6 +2,7 @@ package io.driftwood.shard;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,6 +29,10 @@ class ShardFuzzTest {
         if (System.getProperty("fuzz.seeds") != null) System.out.println(counts);
         if (SEEDS < 100) return;
         for (Outcome outcome : Outcome.values()) assertTrue(counts.containsKey(outcome.name()), "never " + outcome);
+        for (Op op : Op.values()) {
+            assertTrue(counts.containsKey(op.name()), "never " + op);
+            assertTrue(op == Op.MIGRATE || counts.containsKey("undone " + op), "never undone: " + op);
+        }
         for (FuzzRun.Event event : FuzzRun.Event.values())
             assertTrue(counts.containsKey(event.name()), "never " + event);
     }

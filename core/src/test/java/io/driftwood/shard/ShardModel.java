@@ -27,6 +27,9 @@ final class ShardModel {
     /** Roughly the bytes that requests have handled. A shard may answer BUSY to the rest of a frame that handles many. */
     long workBytes;
 
+    /** The operations that the latest request got through, whether or not it failed later. */
+    final List<Op> completed = new ArrayList<>();
+
     // Of the request that is running.
     private Reader in = new Reader();
     private Writer out = new Writer();
@@ -46,6 +49,7 @@ final class ShardModel {
         state = before.copy();
         in = Reader.of(request);
         out = new Writer();
+        completed.clear();
         named.clear();
         visits.clear();
         allocated = 0;
@@ -54,6 +58,7 @@ final class ShardModel {
                 Op op = Op.read(in);
                 require(mayWrite || !op.writes());
                 step(op, first);
+                completed.add(op);
             }
             require(named.size() == allocated);
             return new Reply(Outcome.OK, out);
