@@ -15,6 +15,7 @@ found: its symptom, cause and fix.
 | [The barrier and the termination test](barrier-and-termination.md) | Trace globally, with Yuasa's deletion barrier, and end the mark with two waves of polls | Five dead plans in six are cycles across nodes, which counting can't free |
 | [Marks in the log](marks-in-the-log.md) | Replicate marks, so that a failover does not lose the cycle | It costs nothing measurable: cycles of 0.90 to 0.96 s, against 0.94 to 1.00 |
 | [Outages](outages.md) | While a party is absent, collect what was born since it left | The heap would otherwise double in 7 minutes; the price is one bit an object |
+| [Leases](leases.md) | The default lease is 30 s to ten minutes, ended early when a shard is about to fill | With ten minutes, one death left 28 of 180,000 replans to succeed |
 | [Slices](slices.md) | Bound every step of collection, and share bitmaps rather than copy them | The longest step went from 10.5 ms of CPU to 2.4 |
 | [Handles and roots](handles-and-roots.md) | The client's loop alone records what a program holds | Reasoning: only one queue gives an exact instant without stopping threads |
 
@@ -36,6 +37,7 @@ found: its symptom, cause and fix.
 |---|---|---|
 | [Forming a cluster](cluster-formation.md) | Form only when every seed says that it has no map | Reasoning: with a majority, two replaced disks of three would found a second cluster |
 | [Placement](placement.md) | A greedy planner that remembers nothing | A join costs at most 2 copies, and leaves the nodes even to within 1 |
+| [Status](status.md) | Say only what was reported, or who has not heard from whom | One cut link had it advise `recover` for a serving shard |
 | [Shards for each node](shards-per-node.md) | Each node leads one | Two cost 4 to 10% more CPU, for no gain |
 | [What broke at each size](scale.md) | Pace every repeat by the round trip and the cluster's size, but never hold back a full entry | A cycle on 400 nodes went from 114 s to between 24 and 34 |
 

@@ -387,3 +387,11 @@ permissions, and torture runs everything as one user.
 
 A program with too many tickets was told only that its shard was busy, and `listRoots` silently gave fewer names than were asked for. Found by listing every bound in the code.
 One enum now has each limit and words its error, and a test holds `docs/limits.md` to it.
+## One dead program filled the heap
+
+With the default lease of ten minutes, killing a program that held nothing had every allocation refused after 145 s. Found by a review,
+with real processes. Garbage from before a silence waits for its end. The default is now a range ([leases.md](leases.md), `DeadPlannerTest`).
+
+## Status called a serving shard leaderless, and `recover` would have forced it
+
+Found by a review, with one link cut. A node that the coordinator did not hear was taken to be down ([status.md](status.md), `StatusUnderCutsTest`).

@@ -15,7 +15,8 @@ final class Leaders {
         return status.nodes().stream()
                 .filter(node -> node.id() == leader)
                 .findAny()
-                .orElseThrow(() -> new CommandException("shard " + shard + " has no leader, and may hold the answer"))
+                .orElseThrow(
+                        () -> new CommandException("shard " + shard + " has no known leader, and may hold the answer"))
                 .address();
     }
 }

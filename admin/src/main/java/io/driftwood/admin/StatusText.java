@@ -20,17 +20,18 @@ public final class StatusText {
     }
 
     public static String summary(ClusterStatus status) {
-        long up = status.nodes().stream().filter(node -> !isSilent(node)).count();
         var text = new StringBuilder();
         if (status.coordinator() == 0) {
-            text.append("No coordinator was found, so this is only what one node knows.\n");
+            text.append("No coordinator answered, so this is only what one node could find out.\n");
         } else {
-            text.append("%d of %d nodes up, %s, %s (%s), %s.\n"
+            text.append("%s, %s, %s (%s), %s.\n"
                     .formatted(
-                            up,
-                            status.nodes().size(),
+                            headcount(status.nodes()),
                             Units.count(status.shards().size(), "shard"),
-                            Units.count(status.objects(), "object"),
+                            (status.shards().stream().anyMatch(shard -> shard.open() && shard.term() == 0)
+                                            ? "at least "
+                                            : "")
+                                    + Units.count(status.objects(), "object"),
                             Units.bytes(status.bytes()),
                             Units.count(status.programs().size(), "program")));
             text.append(cycle(status));
@@ -38,8 +39,24 @@ public final class StatusText {
         for (String problem : status.problems())
             text.append("! ").append(problem).append('\n');
         if (status.problems().isEmpty() && status.coordinator() != 0)
-            text.append(status.settled() ? "All is well.\n" : "Nothing is wrong, but shards are still being placed.\n");
+            text.append(
+                    status.settled()
+                            ? "All is well.\n"
+                            : "No problem is known, but not every member and leader is in its place yet.\n");
         return text.toString();
+    }
+
+    /** A silent node may be up, and a drained one may have been stopped. */
+    private static String headcount(List<ClusterStatus.Node> nodes) {
+        long silent = nodes.stream().filter(StatusText::isSilent).count();
+        long drained =
+                nodes.stream().filter(node -> node.state() == NodeState.DRAINED).count();
+        return "%d of %d nodes %s%s"
+                .formatted(
+                        nodes.size() - drained - silent,
+                        nodes.size() - drained,
+                        silent == 0 ? "up" : "heard from",
+                        drained == 0 ? "" : " and " + drained + " drained");
     }
 
     private static String cycle(ClusterStatus status) {
@@ -47,12 +64,12 @@ public final class StatusText {
         String now = cycle.phase().equals("IDLE")
                 ? "idle"
                 : "cycle %d has been in %s for %s".formatted(cycle.cycle(), cycle.phase(), Units.time(cycle.phaseMs()));
-        return "Collector: %s; %s full and %s partial cycles so far, the latest in %s.\n"
+        return "Collector: %s; %s full and %s partial cycles so far%s.\n"
                 .formatted(
                         now,
                         Units.count(status.fullCycles()),
                         Units.count(status.partialCycles()),
-                        Units.time(cycle.lastCycleMs()));
+                        cycle.lastCycleMs() == 0 ? "" : ", the latest in " + Units.time(cycle.lastCycleMs()));
     }
 
     private static Table nodes(ClusterStatus status) {
@@ -75,9 +92,9 @@ public final class StatusText {
                 "JVM PAUSE",
                 "GC SLICE");
         for (var node : status.nodes()) {
-            boolean silent = isSilent(node);
+            boolean stale = isSilent(node) || node.state() == NodeState.DRAINED;
             // Only a coordinator has been listening all along.
-            boolean timed = silent && status.coordinator() != 0;
+            boolean timed = isSilent(node) && status.coordinator() != 0;
             table.row(
                     node.id(),
                     node.address(),
@@ -86,10 +103,10 @@ public final class StatusText {
                     leads.getOrDefault(node.id(), 0),
                     members.getOrDefault(node.id(), 0),
                     Units.bytes(node.memoryLimitBytes()),
-                    silent ? "-" : Units.bytes(node.process().residentBytes()),
-                    silent ? "-" : Units.time(node.uptimeMs()),
-                    silent ? "-" : jvmPause(node.process()),
-                    silent ? "-" : slices(status, node.id()));
+                    stale ? "-" : Units.bytes(node.process().residentBytes()),
+                    stale ? "-" : Units.time(node.uptimeMs()),
+                    stale ? "-" : jvmPause(node.process()),
+                    stale ? "-" : slices(status, node.id()));
         }
         return table;
     }
@@ -122,12 +139,13 @@ public final class StatusText {
         var directory = status.directory();
         table.row("directory", leader(directory), directory.term(), "-", "-", "-", members(directory));
         for (var shard : status.shards()) {
+            boolean reported = shard.term() != 0;
             table.row(
                     shard.id() + (shard.open() ? "" : " (opening)"),
                     leader(shard),
-                    shard.term(),
-                    Units.count(shard.objects()),
-                    Units.bytes(shard.bytes()),
+                    reported ? shard.term() : "?",
+                    reported ? Units.count(shard.objects()) : "?",
+                    reported ? Units.bytes(shard.bytes()) : "?",
                     Units.bytes(shard.limitBytes()),
                     members(shard));
         }
@@ -139,10 +157,11 @@ public final class StatusText {
         var table = new Table("PROGRAM", "NAME", "HOLDS", "SILENT FOR", "LEASE");
         for (var program : programs) {
             String lease = program.leaseMs() < 0 ? "never ends" : Units.time(program.leaseMs());
+            if (program.minLeaseMs() != program.leaseMs()) lease = Units.time(program.minLeaseMs()) + " to " + lease;
             table.row(
                     program.id(),
                     program.name(),
-                    Units.count(program.handles()),
+                    program.handles() < 0 ? "?" : Units.count(program.handles()),
                     Units.time(program.silentMs()),
                     lease);
         }
@@ -150,6 +169,7 @@ public final class StatusText {
     }
 
     private static String leader(ClusterStatus.Group group) {
+        if (group.leaderUnknown()) return "unknown";
         return group.leader() == 0 ? "none" : String.valueOf(group.leader());
     }
 

@@ -4,6 +4,7 @@ import io.driftwood.admin.CommandException;
 import io.driftwood.admin.Units;
 import io.driftwood.admin.local.ClusterPlan;
 import io.driftwood.directory.DirectorySettings;
+import io.driftwood.directory.LeaseRange;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.server.Server;
 import io.driftwood.server.ServerSettings;
@@ -108,8 +109,9 @@ final class NodeCommand implements Runnable {
     @Option(
             names = "--lease",
             paramLabel = "TIME",
-            description = "How long a program is silent before it expires, or `never`. Default: 10m.")
-    private String lease = DirectorySettings.DEFAULT.leaseMs() + "ms";
+            description = "How long a program is silent before it expires: a time, `never`, or a range within which it"
+                    + " is kept while the heap has room to wait. Default: ${DEFAULT-VALUE}.")
+    private String lease = LeaseRange.DEFAULT.minMs() / 1000 + "s.." + LeaseRange.DEFAULT.maxMs() / 60_000 + "m";
 
     @Option(
             names = "--programs-per-token",
@@ -166,6 +168,14 @@ final class NodeCommand implements Runnable {
         return merged;
     }
 
+    private LeaseRange leaseRange() {
+        if (lease.equals("never")) return LeaseRange.NEVER;
+        String[] ends = lease.split("\\.\\.", 2);
+        return new LeaseRange(
+                Units.parseTime(ends[0]).toMillis(),
+                Units.parseTime(ends[ends.length - 1]).toMillis());
+    }
+
     ServerSettings settings() {
         if (data == null) throw new CommandException("a node needs --data, a directory of its own");
         if (seeds.isEmpty())
@@ -181,10 +191,7 @@ final class NodeCommand implements Runnable {
                         .withShardsPerNode(shardsPerNode)
                         .withProgramsPerToken(programsPerToken)
                         .withGraceNs(grace.toNanos())
-                        .withLeaseMs(
-                                lease.equals("never")
-                                        ? DirectorySettings.NEVER
-                                        : Units.parseTime(lease).toMillis()));
+                        .withLease(leaseRange()));
         return new ServerSettings(
                 listen,
                 data,

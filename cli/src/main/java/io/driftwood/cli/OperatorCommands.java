@@ -178,7 +178,7 @@ final class OperatorCommands {
         void ask(Operator operator) {
             if (shard != Refs.DIRECTORY && operator.status().coordinator() == 0)
                 throw new CommandException(
-                        "the directory has no leader. Bring it back first, or see `driftwood recover 0`");
+                        "no coordinator answers, and that must be put right first. See `driftwood status`");
             print(operator, shard + (force ? " force" : ""));
         }
     }

@@ -3,6 +3,7 @@ package io.driftwood.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.directory.LeaseRange;
 import io.driftwood.server.ServerSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,7 +32,7 @@ class SettingsTest {
         assertEquals(List.of("a:7400", "b:7400", "c:7400"), settings.node().seeds());
         assertEquals(3L << 29, settings.node().memoryLimitBytes());
         assertEquals(60_000_000_000L, settings.node().directory().graceNs());
-        assertEquals(-1, settings.node().directory().leaseMs());
+        assertEquals(LeaseRange.NEVER, settings.node().directory().lease());
         assertTrue(settings.insecure());
     }
 }

@@ -46,14 +46,20 @@ public final class Options {
         return changed;
     }
 
-    /** How long the program may be silent before it expires. Unless this is set, the cluster's default applies. */
+    /**
+     * Exactly how long the program may be silent before it expires. That is honoured even if the heap fills meanwhile,
+     * and it may: while any program is silent, no garbage from before its silence is freed.
+     *
+     * <p>Unless this is set, the cluster's default applies, which is a range: a silent program is safe for 30 seconds,
+     * and after that for as long as the heap has room to wait, up to ten minutes.
+     */
     public Options lease(Duration lease) {
         Options changed = copy();
         changed.leaseMs = Math.max(1, positive(lease, "lease").toMillis());
         return changed;
     }
 
-    /** The program never expires. If it dies, what it held stays until an operator evicts it. */
+    /** The program never expires. If it dies, all garbage from before then stays until an operator evicts it, even if the heap fills. */
     public Options neverExpire() {
         Options changed = copy();
         changed.leaseMs = NEVER;

@@ -1,6 +1,7 @@
 package io.driftwood.directory;
 
 import io.driftwood.directory.NodeReport.Member;
+import io.driftwood.replication.MemberStatus;
 import io.driftwood.replication.MemberStatus.Role;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
@@ -174,6 +175,24 @@ public final class Census implements Observations {
             if (leader == null || member.status().term() > leader.status().term()) leader = member;
         }
         return leader != null && isHeard(leader.node()) ? leader : null;
+    }
+
+    /**
+     * The node that leads the group, or 0. A leader that is not heard itself may be serving all the same, and then its
+     * followers say so: each forgets its leader within an election timeout of last hearing from it.
+     */
+    int leaderNode(ShardEntry group) {
+        Member leader = leader(group);
+        if (leader != null) return leader.node();
+        List<MemberStatus> heard = members(group.id()).stream()
+                .filter(member -> isHeard(member.node()) && member.status().epoch() >= group.epoch())
+                .map(Member::status)
+                .toList();
+        long term = heard.stream().mapToLong(MemberStatus::term).max().orElse(0);
+        for (MemberStatus member : heard) {
+            if (member.term() == term && member.leader() != 0 && !isHeard(member.leader())) return member.leader();
+        }
+        return 0;
     }
 
     /** Whether its leader says that it has just the members that the map names, all caught up. */

@@ -12,7 +12,7 @@ sealed interface Change {
 
     record SetMap(ClusterMap map) implements Change {}
 
-    record Join(long nonce, String name, long leaseMs) implements Change {}
+    record Join(long nonce, String name, LeaseRange lease) implements Change {}
 
     /** @param horizon the one that the program named when it closed, or 0 (Q4) */
     record Expire(int program, long horizon) implements Change {}
@@ -25,7 +25,7 @@ sealed interface Change {
         switch (this) {
             case Adopt adopt -> adopt.charter.write(out.u8(0));
             case SetMap set -> set.map.write(out.u8(1));
-            case Join join -> out.u8(2).i64(join.nonce).string(join.name).i64(join.leaseMs);
+            case Join join -> join.lease.write(out.u8(2).i64(join.nonce).string(join.name));
             case Expire expire -> out.u8(3).i32(expire.program).i64(expire.horizon);
             case BeginCycle begin -> begin.horizon.write(out.u8(4));
             case CompleteCycle done -> out.u8(5).i64(done.cycle).bool(done.full).i64(done.tookMs);
@@ -37,7 +37,7 @@ sealed interface Change {
         return switch (code) {
             case 0 -> new Adopt(Charter.read(in));
             case 1 -> new SetMap(ClusterMap.read(in));
-            case 2 -> new Join(in.i64(), in.string(), in.i64());
+            case 2 -> new Join(in.i64(), in.string(), LeaseRange.read(in));
             case 3 -> new Expire(in.i32(), in.i64());
             case 4 -> new BeginCycle(Horizon.read(in));
             case 5 -> new CompleteCycle(in.i64(), in.bool(), in.i64());

@@ -7,22 +7,19 @@ package io.driftwood.directory;
  * @param shardCapBytes the most that one shard may hold. It bounds the time that replacing a member takes
  * @param heartbeatNs how often a node reports to the coordinator. A large cluster slows this by itself
  * @param graceNs how long a node is silent before its members are replaced (R3)
- * @param leaseMs the lease of a program that asks for none in particular, or {@link #NEVER} (T3)
+ * @param lease that of a program which asks for none in particular (T3)
  * @param programsPerToken so that the users of one token, such as a program that crashes in a loop, can't keep out the rest
  */
 public record DirectorySettings(
-        int shardsPerNode, long shardCapBytes, long heartbeatNs, long graceNs, long leaseMs, int programsPerToken) {
-    public static final long NEVER = -1;
-
+        int shardsPerNode, long shardCapBytes, long heartbeatNs, long graceNs, LeaseRange lease, int programsPerToken) {
     public static final DirectorySettings DEFAULT =
-            new DirectorySettings(1, 3L << 30, 250_000_000, 30_000_000_000L, 600_000, 5000);
+            new DirectorySettings(1, 3L << 30, 250_000_000, 30_000_000_000L, LeaseRange.DEFAULT, 5000);
 
     public DirectorySettings {
         require(shardsPerNode >= 1 && shardsPerNode <= 16, "shards per node must be from 1 to 16");
         require(shardCapBytes > 0, "a shard's cap must be positive");
         require(heartbeatNs > 0, "the heartbeat interval must be positive");
         require(graceNs >= 4 * heartbeatNs, "the grace period must be at least four heartbeats");
-        require(leaseMs > 0 || leaseMs == NEVER, "a lease must be positive, or never");
         require(programsPerToken >= 1, "a token must be allowed a program");
     }
 
@@ -46,18 +43,18 @@ public record DirectorySettings(
     }
 
     public DirectorySettings withShardsPerNode(int count) {
-        return new DirectorySettings(count, shardCapBytes, heartbeatNs, graceNs, leaseMs, programsPerToken);
+        return new DirectorySettings(count, shardCapBytes, heartbeatNs, graceNs, lease, programsPerToken);
     }
 
     public DirectorySettings withGraceNs(long ns) {
-        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, ns, leaseMs, programsPerToken);
+        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, ns, lease, programsPerToken);
     }
 
-    public DirectorySettings withLeaseMs(long ms) {
-        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, graceNs, ms, programsPerToken);
+    public DirectorySettings withLease(LeaseRange range) {
+        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, graceNs, range, programsPerToken);
     }
 
     public DirectorySettings withProgramsPerToken(int count) {
-        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, graceNs, leaseMs, count);
+        return new DirectorySettings(shardsPerNode, shardCapBytes, heartbeatNs, graceNs, lease, count);
     }
 }

@@ -34,9 +34,13 @@ public final class Leadership {
     private final Census census;
     private final MapEditor editor;
     private final Leases leases;
+    private final EarlyExpiry earlyExpiry;
     private final Commands commands;
     private final StatusDesk desk;
     private @Nullable Coordinator cycles;
+    private long lastCompleted;
+    private long completedAtNs;
+    private int unfinished;
     private boolean adopting;
     private boolean stopped;
 
@@ -51,6 +55,8 @@ public final class Leadership {
         editor = new MapEditor(
                 ledger, proposals, census, settings, seat.loop(), clock, () -> seat.announce(group.term()));
         leases = new Leases(ledger, proposals, seat, clock);
+        earlyExpiry = new EarlyExpiry(
+                ledger, census, leases, settings, () -> coordinator().hurry());
         commands = new Commands(ledger, editor, census, leases);
         desk = new StatusDesk(seat.loop(), this::outlook);
         ledger.departuresKeptHorizon = false;
@@ -76,6 +82,7 @@ public final class Leadership {
             begin();
         } else {
             leases.expireSilent();
+            if (earlyExpiry.isDue(clock.getAsLong())) earlyExpiry.tick(clock.getAsLong(), cycle());
             editor.tick();
         }
     }
@@ -169,6 +176,8 @@ public final class Leadership {
                 editor.isEditing(),
                 ledger.cycles(),
                 cycle(),
+                new CycleProgress(
+                        ledger.horizon(), lastCompleted, unfinished, (clock.getAsLong() - completedAtNs) / 1_000_000),
                 leases.list(),
                 leases.hasFullToken());
     }
@@ -219,6 +228,7 @@ public final class Leadership {
 
         @Override
         public void beginCycle(Horizon horizon, LongConsumer begun) {
+            unfinished++;
             proposals.commit(
                     new Change.BeginCycle(horizon),
                     () -> begun.accept(ledger.cycles().begun()));
@@ -236,6 +246,9 @@ public final class Leadership {
 
         @Override
         public void completeCycle(long cycle, boolean full, long tookMs) {
+            lastCompleted = cycle;
+            completedAtNs = clock.getAsLong();
+            unfinished = 0;
             proposals.commit(new Change.CompleteCycle(cycle, full, tookMs), () -> {});
         }
 

@@ -1,10 +1,10 @@
 package io.driftwood.directory;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.driftwood.platform.Link;
 import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Invariants;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
@@ -15,7 +15,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,12 +39,17 @@ final class Leases {
     private final Map<String, Integer> usersOfToken = new HashMap<>();
 
     private final Writer out = new Writer();
+    private long heapBytes = -1;
 
     private static final class Lease {
         long heardAtNs;
-        long handles;
+        long handles = -1;
+
+        /** What the heap held when the program was last heard from, or as soon after as was known. */
+        long heapBytesThen = -1;
+
         boolean ending;
-        Runnable evicted = () -> {};
+        Runnable ended = () -> {};
 
         @Nullable
         Link link;
@@ -63,7 +70,7 @@ final class Leases {
         long nonce = body.i64();
         String name = body.string();
         long leaseMs = body.i64();
-        if (leaseMs < DirectorySettings.NEVER) throw new MalformedException("a lease can't be negative");
+        if (leaseMs < -1) throw new MalformedException("a lease can't be negative");
         if (ledger.programs.joinedWith(nonce) != null) {
             welcome(from, nonce);
         } else if (joining.contains(nonce) || joining.size() >= MAX_JOINING) {
@@ -79,12 +86,12 @@ final class Leases {
             usersOfToken.merge(from.token(), 1, Integer::sum);
             name = name.substring(0, Math.min(name.length(), Programs.MAX_NAME_CHARS));
             name = name.replaceAll("\\p{Cc}", "?"); // It ends up in logs and on operators' terminals.
-            proposals.commit(
-                    new Change.Join(nonce, name, leaseMs == 0 ? seat.settings().leaseMs() : leaseMs), () -> {
-                        joining.remove(nonce);
-                        usersOfToken.merge(from.token(), -1, Integer::sum);
-                        welcome(from, nonce);
-                    });
+            LeaseRange range = leaseMs == 0 ? seat.settings().lease() : LeaseRange.exactly(leaseMs);
+            proposals.commit(new Change.Join(nonce, name, range), () -> {
+                joining.remove(nonce);
+                usersOfToken.merge(from.token(), -1, Integer::sum);
+                welcome(from, nonce);
+            });
         }
     }
 
@@ -96,12 +103,12 @@ final class Leases {
         }
         if (ledger.programs.live(program.id()) != null) {
             Lease lease = lease(program.id());
-            lease.heardAtNs = clockNs.getAsLong();
+            touch(lease);
             if (lease.link == null) lease.link = to;
             count(lease, to);
         }
         out.begin(Message.JOINED, Refs.DIRECTORY).i64(nonce).i32(program.id());
-        out.i64(seat.keyOf(program.id())).i64(program.leaseMs());
+        out.i64(seat.keyOf(program.id())).i64(program.lease().minMs());
         ledger.horizon().write(out);
         to.send(out);
     }
@@ -129,12 +136,24 @@ final class Leases {
     /** Notes a sign of life. Returns false if the program is not live, and tells it so if it has expired. */
     boolean heard(int program, Link from) {
         if (ledger.programs.live(program) != null) {
-            lease(program).heardAtNs = clockNs.getAsLong();
+            touch(lease(program));
             return true;
         }
         // A deposed leader may not know of a program that has joined since. Only an id that it has seen can be expired.
         if (program <= ledger.programs.highest()) sendExpired(program, from);
         return false;
+    }
+
+    private void touch(Lease lease) {
+        lease.heardAtNs = clockNs.getAsLong();
+        lease.heapBytesThen = heapBytes;
+    }
+
+    /** What all shards hold now, for saying what a silence costs. */
+    void setHeapBytes(long bytes) {
+        if (heapBytes < 0)
+            for (Programs.Entry program : ledger.programs.all()) lease(program.id()).heapBytesThen = bytes;
+        heapBytes = bytes;
     }
 
     void renew(int program, Link from, long handles) {
@@ -151,7 +170,7 @@ final class Leases {
     }
 
     void evict(int program, Runnable done) {
-        lease(program).evicted = done;
+        lease(program).ended = done;
         end(program, 0);
     }
 
@@ -163,7 +182,7 @@ final class Leases {
             leases.remove(program);
             if (lease.token != null) usersOfToken.merge(lease.token, -1, Integer::sum);
             if (lease.link != null) sendExpired(program, lease.link);
-            lease.evicted.run();
+            lease.ended.run();
         });
     }
 
@@ -173,11 +192,36 @@ final class Leases {
 
     void expireSilent() {
         for (Programs.Entry program : ledger.programs.all()) {
-            if (program.leaseMs() == DirectorySettings.NEVER || lease(program.id()).ending) continue;
-            if (silenceNs(program.id()) <= MILLISECONDS.toNanos(program.leaseMs())) continue;
+            if (lease(program.id()).ending) continue;
+            if (!program.lease().mustEndAfter(silenceMs(program.id()))) continue;
             LOG.warn("Program {} ({}) has been silent past its lease, and is expired", program.id(), program.name());
             end(program.id(), 0);
         }
+    }
+
+    /** The programs that may be expired early, in order. */
+    Set<Integer> pastMinimum() {
+        Set<Integer> found = new TreeSet<>();
+        for (Programs.Entry program : ledger.programs.all()) {
+            if (!lease(program.id()).ending && program.lease().mayEndAfter(silenceMs(program.id())))
+                found.add(program.id());
+        }
+        return found;
+    }
+
+    void expireEarly(int id, Runnable done) {
+        Programs.Entry program = Objects.requireNonNull(ledger.programs.live(id));
+        Invariants.check(program.lease().mayEndAfter(silenceMs(id)), "no program expires within its minimum lease");
+        LOG.warn(
+                "Program {} ({}) has been silent for {} ms, and is expired to make room",
+                id,
+                program.name(),
+                silenceMs(id));
+        evict(id, done);
+    }
+
+    private long silenceMs(int program) {
+        return NANOSECONDS.toMillis(silenceNs(program));
     }
 
     long silenceNs(int program) {
@@ -191,13 +235,18 @@ final class Leases {
     }
 
     List<ClusterStatus.Program> list() {
-        return ledger.programs.all().stream()
-                .map(program -> new ClusterStatus.Program(
-                        program.id(),
-                        program.name(),
-                        program.leaseMs(),
-                        NANOSECONDS.toMillis(silenceNs(program.id())),
-                        lease(program.id()).handles))
-                .toList();
+        return ledger.programs.all().stream().map(this::describe).toList();
+    }
+
+    private ClusterStatus.Program describe(Programs.Entry program) {
+        Lease lease = lease(program.id());
+        return new ClusterStatus.Program(
+                program.id(),
+                program.name(),
+                program.lease().minMs(),
+                program.lease().maxMs(),
+                silenceMs(program.id()),
+                lease.handles,
+                lease.heapBytesThen < 0 ? 0 : Math.max(0, heapBytes - lease.heapBytesThen));
     }
 }

@@ -48,7 +48,7 @@ final class Ledger {
                 Invariants.check(map.version() == map().version() + 1, "each map is made from the one before");
                 charter = new Charter(charter.secret(), map);
             }
-            case Change.Join(long nonce, String name, long leaseMs) -> programs.join(nonce, name, leaseMs);
+            case Change.Join(long nonce, String name, LeaseRange lease) -> programs.join(nonce, name, lease);
             case Change.Expire(int program, long named) -> {
                 if (programs.expire(program) && !horizon.lacksProgram(program))
                     departuresKeptHorizon &= !horizon.isNone() && named == horizon.id();

@@ -19,6 +19,7 @@ public record Outlook(
         boolean editing,
         CycleCounts counts,
         CycleStatus cycle,
+        CycleProgress progress,
         List<ClusterStatus.Program> programs,
         boolean aTokenIsFull) {
     public ClusterStatus status() {

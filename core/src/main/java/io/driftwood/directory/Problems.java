@@ -4,29 +4,41 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.driftwood.directory.NodeReport.Member;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
 import io.driftwood.wire.ClusterStatus.NodeState;
-import io.driftwood.wire.CycleStatus;
-import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** Says what is wrong, in plain words. */
+/**
+ * Says what is wrong, in plain words. Silence shows only that a node is not heard here: it may be serving everybody
+ * else. So a sentence rests on what some node has reported, or else says who has not heard from whom; and {@code
+ * recover}, which can lose data, is named only for a group that is known to have no leader.
+ */
 final class Problems {
     private static final int MOST = 60;
-    private static final long SLOW_PHASE_MS = 2000;
 
     private final ClusterMap map;
     private final Census census;
+    private final String observer;
+    private final boolean garbageWaits;
     private final List<String> found = new ArrayList<>();
 
-    Problems(ClusterMap map, Census census) {
+    /**
+     * @param observer who has gathered the reports, as the start of a sentence
+     * @param garbageWaits whether the latest cycle began without some party
+     */
+    Problems(ClusterMap map, Census census, String observer, boolean garbageWaits) {
+        this.observer = observer;
+        this.garbageWaits = garbageWaits;
         this.map = map;
         this.census = census;
     }
@@ -46,33 +58,9 @@ final class Problems {
         return member.state() == MemberState.LEADER || member.state() == MemberState.FOLLOWER;
     }
 
-    void ofCycle(CycleStatus cycle) {
-        String waiting = parties(cycle.waitingForShards(), cycle.waitingForPrograms());
-        // Marking a large heap takes a while with nothing wrong.
-        if (cycle.phaseMs() >= SLOW_PHASE_MS
-                && !waiting.isEmpty()
-                && !cycle.phase().matches("IDLE|MARK|SWEEP")) {
-            add("Cycle " + cycle.cycle() + " has waited " + Words.duration(cycle.phaseMs()) + " in " + cycle.phase()
-                    + " for " + waiting + ".");
-        }
-        Horizon horizon = cycle.horizon();
-        if (!horizon.isNone()) {
-            add("Cycles are going on without " + parties(horizon.absentShards(), horizon.absentPrograms())
-                    + ". Garbage from before cycle " + horizon.id() + " stays until they return"
-                    + (horizon.absentPrograms().length > 0 ? ", expire or are evicted." : "."));
-        }
-    }
-
     void ofPrograms(int live, boolean aTokenIsFull) {
         if (live >= Programs.MAX_LIVE) add("No program can join: " + live + " is the limit.");
         else if (aTokenIsFull) add("A token has as many programs as it may, so no more can join with it.");
-    }
-
-    private static String parties(int[] shards, int[] programs) {
-        List<String> parts = new ArrayList<>();
-        if (shards.length > 0) parts.add(Words.list("shard", shards));
-        if (programs.length > 0) parts.add(Words.list("program", programs));
-        return String.join(" and ", parts);
     }
 
     /** The worst come first, in case the list is cut short. */
@@ -82,77 +70,115 @@ final class Problems {
         if (map.rootShard() == 0) add("No shard has opened yet.");
         groups.stream().filter(group -> group.leader() == 0).forEach(this::ofLeaderless);
         if (census.isMassSilence()) {
-            add("So many nodes are silent that the network may be at fault. Their members are not replaced for "
-                    + Words.duration(NANOSECONDS.toMillis(census.graceNs())) + ".");
+            add(
+                    "So many nodes are silent that the network may be at fault. Their members are replaced only after a silence of "
+                            + Words.duration(NANOSECONDS.toMillis(census.graceNs())) + ".");
         }
         nodes.forEach(this::ofNode);
         groups.forEach(this::ofMembers);
         ofStranded(nodes);
         ofHosts(groups, nodes);
         int[] full = shards.stream()
+                .filter(shard -> shard.members().stream().anyMatch(Problems::isCopy))
                 .filter(shard -> shard.open() && shard.bytes() >= shard.limitBytes() - shard.limitBytes() / 20)
                 .mapToInt(ClusterStatus.Group::id)
                 .toArray();
         if (full.length > 0)
-            add("Memory is nearly or quite full on " + Words.list("shard", full) + ". Drop references, or add nodes.");
+            add("Memory is nearly or quite full on " + Words.list("shard", full)
+                    + (garbageWaits
+                            ? ". Some of it may be garbage that waits for whoever is absent."
+                            : ". Drop references, or add nodes."));
     }
 
     private void ofLeaderless(ClusterStatus.Group group) {
-        TreeSet<Integer> waitingFor = new TreeSet<>();
-        for (Member member : census.members(group.id())) {
-            if (census.isHeard(member.node())) waitingFor.addAll(member.status().waitingFor());
+        if (group.leaderUnknown()) {
+            int[] unheard = Arrays.stream(group.nodes())
+                    .filter(node -> !census.isHeard(node))
+                    .toArray();
+            add(observer + " can't tell whether " + Words.group(group.id())
+                    + " has a leader, since it does not hear from " + Words.nodes(unheard)
+                    + ". If they are down, it has none: see 'When things fail' in docs/operations.md.");
+            return;
         }
-        Arrays.stream(group.nodes()).filter(node -> !census.isHeard(node)).forEach(waitingFor::add);
+        TreeSet<Integer> waitingFor = new TreeSet<>();
+        boolean stuck = false;
+        for (Member member : census.members(group.id())) {
+            if (!census.isHeard(member.node())) continue;
+            waitingFor.addAll(member.status().waitingFor());
+            stuck |= !member.status().problem().isEmpty() && census.liveness(member.node()) == Observations.Liveness.UP;
+        }
         String start = Words.capital(Words.group(group.id())) + " has no leader";
         String advice = "see what 'driftwood recover " + group.id() + "' says.";
-        if (!waitingFor.isEmpty())
-            add(start + ", and is waiting for " + Words.nodes(waitingFor) + ". If they are gone for good, " + advice);
-        else if (census.members(group.id()).stream()
-                .allMatch(member -> member.status().problem().isEmpty())) add(start + ".");
-        else add(start + ". If that lasts, " + advice);
+        boolean electing = group.members().stream().filter(Problems::isCopy).count() * 2 > group.nodes().length;
+        if (electing || !stuck) add(start + ".");
+        else if (waitingFor.isEmpty()) add(start + ". If that lasts, " + advice);
+        else add(start + ", and is waiting for " + Words.nodes(waitingFor) + ". If they are gone for good, " + advice);
     }
 
     private void ofNode(ClusterStatus.Node node) {
-        String name = "Node " + node.id() + " (" + node.address() + ")";
+        String name = "node " + node.id() + " (" + node.address() + ")";
         NodeReport report = census.report(node.id());
         if (node.state() == NodeState.SILENT || node.state() == NodeState.DEAD) {
-            String since = report == null && node.state() == NodeState.SILENT
-                    ? " has not been heard from."
-                    : " has been silent for " + Words.duration(node.silentMs()) + ".";
-            boolean replaced = node.state() == NodeState.DEAD && !census.isNeeded(node.id(), map);
-            add(name
-                    + since
-                    + (replaced ? " It holds nothing now: 'driftwood forget " + node.id() + "' unlists it." : ""));
-        } else if (report != null && !report.diskProblem().isEmpty()) {
-            add(name + " acknowledges nothing, because it can't write: " + report.diskProblem());
+            boolean timed = report != null || node.state() == NodeState.DEAD;
+            add(observer + " has not heard from " + name + (timed ? " for " + Words.duration(node.silentMs()) : "")
+                    + "." + aboutSilent(node));
+        } else if (report != null && !report.diskProblem().isEmpty() && census.isHeard(node.id())) {
+            add(Words.capital(name) + " acknowledges nothing, because it can't write: " + report.diskProblem());
         }
+    }
+
+    private String aboutSilent(ClusterStatus.Node node) {
+        int[] led = map.shards().stream()
+                .filter(shard -> shard.isOn(node.id()) && census.leaderNode(shard) == node.id())
+                .mapToInt(ShardEntry::id)
+                .toArray();
+        if (led.length > 0)
+            return " Other nodes say that it still leads " + Words.list("shard", led)
+                    + ", so look at the link between the two.";
+        if (node.state() == NodeState.DEAD && !census.isNeeded(node.id(), map))
+            return " No group needs it now. If it is gone for good, 'driftwood forget " + node.id() + "' unlists it.";
+        return "";
+    }
+
+    /** A member counts if it says that it votes, if its followers say that it leads, or if its leader says that it keeps up. */
+    private void ofCopies(ClusterStatus.Group group) {
+        ShardEntry entry =
+                group.id() == Refs.DIRECTORY ? map.directoryGroup() : Objects.requireNonNull(map.shard(group.id()));
+        boolean settled = census.isSettled(entry);
+        List<ClusterStatus.Member> doubtful = group.members().stream()
+                .filter(member -> !isCopy(member) && member.node() != group.leader())
+                .filter(member -> !settled || member.state() != MemberState.SILENT)
+                .toList();
+        int copies = group.members().size() - doubtful.size();
+        if (copies >= Layout.MEMBERS) return;
+        String others = doubtful.stream()
+                .map(member -> "node " + member.node() + describe(member.state()))
+                .collect(Collectors.joining(", "));
+        add("Only " + copies + " of 3 copies of " + Words.group(group.id()) + " are known to be in service"
+                + (others.isEmpty() ? "." : ": " + others + "."));
     }
 
     private void ofMembers(ClusterStatus.Group group) {
         String name = Words.capital(Words.group(group.id()));
-        long copies = group.members().stream().filter(Problems::isCopy).count();
-        if (group.leader() != 0 && copies < Layout.MEMBERS) {
-            String others = group.members().stream()
-                    .filter(member -> !isCopy(member))
-                    .map(member -> "node " + member.node() + describe(member.state()))
-                    .collect(Collectors.joining(", "));
-            add(name + " has only " + copies + " of 3 copies" + (others.isEmpty() ? "." : ": " + others + "."));
-        }
+        if (group.leader() != 0) ofCopies(group);
         for (Member member : census.members(group.id())) {
             NodeReport report = census.report(member.node());
-            boolean told = report == null
+            String problem = member.status().problem();
+            if (problem.isEmpty()
+                    || report == null
                     || !report.diskProblem().isEmpty()
-                    || group.leader() == 0 && !member.status().waitingFor().isEmpty();
-            if (!told
-                    && census.isHeard(member.node())
-                    && !member.status().problem().isEmpty())
-                add(name + " on node " + member.node() + ": " + member.status().problem());
+                    || !census.isHeard(member.node())) continue;
+            if (member.status().waitingFor().isEmpty()) add(name + " on node " + member.node() + ": " + problem);
+            // It believes that the group has no leader, and others know better.
+            else if (group.leader() != 0)
+                add(name + " is led by node " + group.leader() + ", but its member on node " + member.node()
+                        + " does not hear from it.");
         }
     }
 
     private static String describe(MemberState state) {
         return switch (state) {
-            case SILENT -> " is silent";
+            case SILENT, UNKNOWN -> " is not heard from";
             case MISSING -> " has not started on it";
             case LEADER, FOLLOWER, LEARNER, RECOVERING -> " is catching up";
         };
@@ -171,7 +197,8 @@ final class Problems {
                 .mapToInt(shard -> shard.id)
                 .toArray();
         if (stranded.length > 0)
-            add("No other node has room for a member of " + Words.list("shard", stranded) + ". Add a node.");
+            add("No other node has room for a member of " + Words.list("shard", stranded)
+                    + ", of those that are heard from. Add a node.");
     }
 
     private void ofHosts(List<ClusterStatus.Group> groups, List<ClusterStatus.Node> nodes) {
@@ -188,7 +215,7 @@ final class Problems {
                 .toArray();
         if (sharing.length == 0) return;
         long hosts = nodes.stream()
-                .filter(node -> node.state() == NodeState.UP)
+                .filter(node -> node.state() != NodeState.DRAINING && node.state() != NodeState.DRAINED)
                 .map(ClusterStatus.Node::host)
                 .distinct()
                 .count();

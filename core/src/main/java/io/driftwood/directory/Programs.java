@@ -21,13 +21,13 @@ final class Programs {
     /** A late copy of a JOIN must not bring back, for a whole lease, a program that has left. */
     private static final int DEPARTURES_KEPT = 4096;
 
-    record Entry(int id, long nonce, String name, long leaseMs) {
+    record Entry(int id, long nonce, String name, LeaseRange lease) {
         void write(Writer out) {
-            out.i32(id).i64(nonce).string(name).i64(leaseMs);
+            lease.write(out.i32(id).i64(nonce).string(name));
         }
 
         static Entry read(Reader in) {
-            return new Entry(in.i32(), in.i64(), in.string(), in.i64());
+            return new Entry(in.i32(), in.i64(), in.string(), LeaseRange.read(in));
         }
     }
 
@@ -37,9 +37,9 @@ final class Programs {
     private int highest;
     private @Nullable Fence fence;
 
-    void join(long nonce, String name, long leaseMs) {
+    void join(long nonce, String name, LeaseRange lease) {
         if (byNonce.containsKey(nonce) || live.size() >= MAX_LIVE || highest == Integer.MAX_VALUE) return;
-        Entry entry = new Entry(++highest, nonce, name, leaseMs);
+        Entry entry = new Entry(++highest, nonce, name, lease);
         live.put(entry.id, entry);
         byNonce.put(nonce, entry);
         fence = null;
@@ -49,7 +49,7 @@ final class Programs {
     boolean expire(int id) {
         Entry entry = live.remove(id);
         if (entry == null) return false;
-        departed.add(new Entry(id, entry.nonce, "", entry.leaseMs));
+        departed.add(new Entry(id, entry.nonce, "", entry.lease));
         if (departed.size() > DEPARTURES_KEPT) byNonce.remove(departed.remove().nonce);
         fence = null;
         return true;

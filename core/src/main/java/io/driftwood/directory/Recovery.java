@@ -48,7 +48,8 @@ public final class Recovery {
         ShardEntry next = new ShardEntry(group.id(), nodes, true, group.limitBytes(), group.epoch() + 1, founders);
         String account = account(next, survivors, census);
         if (ask.isForced()) return new Plan(next, account);
-        ask.say("Nothing has been done yet. If the missing nodes can't be brought back, --force does this: " + account);
+        ask.say("Nothing has been done yet. A node that is not heard from may be only cut off, and still serving."
+                + " If the missing nodes have stopped and can't be brought back, --force does this: " + account);
         return null;
     }
 
@@ -87,7 +88,7 @@ public final class Recovery {
 
     private static @Nullable String objection(ShardEntry group, Census census, List<Member> survivors, int[] nodes) {
         if (!census.isComplete()) return "can't be judged until every node has had time to report. Try again.";
-        if (census.leader(group) != null) return "has a leader, so it needs no recovery.";
+        if (census.leaderNode(group) != 0) return "has a leader, so it needs no recovery.";
         if (isComingBack(group, census, survivors))
             return "has all the nodes that it needs, and is recovering by itself.";
         if (group.epoch() >= Placement.MAX_EPOCH)
@@ -120,7 +121,7 @@ public final class Recovery {
         String start = Words.capital(Words.group(next.id())) + " goes on in epoch " + next.epoch() + " on "
                 + Words.nodes(next.nodes());
         if (survivors.isEmpty()) {
-            return start + ", EMPTY: no node that is up has any of its data. "
+            return start + ", EMPTY: no node that is heard from has any of its data. "
                     + (directory
                             ? "Every program is expired. No object is lost."
                             : "All its objects are lost, with any named roots that it kept. References to them will"

@@ -38,8 +38,10 @@ public final class StatusWriter {
         boolean ready = map.rootShard() != 0 && shards.stream().allMatch(shard -> shard.open() && shard.leader() != 0);
         boolean settled =
                 ready && isAtRest(directory, map.directoryGroup()) && isEveryShardAtRest(shards) && outlook.isPlanned();
-        Problems problems = new Problems(map, census);
-        problems.ofCycle(outlook.cycle());
+        Problems problems = new Problems(
+                map, census, "The coordinator", !outlook.progress().horizon().isNone());
+        CollectionProblems.of(outlook.cycle(), outlook.progress(), outlook.programs())
+                .forEach(problems::add);
         problems.ofPrograms(outlook.programs().size(), outlook.aTokenIsFull());
         problems.ofPlacement(nodes, directory, shards);
         return new ClusterStatus(
@@ -62,14 +64,19 @@ public final class StatusWriter {
     }
 
     /** What a node has found by asking the others itself. */
-    public ClusterStatus bySurvey(List<String> ownProblems) {
+    public ClusterStatus bySurvey(int surveyor) {
         List<ClusterStatus.Node> nodes = map.nodes().stream().map(this::node).toList();
         List<ClusterStatus.Group> shards =
                 map.shards().stream().map(this::group).toList();
-        Problems problems = new Problems(map, census);
-        ownProblems.forEach(problems::add);
-        problems.ofPlacement(nodes, group(map.directoryGroup()), shards);
-        return withoutCoordinator(problems.list(), nodes, shards);
+        Problems problems = new Problems(map, census, "Node " + surveyor, false);
+        int coordinator = census.leaderNode(map.directoryGroup());
+        problems.add(
+                "Node " + surveyor + " has no answer from "
+                        + (coordinator == 0 ? "a coordinator" : "the coordinator, node " + coordinator)
+                        + ", so it has asked the others itself. Reads and writes need no coordinator; cycles, repairs and new programs do.");
+        ClusterStatus.Group directory = group(map.directoryGroup());
+        problems.ofPlacement(nodes, directory, shards);
+        return withoutCoordinator(problems.list(), nodes, directory, shards);
     }
 
     /** One node and its own members. */
@@ -77,15 +84,22 @@ public final class StatusWriter {
         int id = report.node().id();
         List<ClusterStatus.Group> shards = map.shards().stream()
                 .filter(shard -> shard.isOn(id) || !census.members(shard.id()).isEmpty())
-                .map(this::group)
+                .map(shard -> group(shard, MemberState.UNKNOWN))
                 .toList();
         NodeEntry listed = map.node(id);
         NodeState state = listed != null && listed.draining() ? NodeState.DRAINING : NodeState.UP;
-        return withoutCoordinator(problems, List.of(node(report.node(), state, report)), shards);
+        return withoutCoordinator(
+                problems,
+                List.of(node(report.node(), state, report)),
+                group(map.directoryGroup(), MemberState.UNKNOWN),
+                shards);
     }
 
     private ClusterStatus withoutCoordinator(
-            List<String> problems, List<ClusterStatus.Node> nodes, List<ClusterStatus.Group> shards) {
+            List<String> problems,
+            List<ClusterStatus.Node> nodes,
+            ClusterStatus.Group directory,
+            List<ClusterStatus.Group> shards) {
         return new ClusterStatus(
                 map.cluster(),
                 map.version(),
@@ -100,7 +114,7 @@ public final class StatusWriter {
                 0,
                 NO_CYCLE,
                 nodes,
-                group(map.directoryGroup()),
+                directory,
                 shards,
                 List.of());
     }
@@ -145,10 +159,14 @@ public final class StatusWriter {
     }
 
     private ClusterStatus.Group group(ShardEntry group) {
+        return group(group, MemberState.SILENT);
+    }
+
+    private ClusterStatus.Group group(ShardEntry group, MemberState unheard) {
         List<Member> reported = census.members(group.id());
         List<ClusterStatus.Member> members = new ArrayList<>();
         for (int node : group.nodes()) {
-            MemberState absent = census.isHeard(node) ? MemberState.MISSING : MemberState.SILENT;
+            MemberState absent = census.isHeard(node) ? MemberState.MISSING : unheard;
             members.add(reported.stream()
                     .filter(member -> member.node() == node)
                     .findFirst()
@@ -159,13 +177,12 @@ public final class StatusWriter {
                 .filter(member -> !group.isOn(member.node()) && census.isHeard(member.node()))
                 .sorted(Comparator.comparingInt(Member::node))
                 .forEach(member -> members.add(member(member)));
-        Member leader = census.leader(group);
         Member furthest = census.furthest(group.id());
         ShardStats stats = furthest == null ? ClusterStatus.Member.NO_STATS : furthest.stats();
         return new ClusterStatus.Group(
                 group.id(),
                 group.open(),
-                leader == null ? 0 : leader.node(),
+                census.leaderNode(group),
                 members.stream().mapToLong(ClusterStatus.Member::term).max().orElse(0),
                 group.epoch(),
                 stats.objects(),

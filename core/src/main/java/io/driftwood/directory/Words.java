@@ -39,6 +39,11 @@ public final class Words {
                 + (ids.length > MOST_LISTED ? " and " + (ids.length - MOST_LISTED) + " more" : "");
     }
 
+    static String bytes(long bytes) {
+        if (bytes < 10 << 20) return (bytes >> 10) + " KiB";
+        return bytes < 10L << 30 ? (bytes >> 20) + " MiB" : (bytes >> 30) + " GiB";
+    }
+
     static String duration(long ms) {
         return ms < 120_000 ? ms / 1000 + " s" : ms / 60_000 + " min";
     }

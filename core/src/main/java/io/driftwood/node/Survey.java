@@ -86,9 +86,7 @@ final class Survey {
             if (ask.verb() == Verb.RECOVER) {
                 recover(ask);
             } else {
-                String problem = "Node " + self.id() + " can't find a coordinator, so it has asked the others itself."
-                        + " Reads and writes go on without one; cycles, repairs and new programs wait.";
-                ask.answer(new StatusWriter(self.map(), census(self.map())).bySurvey(List.of(problem))::write);
+                ask.answer(new StatusWriter(self.map(), census(self.map())).bySurvey(self.id())::write);
             }
         }
         waiting.clear();

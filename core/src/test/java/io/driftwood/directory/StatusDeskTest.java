@@ -55,7 +55,17 @@ class StatusDeskTest {
         var settings = DirectorySettings.DEFAULT;
         var idle = new CycleStatus(cycle, "IDLE", 0, new int[0], new int[0], Horizon.NONE, 0);
         Census census = Census.of(ClusterMap.EMPTY, List.of(), settings);
-        return new Outlook(1, ClusterMap.EMPTY, census, settings, false, CycleCounts.NONE, idle, List.of(), false);
+        return new Outlook(
+                1,
+                ClusterMap.EMPTY,
+                census,
+                settings,
+                false,
+                CycleCounts.NONE,
+                idle,
+                CycleProgress.NONE,
+                List.of(),
+                false);
     }
 
     private final class HandLoop implements Loop {

@@ -123,7 +123,10 @@ class OperationsTest {
                 assertFalse(cluster.command(Verb.RECOVER, shard.id() + " force").ok(), "it has a leader");
                 for (int i = 0; i < lost; i++) cluster.destroy(cluster.addressOf(shard.nodes()[i]));
                 cluster.run(40_000 * MS);
-                assertTrue(cluster.status().problems().toString().contains("driftwood recover " + shard.id()));
+                assertTrue(cluster.status()
+                        .problems()
+                        .toString()
+                        .contains("can't tell whether shard " + shard.id() + " has a leader"));
                 String dryRun = cluster.command(Verb.RECOVER, "" + shard.id()).text();
                 assertTrue(
                         dryRun.contains(lost == 3 ? "EMPTY" : "are lost") && dryRun.contains("Nothing has been done"),
@@ -195,7 +198,7 @@ class OperationsTest {
             assertEquals(0, status.coordinator());
             assertTrue(status.problems()
                     .toString()
-                    .contains("The directory has no leader, and is waiting for nodes 1, 2"));
+                    .contains("whether the directory has a leader, since it does not hear from nodes 1, 2"));
             assertTrue(cluster.ask("n3", Role.OPERATOR, Verb.RECOVER, "0 force")
                     .text()
                     .contains("Start another"));

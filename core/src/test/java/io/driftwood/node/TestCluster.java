@@ -19,10 +19,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -45,6 +47,7 @@ final class TestCluster implements AutoCloseable {
     private final TreeMap<String, Running> running = new TreeMap<>();
     private final Map<String, MemoryDisk> disks = new HashMap<>();
     private final Map<String, Map<String, byte[]>> firstFiles = new HashMap<>();
+    private final Set<List<String>> cuts = new HashSet<>();
     private long nowNs;
     private long order;
     long mostDelayNs = MS;
@@ -86,7 +89,8 @@ final class TestCluster implements AutoCloseable {
                         framesSent++;
                         tap.accept(frame);
                         Running peer = running.get(to);
-                        if (peer != null) peer.deliver(peer.link(address), frame);
+                        if (peer != null && !cuts.contains(List.of(address, to)))
+                            peer.deliver(peer.link(address), frame);
                     }));
         }
 
@@ -194,6 +198,11 @@ final class TestCluster implements AutoCloseable {
     Consumer<byte[]> connect(String address, Consumer<byte[]> received) {
         Link back = new Pipe(Link.Role.PROGRAM, received);
         return frame -> process(address).deliver(back, frame);
+    }
+
+    void cut(String one, String other) {
+        cuts.add(List.of(one, other));
+        cuts.add(List.of(other, one));
     }
 
     void pause(String address, long forNs) {

@@ -95,8 +95,11 @@ class MaintenanceTest {
             cluster.kill(2);
             cluster.kill(3);
             cluster.await("miss its coordinator", PATIENCE, status -> status.coordinator() == 0);
-            driftwood.succeeds("status", "The directory has no leader", "driftwood recover 0");
-            driftwood.fails("recover 1", "driftwood recover 0");
+            driftwood.succeeds(
+                    "status",
+                    "whether the directory has a leader, since it does not hear from nodes 2, 3",
+                    "When things fail");
+            driftwood.fails("recover 1", "no coordinator answers");
             driftwood.fails("recover 0 --force", "at least two nodes");
             cluster.addNode();
             cluster.addNode();

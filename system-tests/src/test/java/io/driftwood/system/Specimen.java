@@ -145,7 +145,10 @@ record Specimen(String name, Map<String, String> values, String bytes) {
         }
 
         private Object makePlain(Class<?> type) {
-            if (type == boolean.class) return flag = !flag;
+            if (type == boolean.class) {
+                flag = !flag;
+                return flag;
+            }
             if (type.isEnum())
                 return Stream.of(type.getEnumConstants())
                         .filter(constant -> ((Coded) constant).code() == 1)

@@ -36,9 +36,9 @@ public record ClusterStatus(
 
     public enum NodeState implements Coded {
         UP(0),
-        /** It has missed some heartbeats. */
+        /** Some of its heartbeats have not arrived. It may be running all the same. */
         SILENT(1),
-        /** It has been silent for the grace period, so its members are being replaced (R3). */
+        /** It has been silent for the grace period, so its members are replaced where they can be (R3). */
         DEAD(2),
         DRAINING(3),
         /** It holds nothing, and can be stopped. */
@@ -102,7 +102,7 @@ public record ClusterStatus(
     /**
      * A shard, or the directory.
      *
-     * @param leader a node, or 0
+     * @param leader a node, by its own word or its followers'; or 0 if there is none, or {@link #leaderUnknown}
      * @param epoch how many times an operator has forced it on
      * @param objects as the member that is furthest on counts them
      * @param nodes those that should have a member; the first should lead
@@ -119,6 +119,14 @@ public record ClusterStatus(
             long limitBytes,
             int[] nodes,
             List<Member> members) {
+        /** Whether the members that are not heard from are enough to have a leader among themselves. */
+        public boolean leaderUnknown() {
+            long unheard = members.stream()
+                    .filter(member -> member.state == MemberState.SILENT || member.state == MemberState.UNKNOWN)
+                    .count();
+            return leader == 0 && 2 * unheard > nodes.length;
+        }
+
         void write(Writer out) {
             out.u16(id).bool(open).i32(leader).i64(term).u8(epoch);
             out.i64(objects).i64(bytes).i64(limitBytes).ints(nodes).list(members, Member::write);
@@ -149,7 +157,9 @@ public record ClusterStatus(
         /** Its node is up and has no member of the group. */
         MISSING(4),
         /** Its node is silent. The figures are the last that were heard. */
-        SILENT(5);
+        SILENT(5),
+        /** Only one node was asked, and this member is on another. */
+        UNKNOWN(6);
 
         private static final Codes<MemberState> CODES = Codes.of(MemberState.class);
 
@@ -184,16 +194,21 @@ public record ClusterStatus(
     }
 
     /**
-     * @param leaseMs -1 for "never"
-     * @param handles how many references it held at its latest renewal
+     * @param minLeaseMs the silence that is always safe; -1 for "never"
+     * @param leaseMs the silence after which it expires even if the heap has room to wait; -1 for "never"
+     * @param silentMs since this coordinator last heard from it, or took over
+     * @param handles how many references it held at its latest renewal, or -1 if this coordinator has had none
+     * @param heapGrowthBytes how much more the heap holds than when that silence began
      */
-    public record Program(int id, String name, long leaseMs, long silentMs, long handles) {
+    public record Program(
+            int id, String name, long minLeaseMs, long leaseMs, long silentMs, long handles, long heapGrowthBytes) {
         public void write(Writer out) {
-            out.i32(id).string(name).i64(leaseMs).i64(silentMs).i64(handles);
+            out.i32(id).string(name).i64(minLeaseMs).i64(leaseMs);
+            out.i64(silentMs).i64(handles).i64(heapGrowthBytes);
         }
 
         public static Program read(Reader in) {
-            return new Program(in.i32(), in.string(), in.i64(), in.i64(), in.i64());
+            return new Program(in.i32(), in.string(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
         }
     }
 

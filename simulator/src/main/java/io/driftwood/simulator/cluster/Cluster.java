@@ -150,6 +150,13 @@ public final class Cluster implements AutoCloseable {
         return node == null ? null : node.cycle();
     }
 
+    /** The coordinator's, if there is one. */
+    public @Nullable ClusterStatus status() {
+        Machine coordinator = leaderOf(Refs.DIRECTORY);
+        Node node = coordinator == null ? null : coordinator.node();
+        return node == null ? null : node.status();
+    }
+
     /** The machines that should have a member of the group. */
     public List<Machine> membersOf(int group) {
         int[] nodes = group == Refs.DIRECTORY
@@ -171,9 +178,7 @@ public final class Cluster implements AutoCloseable {
 
     /** Whether the coordinator counts on no node that is gone for good. */
     public boolean knowsWhoIsGone() {
-        Machine coordinator = leaderOf(Refs.DIRECTORY);
-        Node node = coordinator == null ? null : coordinator.node();
-        ClusterStatus status = node == null ? null : node.status();
+        ClusterStatus status = status();
         if (status == null) return false;
         return status.nodes().stream()
                 .filter(each -> each.state() != ClusterStatus.NodeState.DEAD)

@@ -5,6 +5,7 @@ import static io.driftwood.simulator.world.World.US;
 
 import io.driftwood.collector.CollectorSettings;
 import io.driftwood.directory.DirectorySettings;
+import io.driftwood.directory.LeaseRange;
 import io.driftwood.replication.ReplicationSettings;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.storage.StorageSettings;
@@ -32,6 +33,10 @@ public record Tuning(
             ReplicationSettings.DEFAULT,
             StorageSettings.SMALL);
 
+    public Tuning withMemory(long limitBytes) {
+        return new Tuning(limitBytes, turnNs, diskNs, directory, collector, replication, storage);
+    }
+
     /** Sizes so tiny that a few hundred requests meet every bound, slice, checkpoint and copy. */
     public static Tuning draw(SeededRandom random) {
         var directory = new DirectorySettings(
@@ -39,7 +44,7 @@ public record Tuning(
                 1L << 30,
                 250 * MS,
                 random.oneOf(1000, 1500, 3000, 30_000) * MS,
-                600_000,
+                new LeaseRange(1200, 2000),
                 DirectorySettings.DEFAULT.programsPerToken());
         var collector = new CollectorSettings(
                 random.oneOf(1, 1, 2, 8, 8192),

@@ -25,7 +25,10 @@ import java.util.function.ObjLongConsumer;
 /** The programs of one run. Each that ends is replaced. */
 public final class Workload implements ExternalRoots {
     private static final long ROLL_CALL_NS = 200 * MS;
-    static final int LONG_LEASE_MS = 600_000;
+    public static final int LONG_LEASE_MS = 600_000;
+
+    /** In place of a time: the program asks for no lease in particular. */
+    public static final int DEFAULT_LEASE = 0;
 
     final World world;
     final Cluster cluster;
@@ -68,19 +71,17 @@ public final class Workload implements ExternalRoots {
     private void replaceTheEnded() {
         if (stopped) return;
         for (int missing = mix.programs() - programs().size(); missing > 0; missing--) {
-            launch(random.oneOf(1200, 2000, LONG_LEASE_MS), mix.deadlineMs(), program -> {
+            launch(random.oneOf(1200, DEFAULT_LEASE, LONG_LEASE_MS), mix.deadlineMs(), program -> {
                 if (!stopped) pacers.put(program.host(), new CallPacer(program, mix, this::play));
             });
         }
         world.after(ROLL_CALL_NS, this::replaceTheEnded);
     }
 
-    void launch(int leaseMs, long deadlineMs, Consumer<SimulatedProgram> connected) {
+    public void launch(int leaseMs, long deadlineMs, Consumer<SimulatedProgram> connected) {
         SimulatedHost host = net.addHost("p" + (programs.size() + 1), Link.Role.PROGRAM);
-        Options options = Options.seeds(cluster.seeds())
-                .name(host.toString())
-                .lease(Duration.ofMillis(leaseMs))
-                .deadline(Duration.ofMillis(deadlineMs));
+        Options options = Options.seeds(cluster.seeds()).name(host.toString()).deadline(Duration.ofMillis(deadlineMs));
+        if (leaseMs != DEFAULT_LEASE) options = options.lease(Duration.ofMillis(leaseMs));
         programs.add(new SimulatedProgram(context, host, random.split(), options, leaseMs == LONG_LEASE_MS, connected));
     }
 

@@ -1,0 +1,117 @@
+package io.driftwood.node;
+
+import static io.driftwood.node.TestCluster.MS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.directory.Words;
+import io.driftwood.platform.Link.Role;
+import io.driftwood.replication.MemberStatus;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.ClusterStatus.MemberState;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Verb;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Links are cut and every node runs on. Whatever a status says is compared with how things really are. */
+class StatusUnderCutsTest {
+    @Test
+    void aShardWhoseLeaderOnlyTheCoordinatorCannotHearIsHealthy() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            int coordinator = cluster.status().coordinator();
+            ClusterStatus.Group shard = cluster.status().shards().stream()
+                    .filter(group -> group.leader() != coordinator)
+                    .findFirst()
+                    .orElseThrow();
+            cluster.cut(cluster.coordinator(), cluster.addressOf(shard.leader()));
+            cluster.start("spare");
+            cluster.run(2500 * MS);
+            ClusterStatus status = cluster.status();
+            assertEquals(shard.leader(), status.shards().get(shard.id() - 1).leader());
+            assertTrue(status.problems().toString().contains("still leads shard " + shard.id()), status::toString);
+            assertFalse(status.problems().toString().matches(".*(no leader|recover).*"), status::toString);
+            TestCluster.Answer forced = cluster.command(Verb.RECOVER, shard.id() + " force");
+            assertFalse(forced.ok(), forced.text());
+        }
+    }
+
+    @Test
+    void noNodeCallsAServingGroupLeaderlessOrAdvisesForcingIt() {
+        int unknown = 0;
+        for (int seed = 0; seed < 40; seed++) {
+            try (TestCluster cluster = new TestCluster(seed)) {
+                int nodes = 3 + seed % 5;
+                for (int n = 1; n <= nodes; n++) cluster.start("n" + n);
+                cluster.awaitSettled(nodes);
+                for (int a = 1; a <= nodes; a++) {
+                    for (int b = 1; b < a; b++)
+                        if (cluster.random.nextInt(10) <= seed % 7) cluster.cut("n" + a, "n" + b);
+                }
+                cluster.run(15_000 * MS);
+                for (Node node : cluster.nodes()) unknown += check(cluster, node, seed);
+            }
+        }
+        assertTrue(unknown > 0, "some cut hid a majority");
+    }
+
+    /** Returns how many serving groups the node can't tell about. */
+    private static int check(TestCluster cluster, Node node, int seed) {
+        // A node that is in touch with the coordinator redirects to it.
+        boolean lost = node.health().problems().toString().contains("can't find a coordinator");
+        if (node.status() == null && !lost) return 0;
+        List<String> before = serving(cluster);
+        ClusterStatus status =
+                ClusterStatus.read(Reader.of(cluster.ask(cluster.addressOf(node.id()), Role.PROGRAM, Verb.STATUS, "")
+                        .bytes()));
+        String problems = "seed " + seed + ": " + status.problems();
+        int unknown = 0;
+        for (String groupAndTerm : serving(cluster)) {
+            if (!before.contains(groupAndTerm)) continue;
+            int id = Integer.parseInt(groupAndTerm.substring(0, groupAndTerm.indexOf('/')));
+            assertFalse(problems.contains(Words.capital(Words.group(id)) + " has no leader"), problems);
+            assertFalse(
+                    problems.matches(".*" + Words.capital(Words.group(id)) + " on node \\d+: it has no leader.*"),
+                    problems);
+            assertFalse(problems.contains("recover " + id + "'"), problems);
+            if (problems.contains("can't tell whether " + Words.group(id))) unknown++;
+        }
+        assertFalse(problems.contains("hosts are needed"), problems);
+        return unknown;
+    }
+
+    private static List<String> serving(TestCluster cluster) {
+        return cluster.nodes().stream()
+                .flatMap(node -> node.members().stream())
+                .filter(member -> member.role() == MemberStatus.Role.LEADER && member.caughtUp())
+                .map(member -> member.group() + "/" + member.term())
+                .toList();
+    }
+
+    @Test
+    void aNodesOwnStatusSaysNothingOfTheOthers() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            for (ClusterStatus.Group shard : cluster.node("n2").localStatus().shards()) {
+                assertTrue(shard.leader() != 0);
+                for (ClusterStatus.Member member : shard.members())
+                    assertEquals(member.node() != 2, member.state() == MemberState.UNKNOWN);
+            }
+        }
+    }
+
+    @Test
+    void aNewCoordinatorDoesNotKnowWhatASilentProgramHolds() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            ProgramsTest.join(cluster, 1, -1);
+            cluster.kill(cluster.coordinator());
+            cluster.run(15_000 * MS);
+            assertEquals(-1, cluster.status().programs().getFirst().handles());
+            String problems = cluster.status().problems().toString();
+            assertTrue(problems.contains("Its lease never ends"), problems);
+
+            assertTrue(cluster.command(Verb.EVICT, "1").ok());
+            assertFalse(cluster.status().problems().toString().contains("program 1"), "it is not waited for any more");
+        }
+    }
+}

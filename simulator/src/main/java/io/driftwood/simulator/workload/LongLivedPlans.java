@@ -1,0 +1,72 @@
+package io.driftwood.simulator.workload;
+
+import io.driftwood.client.Draft;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One planner whose plans outlive many cycles, so that they are old when an outage begins (Q2). A book on shard 1 holds
+ * them, and two in three are on shard 2, which is therefore the fullest. The rest are on shard 3.
+ */
+public final class LongLivedPlans {
+    public static final int FULLEST_SHARD = 2;
+
+    private static final int MAX_PLANS = 1000;
+    private static final int PLAN_BYTES = 1000;
+
+    private @Nullable SimulatedProgram planner;
+    private @Nullable Ref book;
+    private int plans;
+    private int refusals;
+
+    public LongLivedPlans(Workload workload) {
+        workload.launch(Workload.LONG_LEASE_MS, 5000, program -> {
+            planner = program;
+            program.start(new WorkloadCall<>(
+                            "make a book",
+                            scope -> scope.async().allocate(Place.onShard(1), Draft.of(0, MAX_PLANS, 0, 0)))
+                    .whenDone(made -> {
+                        program.keep(made);
+                        book = program.any();
+                    }));
+        });
+    }
+
+    /** Does nothing until the planner has made its book. */
+    public void addPlan() {
+        if (planner != null && book != null) planner.process().run(() -> replace(plans++));
+    }
+
+    /** From now on, replaces plans among the first so many at random, so that each lives this long on average. */
+    public void replan(int among, long lifeNs) {
+        if (planner == null) throw new IllegalStateException("the planner has not joined");
+        SimulatedProgram program = planner;
+        program.process().schedule(program.random.below(2 * lifeNs / among), () -> {
+            replace(program.random.nextInt(among));
+            replan(among, lifeNs);
+        });
+    }
+
+    private void replace(int order) {
+        SimulatedProgram program = planner;
+        Ref orders = book;
+        if (program == null || orders == null) return;
+        Place place = Place.onShard(order % 3 == 2 ? FULLEST_SHARD + 1 : FULLEST_SHARD);
+        program.start(new WorkloadCall<>(
+                        "plan",
+                        scope -> scope.async().allocate(place, Draft.of().bytes(new byte[PLAN_BYTES])))
+                .whenDone(plan -> program.start(new WorkloadCall<>(
+                        "publish", scope -> scope.async().setRef(orders, order, scope.keep(plan)), orders, plan)))
+                .whenRefused(_ -> refusals++));
+    }
+
+    public int plans() {
+        return plans;
+    }
+
+    /** How many allocations have been refused. */
+    public int refusals() {
+        return refusals;
+    }
+}
