@@ -87,7 +87,7 @@ final class Stretches {
             largeBytes += heap.cellBytes(64 * word + bit);
             if (largeBytes < MAX_LARGE_BYTES) continue;
             nextSlot = 64 * word + bit + 1;
-            return taken & -1L >>> 63 - bit;
+            return taken & (-1L >>> (63 - bit));
         }
         return taken;
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * and migrating objects, and sometimes dropped. Each shell has two references and a stamp of its own.
  */
 final class ShellGameWorkload {
-    private static final Move[] MOVES = Move.values();
+    private static final ShellMove[] MOVES = ShellMove.values();
     private static final Path AHEAD = Path.along(0, 0).and(1);
     private static final List<String> CUPS = List.of("cup 1", "cup 2", "cup 3");
     private static final String SPINE = "spine";
@@ -42,26 +42,6 @@ final class ShellGameWorkload {
     private long nextSpineNs;
     private boolean hasSpine;
 
-    enum Move {
-        ALLOCATE,
-        RING,
-        LOCAL_RING,
-        GET,
-        READ,
-        SET,
-        SWAP,
-        GET_ROOT,
-        SWAP_ROOT,
-        SEND,
-        RECEIVE,
-        ISSUE,
-        REDEEM,
-        MIGRATE,
-        GROW,
-        PROBE,
-        DROP
-    }
-
     ShellGameWorkload(WorkloadContext context, ChannelWorkload channels, TicketWorkload tickets) {
         this.context = context;
         this.mix = context.mix;
@@ -78,12 +58,12 @@ final class ShellGameWorkload {
         Ref target = program.any();
         Ref other = program.any();
         Ref value = random.chance(mix.nullPercent()) || other == target && random.chance(80) ? null : other;
-        Move move = MOVES[random.weighted(mix.moves())];
+        ShellMove move = MOVES[random.weighted(mix.moves())];
         if (target == null) withEmptyHand(program, move);
         else play(program, move, target, value);
     }
 
-    private void withEmptyHand(SimulatedProgram program, Move move) {
+    private void withEmptyHand(SimulatedProgram program, ShellMove move) {
         switch (move) {
             case RING -> ring(program);
             case LOCAL_RING -> localRing(program, null);
@@ -95,7 +75,7 @@ final class ShellGameWorkload {
         }
     }
 
-    private void play(SimulatedProgram program, Move move, Ref target, @Nullable Ref value) {
+    private void play(SimulatedProgram program, ShellMove move, Ref target, @Nullable Ref value) {
         int field = program.random.oneOf(0, 0, 1);
         Ref passed = null;
         switch (move) {

@@ -2,7 +2,6 @@ package io.driftwood.simulator.workload;
 
 import static io.driftwood.simulator.world.World.MS;
 
-import io.driftwood.simulator.workload.ShellGameWorkload.Move;
 import io.driftwood.simulator.world.SeededRandom;
 import java.util.List;
 import java.util.stream.Stream;
@@ -39,8 +38,8 @@ public record WorkloadMix(
             new WorkloadMix(0, 0, 0, 0, Integer.MAX_VALUE, 0, 0, 0, List.of(), List.of(), 0, 0, 0);
 
     public static WorkloadMix draw(SeededRandom random) {
-        List<Integer> moves = Stream.of(Move.values())
-                .map(move -> random.oneOf(0, 1, 1, 3, 8) + (move == Move.RING || move == Move.SWAP ? 1 : 0))
+        List<Integer> moves = Stream.of(ShellMove.values())
+                .map(move -> random.oneOf(0, 1, 1, 3, 8) + (move == ShellMove.RING || move == ShellMove.SWAP ? 1 : 0))
                 .toList();
         List<Integer> games = List.of(random.oneOf(0, 1, 2, 12), random.oneOf(0, 1, 4), random.oneOf(1, 10, 10, 20));
         int lanes = random.oneOf(1, 1, 2, 3);
