@@ -4,7 +4,6 @@ import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget.Account;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.function.Consumer;
 
@@ -107,8 +106,8 @@ public final class Leader implements Participant {
     }
 
     /** G4: takes a counted list of references, from a program or a shard. */
-    public void receiveMarks(long cycle, Reader refs, Runnable acknowledge) {
-        marker.receive(cycle, refs, acknowledge);
+    public void receiveMarks(long cycle, long[] refs, int count, Runnable acknowledge) {
+        marker.receive(cycle, refs, count, acknowledge);
     }
 
     public void marksAcknowledged(int destination, long cycle, long token) {

@@ -6,8 +6,8 @@ import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.message.RootUpdateMessage;
 import java.util.Arrays;
 
 /** L2: the unexported objects that a leader has handed to one program, and that the program may still hold. */
@@ -77,32 +77,29 @@ public final class Loans {
         held = refs;
     }
 
-    /** Takes the body of a NOTICE. Returns whether it exported anything, and so wants an acknowledgement. */
-    public boolean notice(long sequence, Reader in) {
-        long resolved = in.i64();
-        boolean exportAll = in.bool();
-        long[] stillHeld = in.longs();
-        long[] sent = in.longs();
-        if (stillHeld.length > Message.MAX_REFS) throw new MalformedException("a notice holds too much");
+    /** Returns whether it exported anything, and so wants an acknowledgement. */
+    public boolean notice(RootUpdateMessage update) {
+        if (update.held().length > Message.MAX_REFS) throw new MalformedException("a notice holds too much");
         // Exports first. Once the loan ends, nothing else here knows that another shard points to the object.
-        if (exportAll) exportAll();
-        for (long ref : sent) export(ref);
-        if (sequence > latestNotice) {
+        if (update.exportAll()) exportAll();
+        for (long ref : update.sent()) export(ref);
+        if (update.sequence() > latestNotice) {
             // The program may have stored an object in a newborn, which is never scanned, and then let go of it.
             shade(unshaded);
-            latestNotice = sequence;
-            boolean fits = stillHeld.length <= held.length || admits(stillHeld.length - held.length, stillHeld.length);
-            hold(stillHeld);
+            latestNotice = update.sequence();
+            boolean fits = update.held().length <= held.length
+                    || admits(update.held().length - held.length, update.held().length);
+            hold(update.held());
             // A later reply may have lent the object again, after the program wrote this notice.
             int kept = 0;
             // By the difference, since only the low bits of the number are kept, and a busy program outgrows them.
             for (int i = 0; i < count; i++)
-                if (lent[i] - (resolved << SLOT_BITS) >> SLOT_BITS > 0) lent[kept++] = lent[i];
+                if (lent[i] - (update.resolved() << SLOT_BITS) >> SLOT_BITS > 0) lent[kept++] = lent[i];
             count = kept;
             if (!fits) exportAll();
             else if (account.isScarce() && count < lent.length / 4) resize(2 * count);
         }
-        return exportAll || sent.length > 0;
+        return update.exportAll() || update.sent().length > 0;
     }
 
     private void export(long ref) {

@@ -5,7 +5,6 @@ import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
@@ -155,8 +154,7 @@ final class Marker implements Tracer.Kind {
      * G4. Tracing starts at once, so a chain across shards advances at the speed of the network. Only the
      * acknowledgement waits for the log: until then the sender is not quiet, and will tell the next leader.
      */
-    void receive(long cycle, Reader refs, Runnable acknowledge) {
-        int count = refs.count(8);
+    void receive(long cycle, long[] refs, int count, Runnable acknowledge) {
         if (count > Message.MAX_REFS) throw new MalformedException("too many marks in one frame");
         if (cycle != state.cycle || !state.phase.isMarking()) return;
         Writer record = Step.SEED.begin(log, 8 + 4 * count);
@@ -167,7 +165,7 @@ final class Marker implements Tracer.Kind {
         for (int left = count; left > 0; ) {
             int news = 0;
             for (; left > 0 && news < arrivals.length; left--) {
-                arrivals[news] = refs.i64();
+                arrivals[news] = refs[count - left];
                 if (!known.get(Refs.slot(arrivals[news]))) news++;
             }
             // A loop of its own, so that the cache misses overlap.

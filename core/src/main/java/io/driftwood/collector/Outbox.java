@@ -1,11 +1,10 @@
 package io.driftwood.collector;
 
 import io.driftwood.platform.Link;
-import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Message;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ShardMarkMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,13 +68,12 @@ final class Outbox {
     private static final class Batch {
         final long token;
         final Writer frame;
-        final int countAt;
+
         int refs;
 
         Batch(long token, Writer frame) {
             this.token = token;
             this.frame = frame;
-            this.countAt = frame.reserve(4);
         }
     }
 
@@ -119,7 +117,7 @@ final class Outbox {
         if (to == null) to = addDestination(shard);
         Batch batch = to.unsent.peekLast();
         if (batch == null || batch.refs == BATCH_REFS) batch = addBatch(to);
-        batch.frame.i64(ref);
+        ShardMarkMessage.add(batch.frame, ref);
         if (++batch.refs == BATCH_REFS) noteIfFilled(to);
         unacknowledged++;
     }
@@ -135,9 +133,7 @@ final class Outbox {
     private Batch addBatch(Destination to) {
         long token = nextToken++;
         Writer frame = spareFrames.isEmpty() ? new Writer(256) : spareFrames.removeLast();
-        Batch batch = new Batch(
-                token,
-                frame.begin(Message.SHARD_MARK, to.shard).u16(source).i64(cycle).i64(token));
+        Batch batch = new Batch(token, ShardMarkMessage.begin(frame, to.shard, source, cycle, token));
         to.unsent.add(batch);
         enqueue(to);
         return batch;
@@ -211,7 +207,7 @@ final class Outbox {
 
     private void sendFirst(Destination to, long nowNs) {
         Batch batch = to.unsent.remove();
-        Bytes.putI32(batch.frame.array(), batch.countAt, batch.refs);
+        ShardMarkMessage.end(batch.frame);
         if (to.inFlight.isEmpty()) to.lastProgressNs = nowNs;
         to.inFlight.add(batch);
         batchesInFlight++;

@@ -8,7 +8,7 @@ import io.driftwood.collector.Phase;
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.Horizon;
-import io.driftwood.wire.Reader;
+import io.driftwood.wire.message.ReportedMessage;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
@@ -192,10 +192,8 @@ public final class Coordinator {
     }
 
     /** Takes the body of a REPORTED frame. */
-    public void reported(int program, Reader body) {
-        long number = body.i64();
-        long keptHorizon = body.i64();
-        if (cycle != null) cycle.reported(program, number, keptHorizon);
+    public void reported(int program, ReportedMessage report) {
+        if (cycle != null) cycle.reported(program, report.cycle(), report.horizon());
     }
 
     /** Starts a cycle soon, after any that is under way. */

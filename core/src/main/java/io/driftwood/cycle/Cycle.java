@@ -6,9 +6,9 @@ import io.driftwood.collector.Fence;
 import io.driftwood.collector.Phase;
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.Horizon;
-import io.driftwood.wire.Message;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.RootsMessage;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
@@ -103,9 +103,7 @@ final class Cycle {
 
     private void askPrograms(Set<Integer> programs) {
         programsAskedAtNs = loop.nanoTime();
-        Writer question = new Writer().begin(Message.ROOTS, Refs.DIRECTORY).i64(number);
-        horizon.write(question);
-        question.ints(shards);
+        Writer question = new RootsMessage(number, horizon, shards).frame(new Writer(), Refs.DIRECTORY);
         for (int program : programs) registry.sendToProgram(program, question);
     }
 

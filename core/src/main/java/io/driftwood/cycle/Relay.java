@@ -4,9 +4,10 @@ import io.driftwood.collector.Answer;
 import io.driftwood.collector.CollectorSettings;
 import io.driftwood.collector.Command;
 import io.driftwood.collector.Participant;
+import io.driftwood.cycle.CycleMessage.Reply;
+import io.driftwood.cycle.CycleMessage.Target;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
-import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
@@ -25,11 +26,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * G5: carries a command down to shards and their answers back, through a tree of two levels, so that the coordinator
  * exchanges packets with only the square root of the nodes. Every node has one.
- *
- * <pre>
- * ask:      0:u8 id:i64 command count:i32 (shard:u16 node:i32 verdictTerm:i64)...
- * answers:  1:u8 id:i64 count:i32 (node:i32 answer)...
- * </pre>
  */
 public final class Relay {
     /** A branch passes on what it has by then, so that one slow shard does not hide the others. */
@@ -49,27 +45,6 @@ public final class Relay {
 
     /** From a random start, so that an answer to an earlier process's question is not taken for a fresh one. */
     private long nextId;
-
-    /** @param node the one thought to lead the shard */
-    record Target(int shard, int node, long verdictTerm) {
-        void write(Writer out) {
-            out.u16(shard).i32(node).i64(verdictTerm);
-        }
-
-        static Target read(Reader in) {
-            return new Target(in.u16(), in.i32(), in.i64());
-        }
-    }
-
-    private record Reply(int node, Answer answer) {
-        void write(Writer out) {
-            answer.write(out.i32(node));
-        }
-
-        static Reply read(Reader in) {
-            return new Reply(in.i32(), Answer.read(in));
-        }
-    }
 
     public Relay(
             int node,
@@ -144,8 +119,7 @@ public final class Relay {
     private void send(int to, long id, Command command, List<Target> targets) {
         Link link = routes.toNode(to);
         if (link == null) return;
-        command.write(out.begin(Message.CYCLE, Refs.DIRECTORY).bool(false).i64(id));
-        link.send(out.list(targets, Target::write));
+        link.send(new CycleMessage.Down(id, command, targets).frame(out, Refs.DIRECTORY));
     }
 
     private void deliver(Reply reply, Consumer<Reply> to) {
@@ -155,16 +129,17 @@ public final class Relay {
 
     /** Takes the body of a CYCLE frame. */
     public void receive(Link from, Reader body) {
-        boolean isAnswer = body.bool();
-        long id = body.i64();
-        if (isAnswer) {
-            Consumer<Reply> asker = questions.get(id);
-            if (asker != null) for (Reply reply : body.list(Reply::read)) deliver(reply, asker);
-            return;
+        switch (CycleMessage.read(body)) {
+            case CycleMessage.Down down ->
+                askEach(
+                        down.command(),
+                        down.targets(),
+                        new Gathering(from, down.id(), down.targets().size()));
+            case CycleMessage.Up up -> {
+                Consumer<Reply> asker = questions.get(up.id());
+                if (asker != null) for (Reply reply : up.replies()) deliver(reply, asker);
+            }
         }
-        Command command = Command.read(body);
-        List<Target> targets = body.list(Target::read);
-        askEach(command, targets, new Gathering(from, id, targets.size()));
     }
 
     /** A branch's answers, on their way up in as few frames as may be. */
@@ -189,8 +164,7 @@ public final class Relay {
 
         private void passOn() {
             if (replies.isEmpty()) return;
-            parent.send(
-                    out.begin(Message.CYCLE, Refs.DIRECTORY).bool(true).i64(id).list(replies, Reply::write));
+            parent.send(new CycleMessage.Up(id, replies).frame(out, Refs.DIRECTORY));
             replies.clear();
         }
     }

@@ -16,7 +16,7 @@ final class Round {
 
     private final Relay relay;
     private final Command command;
-    private final Map<Integer, Relay.Target> waiting = new TreeMap<>();
+    private final Map<Integer, CycleMessage.Target> waiting = new TreeMap<>();
     private final IntConsumer asked;
     private final Consumer<Answer> heard;
     private final Consumer<Map<Integer, Answer>> done;
@@ -44,7 +44,9 @@ final class Round {
 
     void start(int[] shards, IntToLongFunction verdictTerms, long nowNs) {
         for (int shard : shards)
-            waiting.put(shard, new Relay.Target(shard, relay.routes().leader(shard), verdictTerms.applyAsLong(shard)));
+            waiting.put(
+                    shard,
+                    new CycleMessage.Target(shard, relay.routes().leader(shard), verdictTerms.applyAsLong(shard)));
         askedAtNs = nowNs;
         waiting.keySet().forEach(asked::accept);
         relay.ask(command, List.copyOf(waiting.values()), this::accept);

@@ -3,10 +3,11 @@ package io.driftwood.directory;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Message;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Verb;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.AnswerMessage;
+import io.driftwood.wire.message.AskMessage;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,10 +18,10 @@ public record Ask(Link from, long id, Verb verb, List<String> arguments) {
     private static final int MAX_WORDS = 8;
 
     /** Returns null if it has answered with an error instead. */
-    public static @Nullable Ask read(Link from, Reader body) {
-        long id = body.i64();
-        Verb verb = Verb.of(body.string());
-        String text = body.string().strip();
+    public static @Nullable Ask admit(Link from, AskMessage ask) {
+        long id = ask.id();
+        Verb verb = Verb.of(ask.command());
+        String text = new String(ask.arguments(), StandardCharsets.UTF_8).strip();
         // Thousands of questions may wait at the coordinator, so only a search, which is never queued, may be long.
         Limit limit = verb == Verb.REFERRERS ? Limit.SEARCH_CHARS : Limit.COMMAND_CHARS;
         String error;
@@ -71,10 +72,8 @@ public record Ask(Link from, long id, Verb verb, List<String> arguments) {
     }
 
     private static void send(Link to, long id, boolean ok, Consumer<Writer> bytes) {
-        Writer out = new Writer().begin(Message.ANSWER, Refs.DIRECTORY).i64(id).bool(ok);
-        int length = out.beginLength();
+        Writer out = new Writer();
         bytes.accept(out);
-        out.endLength(length);
-        to.send(out);
+        to.send(new AnswerMessage(id, ok, out.toArray()).frame(out, Refs.DIRECTORY));
     }
 }

@@ -14,6 +14,10 @@ import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.JoinMessage;
+import io.driftwood.wire.message.LeaveMessage;
+import io.driftwood.wire.message.RenewMessage;
+import io.driftwood.wire.message.ReportedMessage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -126,17 +130,17 @@ public final class Leadership {
         if (editor.admit(report.node())) census.record(report);
     }
 
-    public void join(Link from, Reader body) {
-        leases.join(from, body);
+    public void join(Link from, JoinMessage join) {
+        leases.join(from, join);
     }
 
     /** Takes a frame whose program and key have been checked. */
     public void fromProgram(Message type, int program, Link from, Reader body) {
         if (!leases.heard(program, from)) return;
         switch (type) {
-            case RENEW -> leases.renew(program, from, body.i64());
-            case LEAVE -> leases.leave(program, from, body.i64());
-            case REPORTED -> coordinator().reported(program, body);
+            case RENEW -> leases.renew(program, from, RenewMessage.read(body).handles());
+            case LEAVE -> leases.leave(program, from, LeaveMessage.read(body).horizon());
+            case REPORTED -> coordinator().reported(program, ReportedMessage.read(body));
             default -> throw new MalformedException(type + " is not for the directory");
         }
     }

@@ -7,10 +7,14 @@ import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Message;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ExpiredMessage;
+import io.driftwood.wire.message.JoinMessage;
+import io.driftwood.wire.message.JoinRefusedMessage;
+import io.driftwood.wire.message.JoinedMessage;
+import io.driftwood.wire.message.MessageBody;
+import io.driftwood.wire.message.RenewedMessage;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -66,10 +70,10 @@ final class Leases {
         this.clockNs = clockNs;
     }
 
-    void join(Link from, Reader body) {
-        long nonce = body.i64();
-        String name = body.string();
-        long leaseMs = body.i64();
+    void join(Link from, JoinMessage join) {
+        long nonce = join.nonce();
+        String name = join.name();
+        long leaseMs = join.leaseMs();
         if (leaseMs < -1) throw new MalformedException("a lease can't be negative");
         if (ledger.programs.joinedWith(nonce) != null) {
             welcome(from, nonce);
@@ -107,14 +111,12 @@ final class Leases {
             if (lease.link == null) lease.link = to;
             count(lease, to);
         }
-        out.begin(Message.JOINED, Refs.DIRECTORY).i64(nonce).i32(program.id());
-        out.i64(seat.keyOf(program.id())).i64(program.lease().minMs());
-        ledger.horizon().write(out);
-        to.send(out);
+        long key = seat.keyOf(program.id());
+        send(to, new JoinedMessage(nonce, program.id(), key, program.lease().minMs(), ledger.horizon()));
     }
 
     private void refuse(Link to, long nonce, String reason) {
-        to.send(out.begin(Message.JOIN_REFUSED, Refs.DIRECTORY).i64(nonce).string(reason));
+        send(to, new JoinRefusedMessage(nonce, reason));
     }
 
     private void count(Lease lease, Link link) {
@@ -161,7 +163,7 @@ final class Leases {
         lease.link = from;
         lease.handles = handles;
         count(lease, from);
-        from.send(out.begin(Message.RENEWED, Refs.DIRECTORY).i64(ledger.map().version()));
+        send(from, new RenewedMessage(ledger.map().version()));
     }
 
     void leave(int program, Link from, long horizon) {
@@ -187,7 +189,11 @@ final class Leases {
     }
 
     private void sendExpired(int program, Link to) {
-        to.send(out.begin(Message.EXPIRED, Refs.DIRECTORY).i32(program));
+        send(to, new ExpiredMessage(program));
+    }
+
+    private void send(Link to, MessageBody body) {
+        to.send(body.frame(out, Refs.DIRECTORY));
     }
 
     void expireSilent() {

@@ -7,6 +7,9 @@ import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DetourBackMessage;
+import io.driftwood.wire.message.DetourOnwardMessage;
+import io.driftwood.wire.message.RedirectMessage;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +62,10 @@ final class Detours {
         }
         Link leader = self.routes.toLeader(group);
         if (self.routes.leader(group) == self.id()) deliver(program, null, frame);
-        else if (leader != null) send(leader, wrap(Message.DETOUR_ONWARD, program, frame));
+        else if (leader != null)
+            send(
+                    leader,
+                    new DetourOnwardMessage(program, frame).frame(new Writer(frame.remaining() + 16), Refs.DIRECTORY));
     }
 
     /** At the group's leader. The carrier is null if it is this node. */
@@ -78,16 +84,19 @@ final class Detours {
     }
 
     /** At the carrier again. */
-    void answer(int program, Reader frame) {
+    void answer(DetourBackMessage message) {
+        int program = message.program();
+        Reader frame = message.inner();
         Reader head = new Reader().wrap(frame.array(), frame.position(), frame.remaining());
         Message type = Message.read(head);
         int group = head.u16();
         if (type == Message.REDIRECT) {
+            RedirectMessage redirect = RedirectMessage.read(head);
             // Heartbeats find the coordinator.
-            if (group != Refs.DIRECTORY) self.routes.redirect(group, head.i64(), head.i32());
+            if (group != Refs.DIRECTORY) self.routes.redirect(group, redirect.term(), redirect.leader());
             return;
         }
-        Writer back = wrap(Message.DETOUR_BACK, program, frame);
+        Writer back = message.frame(new Writer(frame.remaining() + 16), Refs.DIRECTORY);
         Link link = relayed.get(program);
         Leadership leadership = membership.leadership();
         if (group == Refs.DIRECTORY && link != null) link.send(back);
@@ -96,11 +105,6 @@ final class Detours {
 
     void disconnected(Link link) {
         relayed.values().remove(link);
-    }
-
-    private static Writer wrap(Message type, int program, Reader frame) {
-        Writer out = new Writer(frame.remaining() + 16).begin(type, Refs.DIRECTORY);
-        return out.i32(program).raw(frame.array(), frame.position(), frame.remaining());
     }
 
     private static boolean send(Link node, Writer frame) {
@@ -118,9 +122,9 @@ final class Detours {
 
         @Override
         public boolean send(byte[] bytes, int offset, int length) {
-            Reader frame = new Reader().wrap(bytes, offset, length);
-            if (carrier != null) return Detours.send(carrier, wrap(Message.DETOUR_BACK, program, frame));
-            answer(program, frame);
+            var back = new DetourBackMessage(program, new Reader().wrap(bytes, offset, length));
+            if (carrier != null) return Detours.send(carrier, back.frame(new Writer(length + 16), Refs.DIRECTORY));
+            answer(back);
             return true;
         }
 

@@ -15,6 +15,7 @@ import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.RedirectMessage;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -260,7 +261,7 @@ final class Membership {
         Group group = members == null ? null : members.replication.group(id);
         long term = group == null ? self.routes.term(id) : group.term();
         int leader = group == null ? self.routes.leader(id) : group.leaderNode();
-        to.send(new Writer().begin(Message.REDIRECT, id).i64(term).i32(leader == self.id() ? 0 : leader));
+        to.send(new RedirectMessage(term, leader == self.id() ? 0 : leader).frame(new Writer(), id));
     }
 
     private void news(long term, int coordinator, Charter charter) {

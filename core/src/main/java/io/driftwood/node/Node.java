@@ -29,6 +29,15 @@ import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Verb;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.AskMessage;
+import io.driftwood.wire.message.DetourBackMessage;
+import io.driftwood.wire.message.DetourMessage;
+import io.driftwood.wire.message.DetourOnwardMessage;
+import io.driftwood.wire.message.GetMapMessage;
+import io.driftwood.wire.message.JoinMessage;
+import io.driftwood.wire.message.ProgramHeader;
+import io.driftwood.wire.message.RedirectMessage;
+import io.driftwood.wire.message.TermCheckMessage;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +50,8 @@ public final class Node implements Actor {
     private final Self self;
     private final Membership membership;
     private final Detours detours;
+    private final ProgramHeader header = new ProgramHeader();
+    private final TermCheckMessage termCheck = new TermCheckMessage();
     private boolean stopping;
     private boolean closed;
 
@@ -86,19 +97,19 @@ public final class Node implements Actor {
     }
 
     private void fromProgram(Message type, int group, Link from, Reader body) {
-        int program = body.i32();
-        long key = body.i64();
+        int program = header.read(body).program();
         boolean forDirectory =
                 type == Message.RENEW || type == Message.LEAVE || type == Message.REPORTED || type == Message.DETOUR;
         if (forDirectory != (group == Refs.DIRECTORY)) throw new MalformedException(type + " is not for that group");
         ProgramKeys keys = self.keys();
-        if (keys != null && !keys.isValid(program, key))
+        if (keys != null && !keys.isValid(program, header.key()))
             throw new MalformedException("that is not the key of program " + program + " in this cluster");
         Members members = keys == null ? null : membership.members();
         Shard shard = members == null ? null : members.ledShard(group);
         Leadership leadership = forDirectory ? membership.leadership() : null;
         if (shard != null) shard.fromProgram(type, program, from, body);
-        else if (keys != null && type == Message.DETOUR) detours.forward(program, from, body);
+        else if (keys != null && type == Message.DETOUR)
+            detours.forward(program, from, DetourMessage.read(body).inner());
         else if (leadership != null) leadership.fromProgram(type, program, from, body);
         else membership.redirect(from, group);
     }
@@ -107,20 +118,22 @@ public final class Node implements Actor {
         Leadership leadership = membership.leadership();
         switch (type) {
             case GET_MAP -> {
-                boolean foreign = body.i64() != self.map().cluster();
-                boolean older = body.i64() < self.map().version();
+                GetMapMessage known = GetMapMessage.read(body);
+                boolean foreign = known.cluster() != self.map().cluster();
+                boolean older = known.version() < self.map().version();
                 if (!self.charter().isNone() && (foreign || older)) self.sendMap(from);
             }
             case ASK_VOUCH -> {
                 Members members = membership.members();
-                if (members != null) members.replication.vouch(group, body.i64(), from);
+                if (members != null)
+                    members.replication.vouch(group, termCheck.read(body).number(), from);
             }
             case JOIN -> {
-                if (leadership != null) leadership.join(from, body);
+                if (leadership != null) leadership.join(from, JoinMessage.read(body));
                 else membership.redirect(from, Refs.DIRECTORY);
             }
             case ASK -> {
-                Ask ask = Ask.read(from, body);
+                Ask ask = Ask.admit(from, AskMessage.read(body));
                 if (ask != null && (ask.verb() == Verb.REFERRERS || ask.verb() == Verb.OBJECT)) askShard(ask);
                 else if (ask != null) ask(ask, leadership);
             }
@@ -166,8 +179,9 @@ public final class Node implements Actor {
         switch (type) {
             case MEMBERSHIP -> membership.receive(Note.read(body), from, body);
             case REDIRECT -> {
-                if (group == Refs.DIRECTORY) membership.heartbeats.pointTo(body.i64(), body.i32());
-                else self.routes.redirect(group, body.i64(), body.i32());
+                RedirectMessage redirect = RedirectMessage.read(body);
+                if (group == Refs.DIRECTORY) membership.heartbeats.pointTo(redirect.term(), redirect.leader());
+                else self.routes.redirect(group, redirect.term(), redirect.leader());
             }
             case REPLICATION -> {
                 membership.calledBy(from);
@@ -179,13 +193,13 @@ public final class Node implements Actor {
             case WHO_LEADS -> {
                 Group member = group(group);
                 if (member != null && member.leaderNode() != 0)
-                    from.send(new Writer()
-                            .begin(Message.REDIRECT, group)
-                            .i64(member.term())
-                            .i32(member.leaderNode()));
+                    from.send(new RedirectMessage(member.term(), member.leaderNode()).frame(new Writer(), group));
             }
-            case DETOUR_ONWARD -> detours.deliver(body.i32(), from, body);
-            case DETOUR_BACK -> detours.answer(body.i32(), body);
+            case DETOUR_ONWARD -> {
+                DetourOnwardMessage onward = DetourOnwardMessage.read(body);
+                detours.deliver(onward.program(), from, onward.inner());
+            }
+            case DETOUR_BACK -> detours.answer(DetourBackMessage.read(body));
             case SHARD_MARK, SHARD_MARK_ACK, MOVE, MOVE_ACK -> {
                 Shard shard = members == null ? null : members.ledShard(group);
                 if (shard != null) shard.fromNode(type, from, body);

@@ -7,11 +7,11 @@ import io.driftwood.platform.Network;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
-import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.MapMessage;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -124,10 +124,7 @@ final class Self {
     }
 
     void sendMap(Link to) {
-        if (mapFrame == null) {
-            mapFrame = new Writer().begin(Message.MAP, Refs.DIRECTORY);
-            map().write(mapFrame);
-        }
+        if (mapFrame == null) mapFrame = new MapMessage(map()).frame(new Writer(), Refs.DIRECTORY);
         to.send(mapFrame);
     }
 

@@ -4,9 +4,9 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.Storage;
-import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.TermCheckReplyMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +33,7 @@ public final class Replication {
     private final IntHashSet spent = new IntHashSet();
 
     private final Writer vouch = new Writer();
+    private final TermCheckReplyMessage termCheckReply = new TermCheckReplyMessage();
     private List<StateMachine> machines = List.of();
     private int worker;
     private boolean handingOver;
@@ -141,10 +142,9 @@ public final class Replication {
     public void vouch(int group, long number, Link program) {
         Member member = byGroup.get(group);
         if (member == null || member.isRemoved() || member.isFrozen() || !member.isVoter()) return;
-        program.send(vouch.begin(Message.VOUCH, group)
-                .i64(number)
-                .i64(member.identity().incarnation())
-                .i64(member.term()));
+        program.send(termCheckReply
+                .set(number, member.identity().incarnation(), member.term())
+                .frame(vouch, group));
     }
 
     /** If the link is to a leader, its followers need not wait out its silence. */

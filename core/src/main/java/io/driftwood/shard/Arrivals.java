@@ -2,9 +2,7 @@ package io.driftwood.shard;
 
 import io.driftwood.collector.Collector;
 import io.driftwood.heap.Heap;
-import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Image;
-import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -34,38 +32,27 @@ final class Arrivals {
         this.mutator = mutator;
     }
 
-    /** Checks the body of a MOVE frame, so that nothing in the log is malformed. */
-    static void checkQuestion(Reader in) {
-        in.skip(10);
-        Move.Stage stage = Move.Stage.read(in);
-        in.skip(8);
-        if (stage == Move.Stage.SAVE) {
-            int at = in.position();
-            Image.skip(in);
-            if (Image.type(Bytes.i64(in.array(), at)) > Image.MAX_USER_TYPE)
-                throw new MalformedException("the runtime's own objects do not migrate");
-        }
-        if (stage == Move.Stage.SHORTEN) in.skip(24);
-    }
-
-    void applyQuestion(Reader in) {
-        int shard = in.u16();
-        long id = in.i64();
-        Move.Stage stage = Move.Stage.read(in);
+    /** @param in at what comes after the message */
+    void applyQuestion(MoveMessage move, Reader in) {
+        int shard = move.source();
+        long id = move.id();
         // Q3: the answer may tell the absent shard of a new object.
         if (collector.horizon().lacksShard(shard)) collector.forgetHorizon();
         Source source = sources.computeIfAbsent(shard, _ -> new Source());
-        source.oldest = Math.max(source.oldest, in.i64());
+        source.oldest = Math.max(source.oldest, move.oldest());
         while (!source.arrivals.isEmpty() && source.arrivals.firstKey() < source.oldest) {
             // Still pinned only if a forced recovery made the source forget the move.
             unpin(source, source.arrivals.firstKey());
             source.arrivals.pollFirstEntry();
         }
-        switch (stage) {
+        switch (move.stage()) {
             case SAVE -> {
                 if (id >= source.oldest && !source.arrivals.containsKey(id)) source.arrivals.put(id, save(in));
             }
-            case SHORTEN -> shorten(heap, collector, in.i64(), in.i64(), in.i64());
+            case SHORTEN -> {
+                var shortcut = MoveMessage.Shortcut.read(in);
+                shorten(heap, collector, shortcut.home(), shortcut.from(), shortcut.to());
+            }
             case UNPIN -> unpin(source, id);
         }
     }

@@ -80,8 +80,7 @@ final class Batch implements Proposer {
     /** Null if there is no room just now. */
     @Nullable
     Writer beginRecord(RecordKind kind, int bytes, Priority priority) {
-        int room = MAX_WAITING_BYTES - RESERVE_BYTES * (Priority.SYSTEM.ordinal() - priority.ordinal());
-        if (closedBytes + entry.length() + bytes > room || !records.admits(bytes, priority)) return null;
+        if (closedBytes + entry.length() + bytes > roomFor(priority) || !records.admits(bytes, priority)) return null;
         if (!isEmpty() && entry.length() + bytes > TARGET_BYTES && !flush()) {
             closed.add(entry);
             closedBytes += entry.length();
@@ -90,6 +89,10 @@ final class Batch implements Proposer {
         check(entry.length() + RECORD_HEADER_BYTES + bytes <= Group.MAX_ENTRY_BYTES, "a record fits in an entry");
         recordAt = entry.code(kind).beginLength();
         return entry;
+    }
+
+    private static int roomFor(Priority priority) {
+        return MAX_WAITING_BYTES - RESERVE_BYTES * (Priority.SYSTEM.ordinal() - priority.ordinal());
     }
 
     @Override

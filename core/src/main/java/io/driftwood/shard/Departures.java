@@ -4,7 +4,6 @@ import io.driftwood.collector.Collector;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -12,14 +11,7 @@ import java.util.Collection;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 
-/**
- * T4: the migrations that this shard is the source of. It drives them through its log, so a new leader carries on.
- *
- * <pre>
- * MOVE      source:u16 id:i64 stage:u8 oldest:i64, then  SAVE: image   SHORTEN: home:i64 from:i64 to:i64   UNPIN: nothing
- * MOVE_ACK  sender:u16 id:i64 stage:u8 copy:i64          (a null copy: the destination is full)
- * </pre>
- */
+/** T4: the migrations that this shard is the source of. It drives them through its log, so a new leader carries on. */
 final class Departures {
     private static final int MAX_MOVES = Limit.MIGRATIONS.max();
 
@@ -68,14 +60,10 @@ final class Departures {
     }
 
     void writeQuestion(Move move, Writer out) {
-        out.begin(Message.MOVE, move.peer())
-                .u16(heap.shard())
-                .i64(move.id)
-                .code(move.stage)
-                .i64(oldestTo(move.peer()));
+        new MoveMessage(heap.shard(), move.id, move.stage, oldestTo(move.peer())).frame(out, move.peer());
         switch (move.stage) {
             case SAVE -> heap.copyImage(Refs.slot(move.object), out);
-            case SHORTEN -> out.i64(move.home).i64(move.object).i64(move.copy);
+            case SHORTEN -> new MoveMessage.Shortcut(move.home, move.object, move.copy).write(out);
             case UNPIN -> {}
         }
     }
@@ -86,21 +74,20 @@ final class Departures {
         return 0;
     }
 
-    boolean awaits(long id, Move.Stage stage) {
-        Move move = moves.get(id);
-        return move != null && move.stage == stage;
+    boolean awaits(MoveAckMessage ack) {
+        Move move = moves.get(ack.id());
+        return move != null && move.stage == ack.stage();
     }
 
-    void applyAnswer(Reader in) {
-        int sender = in.u16();
-        Move move = moves.get(in.i64());
-        if (move == null || move.stage != Move.Stage.read(in)) return;
+    void applyAnswer(MoveAckMessage ack) {
+        Move move = moves.get(ack.id());
+        if (move == null || move.stage != ack.stage()) return;
         // Q3: until now the frozen body held what the absent shard was told of.
-        if (collector.horizon().lacksShard(sender)) collector.forgetHorizon();
+        if (collector.horizon().lacksShard(ack.sender())) collector.forgetHorizon();
         move.asked = false;
         hasNews = true;
         switch (move.stage) {
-            case SAVE -> saved(move, in.i64());
+            case SAVE -> saved(move, ack.copy());
             case SHORTEN -> move.stage = Move.Stage.UNPIN;
             case UNPIN -> finish(move);
         }

@@ -13,6 +13,9 @@ import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ShardMarkAckMessage;
+import io.driftwood.wire.message.ShardMarkMessage;
+import io.driftwood.wire.message.WhoLeadsMessage;
 import org.agrona.collections.IntHashSet;
 
 /** What a member does only while it leads. A new term starts with a new one, so nothing stale can linger. */
@@ -31,6 +34,7 @@ final class Leadership {
     private final long startNs;
     private final long startClockMs;
     private final Reader peek = new Reader();
+    private final ShardMarkMessage marks = new ShardMarkMessage();
     private final Writer out = new Writer();
     private long nextMoveCheckNs;
     private long nextSearchNs;
@@ -68,41 +72,36 @@ final class Leadership {
     }
 
     void receive(Message type, Link from, Reader body) {
-        int shard = state.heap.shard();
+        // The body itself stays where it is, since a migration's goes into the log whole.
         peek.wrap(body.array(), body.position(), body.remaining());
-        int sender = peek.u16();
         switch (type) {
-            case SHARD_MARK -> {
-                if (!log.admitsTask(Priority.SYSTEM)) return;
-                long cycle = peek.i64();
-                long token = peek.i64();
-                collector.receiveMarks(
-                        cycle,
-                        peek,
-                        () -> from.send(out.begin(Message.SHARD_MARK_ACK, sender)
-                                .u16(shard)
-                                .i64(cycle)
-                                .i64(token)));
+            case SHARD_MARK -> marked(from, marks.read(peek));
+            case SHARD_MARK_ACK -> {
+                var ack = ShardMarkAckMessage.read(peek);
+                collector.marksAcknowledged(ack.destination(), ack.cycle(), ack.token());
             }
-            case SHARD_MARK_ACK -> collector.marksAcknowledged(sender, peek.i64(), peek.i64());
             case MOVE -> {
-                long id = peek.i64();
-                Move.Stage stage = Move.Stage.read(peek);
-                Arrivals.checkQuestion(peek.wrap(body.array(), body.position(), body.remaining()));
-                if (!log.add(RecordKind.MOVE, body)) return;
-                log.afterApply(() -> from.send(out.begin(Message.MOVE_ACK, sender)
-                        .u16(shard)
-                        .i64(id)
-                        .code(stage)
-                        .i64(state.arrivals.copy(sender, id))));
+                MoveMessage move = MoveMessage.read(peek);
+                move.checkRest(peek);
+                if (log.add(RecordKind.MOVE, body)) log.afterApply(() -> acknowledge(from, move));
             }
             case MOVE_ACK -> {
-                boolean isAwaited = state.departures.awaits(peek.i64(), Move.Stage.read(peek));
-                peek.skip(8);
-                if (isAwaited) log.add(RecordKind.MOVE_ACK, body);
+                if (state.departures.awaits(MoveAckMessage.read(peek))) log.add(RecordKind.MOVE_ACK, body);
             }
             default -> throw new MalformedException(type + " is not for a shard");
         }
+    }
+
+    private void marked(Link from, ShardMarkMessage marks) {
+        if (!log.admitsTask(Priority.SYSTEM)) return;
+        int source = marks.source();
+        var ack = new ShardMarkAckMessage(state.heap.shard(), marks.cycle(), marks.token());
+        collector.receiveMarks(marks.cycle(), marks.refs(), marks.count(), () -> from.send(ack.frame(out, source)));
+    }
+
+    private void acknowledge(Link to, MoveMessage move) {
+        long copy = state.arrivals.copy(move.source(), move.id());
+        to.send(new MoveAckMessage(state.heap.shard(), move.id(), move.stage(), copy).frame(out, move.source()));
     }
 
     void endTurn() {
@@ -154,8 +153,7 @@ final class Leadership {
             long lateNs = nowNs - move.firstAskedAtNs;
             gapNs = Math.min(gapNs, lateNs / 32);
             if (lateNs < 2 * checkNs || !searched.add(move.peer())) continue;
-            out.begin(Message.WHO_LEADS, move.peer());
-            routes.sendToOthers(move.peer(), out);
+            routes.sendToOthers(move.peer(), new WhoLeadsMessage().frame(out, move.peer()));
         }
         nextSearchNs = nowNs + Math.max(checkNs, gapNs);
     }

@@ -6,6 +6,7 @@ import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.replication.Group;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ReadMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +51,7 @@ final class Reads {
             in.wrap(frames.array(), 0, frames.length());
             while (in.hasMore()) {
                 in.skip(4);
-                lookahead.add(frame.slice(in, in.i32()), Service.READ_HEAD_BYTES);
+                lookahead.add(frame.slice(in, in.i32()), ReadMessage.HEAD_BYTES);
             }
             lookahead.fetch();
             in.wrap(frames.array(), 0, frames.length());

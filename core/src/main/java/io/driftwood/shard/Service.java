@@ -14,6 +14,16 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ExpiredMessage;
+import io.driftwood.wire.message.MarkAckMessage;
+import io.driftwood.wire.message.MarkMessage;
+import io.driftwood.wire.message.ProvisionalReplyMessage;
+import io.driftwood.wire.message.ReadMessage;
+import io.driftwood.wire.message.ReplyMessage;
+import io.driftwood.wire.message.RootUpdateAckMessage;
+import io.driftwood.wire.message.RootUpdateMessage;
+import io.driftwood.wire.message.WatchMessage;
+import io.driftwood.wire.message.WriteMessage;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -22,11 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's dealings with programs during one term: what it lets into the log, and what it answers. */
 final class Service {
-    /** What comes before the requests: in a READ frame, and in a WRITE record. */
-    static final int READ_HEAD_BYTES = 16;
-
-    static final int WRITE_HEAD_BYTES = 28;
-
     /** A program's last replies are kept until its next write, unless they are worth a record of their own. */
     private static final int WORTH_FORGETTING_BYTES = 64 << 10;
 
@@ -45,6 +50,10 @@ final class Service {
     private final Reader peek = new Reader();
     private final Account readAccount;
     private final Writer out = new Writer();
+    private final ReadMessage readMessage = new ReadMessage();
+    private final WriteMessage writeMessage = new WriteMessage();
+    private final ReplyMessage reply = new ReplyMessage();
+    private final ProvisionalReplyMessage provisionalReply = new ProvisionalReplyMessage();
     private ClusterMap loggedMap = ClusterMap.EMPTY;
     private int guestsAfterTidying;
     final Referrers referrers;
@@ -83,7 +92,8 @@ final class Service {
         if (refuseIfFenced(program, from)) return;
         switch (type) {
             case READ, PROVISIONAL_READ -> {
-                Interpreter.checkFraming(peekPast(body, READ_HEAD_BYTES));
+                readMessage.read(peekAt(body));
+                Interpreter.checkFraming(peek);
                 Guest guest = guest(program, from);
                 boolean isProvisional = type == Message.PROVISIONAL_READ && group.vouchers().length > 0;
                 if (guest.readsWaiting < Message.MAX_WRITES_IN_FLIGHT
@@ -91,19 +101,9 @@ final class Service {
                     guest.readsWaiting++;
             }
             case WRITE -> write(program, from, body);
-            case NOTICE -> notice(program, from, body);
-            case MARK -> {
-                if (!log.admitsTask(Priority.SYSTEM)) return;
-                long cycle = body.i64();
-                long token = body.i64();
-                referrers.reported(program, cycle, peekPast(body, 0).longs());
-                collector.receiveMarks(
-                        cycle,
-                        body,
-                        () -> from.send(
-                                out.begin(Message.MARK_ACK, shard).i64(cycle).i64(token)));
-            }
-            case WATCH -> watches.watch(body.i64(), from);
+            case NOTICE -> notice(program, from, RootUpdateMessage.read(body));
+            case MARK -> mark(program, from, MarkMessage.read(body));
+            case WATCH -> watches.watch(WatchMessage.read(body).channel(), from);
             default -> throw new MalformedException(type + " is not for a shard");
         }
     }
@@ -112,15 +112,15 @@ final class Service {
         return framesWaiting == 0 ? Batch.priority(body.remaining()) : Priority.BULK;
     }
 
-    private Reader peekPast(Reader body, int bytes) {
-        peek.wrap(body.array(), body.position(), body.remaining()).skip(bytes);
-        return peek;
+    /** The body itself stays where it is, since it may be queued or logged whole. */
+    private Reader peekAt(Reader body) {
+        return peek.wrap(body.array(), body.position(), body.remaining());
     }
 
     /** T3: an expired program is told so, and never learns what has become of its objects. */
     private boolean refuseIfFenced(int program, Link from) {
         if (!state.collector.isFenced(program)) return false;
-        from.send(out.begin(Message.EXPIRED, shard).i32(program));
+        from.send(new ExpiredMessage(program).frame(out, shard));
         return true;
     }
 
@@ -138,13 +138,12 @@ final class Service {
             if (collector.proposeToForgetHorizon()) readAfterApply(program, from, body, isProvisional);
             return;
         }
-        long number = body.i64();
-        body.skip(8);
+        long number = readMessage.read(body).number();
         if (isProvisional)
-            out.begin(Message.PROVISIONAL_REPLY, shard).i64(group.term()).longs(group.vouchers());
-        else out.begin(Message.REPLY, shard);
-        requests += interpreter.run(
-                body, false, out.i64(number), number, collector.loansTo(program), Integer.MAX_VALUE, Outcome.BUSY);
+            provisionalReply.set(group.term(), group.vouchers(), number).frame(out, shard);
+        else reply.set(number).frame(out, shard);
+        requests +=
+                interpreter.run(body, false, out, number, collector.loansTo(program), Integer.MAX_VALUE, Outcome.BUSY);
         from.send(out);
         out.reset(MAX_IDLE_BYTES);
     }
@@ -159,9 +158,8 @@ final class Service {
     }
 
     private void write(int program, Link from, Reader body) {
-        long number = peekPast(body, 0).i64();
-        long resolved = peek.i64();
-        long previous = peek.i64();
+        WriteMessage write = writeMessage.read(peekAt(body));
+        long number = write.number();
         Interpreter.checkFraming(peek);
         Guest guest = guest(program, from);
         Session session = state.sessions.get(program);
@@ -173,9 +171,9 @@ final class Service {
         }
         // Keep repeats, and frames that have overtaken another, out of the log. The program sends them again.
         long last = Math.max(guest.lastProposed, session == null ? 0 : session.lastWrite);
-        if (!Shard.isNext(number, previous, last, resolved)) return;
+        if (!Shard.isNext(write, last)) return;
         // M2: even a frame that is wholly refused leaves a reply. A program that keeps to its window never has more.
-        int kept = session == null ? 0 : session.replies.countAfter(resolved);
+        int kept = session == null ? 0 : session.replies.countAfter(write.resolved());
         if (kept + guest.writesWaiting >= Message.MAX_WRITES_IN_FLIGHT) return;
         if (propose(program, guest, body)) guest.lastProposed = number;
     }
@@ -242,14 +240,21 @@ final class Service {
         for (int i = 0; i < channelsSentTo.size(); i++) watches.wake(channelsSentTo.getLong(i));
     }
 
-    private void notice(int program, Link from, Reader body) {
+    private void mark(int program, Link from, MarkMessage mark) {
+        if (!log.admitsTask(Priority.SYSTEM)) return;
+        referrers.reported(program, mark.cycle(), mark.refs());
+        var ack = new MarkAckMessage(mark.cycle(), mark.token());
+        collector.receiveMarks(mark.cycle(), mark.refs(), mark.refs().length, () -> from.send(ack.frame(out, shard)));
+    }
+
+    private void notice(int program, Link from, RootUpdateMessage update) {
         if (!log.admitsTask(Priority.SMALL)) return;
-        long sequence = body.i64();
-        forgetLargeReplies(program, peekPast(body, 0).i64());
+        long sequence = update.sequence();
+        forgetLargeReplies(program, update.resolved());
         collector.noteChange();
         // L2. Were a deposed leader to acknowledge an export, the real one would never hear of it.
-        if (collector.loansTo(program).notice(sequence, body))
-            log.confirm(() -> from.send(out.begin(Message.NOTICE_ACK, shard).i64(sequence)));
+        if (collector.loansTo(program).notice(update))
+            log.confirm(() -> from.send(new RootUpdateAckMessage(sequence).frame(out, shard)));
     }
 
     private void forgetLargeReplies(int program, long resolved) {

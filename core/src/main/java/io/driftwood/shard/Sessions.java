@@ -6,10 +6,10 @@ import io.driftwood.heap.NativeQueue;
 import io.driftwood.heap.Pieces;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Message;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ReplyMessage;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +52,7 @@ final class Sessions {
     private final Heap heap;
     private final Map<Integer, Session> byProgram = new TreeMap<>();
     private final Writer reply = new Writer();
+    private final ReplyMessage replyHead = new ReplyMessage();
     private long limitBytes;
     private long keptBytes;
     private @Nullable ReplySnapshot snapshot;
@@ -96,7 +97,7 @@ final class Sessions {
     }
 
     Writer beginReply(long number) {
-        return reply.begin(Message.REPLY, heap.shard()).i64(number);
+        return replyHead.set(number).frame(reply, heap.shard());
     }
 
     /** Sends the reply that was begun, and keeps it. It ends with so many requests that were not run. */

@@ -13,6 +13,7 @@ import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.ShardStats;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.WriteMessage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,6 +31,7 @@ public final class Shard implements StateMachine {
     private final ShardCheckpoint.Loader loader;
     private final Reader record = new Reader();
     private final Reader ahead = new Reader();
+    private final WriteMessage write = new WriteMessage();
     private @Nullable Leadership leadership;
     private long requestsOfEarlierTerms;
 
@@ -90,8 +92,8 @@ public final class Shard implements StateMachine {
             record.slice(entry, entry.i32());
             switch (kind) {
                 case WRITE -> applyWrite(record.i32(), record);
-                case MOVE -> state.arrivals.applyQuestion(record);
-                case MOVE_ACK -> state.departures.applyAnswer(record);
+                case MOVE -> state.arrivals.applyQuestion(MoveMessage.read(record), record);
+                case MOVE_ACK -> state.departures.applyAnswer(MoveAckMessage.read(record));
                 case COLLECTOR -> state.collector.apply(record);
                 case PEERS -> {
                     while (record.hasMore()) state.peers.set(record.u16());
@@ -109,7 +111,7 @@ public final class Shard implements StateMachine {
         while (records.hasMore()) {
             boolean isWrite = RecordKind.read(records) == RecordKind.WRITE;
             record.slice(records, records.i32());
-            if (isWrite) state.lookahead.add(record, Service.WRITE_HEAD_BYTES);
+            if (isWrite) state.lookahead.add(record, Integer.BYTES + WriteMessage.HEAD_BYTES);
         }
         state.lookahead.fetch();
     }
@@ -123,13 +125,12 @@ public final class Shard implements StateMachine {
         Link link = service == null ? null : service.applying(program);
         Sessions sessions = state.sessions;
         Session session = sessions.open(program);
-        long number = frame.i64();
-        long resolved = frame.i64();
-        if (!isNext(number, frame.i64(), session.lastWrite, resolved)) {
+        long number = write.read(frame).number();
+        if (!isNext(write, session.lastWrite)) {
             if (link != null) sessions.resend(session, number, link);
             return;
         }
-        sessions.forget(session, resolved);
+        sessions.forget(session, write.resolved());
         Loans loans = service == null ? null : service.loansTo(program);
         Writer reply = sessions.beginReply(number);
         int count = interpreter.run(
@@ -143,8 +144,8 @@ public final class Shard implements StateMachine {
      * R5: a write runs once, and after its predecessor. A predecessor that the program has resolved has run, whatever
      * this log says: after a forced recovery the log may have lost it.
      */
-    static boolean isNext(long number, long previous, long last, long resolved) {
-        return number > last && previous <= Math.max(last, resolved);
+    static boolean isNext(WriteMessage write, long last) {
+        return write.number() > last && write.previous() <= Math.max(last, write.resolved());
     }
 
     @Override

@@ -3,8 +3,8 @@ package io.driftwood.shard;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
-import io.driftwood.wire.Message;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.WakeMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +32,7 @@ final class Watches {
 
     void watch(long channel, Link from) {
         if (!channels.isEmpty(channel)) {
-            from.send(out.begin(Message.WAKE, shard).i64(channel));
+            from.send(new WakeMessage(channel).frame(out, shard));
             return;
         }
         if (byChannel.getOrDefault(channel, List.of()).contains(from)) return;
@@ -52,7 +52,7 @@ final class Watches {
         List<Link> watchers = byChannel.remove(channel);
         if (watchers == null) return;
         account.giveBack((long) WATCH_BYTES * watchers.size());
-        out.begin(Message.WAKE, shard).i64(channel);
+        new WakeMessage(channel).frame(out, shard);
         for (Link watcher : watchers) watcher.send(out);
     }
 }

@@ -123,6 +123,7 @@ record Specimen(String name, Map<String, String> values, String bytes) {
             if (!(generic instanceof Class<?> type)) throw new AssertionError("can't make up a " + generic);
             if (type.isRecord()) return makeRecord(type, path.isEmpty() ? "" : path + ".");
             if (type.isSealed() && type.isInterface()) return make(type.getPermittedSubclasses()[0], path);
+            if (type == Reader.class) return Reader.of((byte[]) make(byte[].class, path));
             if (type.isArray()) {
                 Object array = Array.newInstance(type.getComponentType(), 1);
                 Array.set(array, 0, make(type.getComponentType(), path + "[0]"));

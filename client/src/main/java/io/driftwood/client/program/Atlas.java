@@ -5,8 +5,8 @@ import static io.driftwood.client.program.Program.MS;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Network;
 import io.driftwood.wire.ClusterMap;
-import io.driftwood.wire.Message;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.message.GetMapMessage;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -75,9 +75,7 @@ final class Atlas {
 
     private void ask(Link node) {
         ClusterMap map = program.routes.map();
-        node.send(program.begin(Message.GET_MAP, Refs.DIRECTORY)
-                .i64(map.cluster())
-                .i64(map.version()));
+        node.send(program.frame(Refs.DIRECTORY, new GetMapMessage(map.cluster(), map.version())));
     }
 
     /** True if it is news. */

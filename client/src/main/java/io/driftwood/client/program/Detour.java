@@ -3,9 +3,10 @@ package io.driftwood.client.program;
 import static io.driftwood.client.program.Program.MS;
 
 import io.driftwood.platform.Link;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DetourMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +38,8 @@ final class Detour implements Link {
         Link coordinator = coordinator();
         if (coordinator == null) return false;
         usedNs = program.now();
-        Writer out = program.begin(new Writer(length + 16), Message.DETOUR, Refs.DIRECTORY);
-        return coordinator.send(out.raw(frame, offset, length));
+        var detour = new DetourMessage(new Reader().wrap(frame, offset, length));
+        return coordinator.send(program.frame(new Writer(length + 16), Refs.DIRECTORY, detour));
     }
 
     @Override

@@ -6,10 +6,10 @@ import io.driftwood.platform.Link;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Message;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.message.WatchMessage;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -157,7 +157,7 @@ final class Inbox {
         nextWatchNs = program.now() + WATCH_NS;
         Lane lane = program.lanes.get(Refs.shard(channel));
         Link leader = lane.leaderUnlessSilent();
-        if (leader != null) leader.send(program.begin(Message.WATCH, lane.shard).i64(channel));
+        if (leader != null) leader.send(program.frame(lane.shard, new WatchMessage(channel)));
     }
 
     private void setAlarm(long atNs) {

@@ -8,6 +8,14 @@ import io.driftwood.wire.Message;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.MessageBody;
+import io.driftwood.wire.message.ProvisionalReplyMessage;
+import io.driftwood.wire.message.ReadMessage;
+import io.driftwood.wire.message.RedirectMessage;
+import io.driftwood.wire.message.ReplyMessage;
+import io.driftwood.wire.message.RequestList;
+import io.driftwood.wire.message.TermCheckReplyMessage;
+import io.driftwood.wire.message.WriteMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,6 +59,8 @@ final class Lane {
 
     private final Program program;
     private final Vouchers vouchers;
+    private final ReadMessage read = new ReadMessage();
+    private final WriteMessage write = new WriteMessage();
     private final ArrayDeque<Request> reads = new ArrayDeque<>();
     private final ArrayDeque<Request> writes = new ArrayDeque<>();
     private long queuedBytes;
@@ -186,15 +196,12 @@ final class Lane {
     }
 
     private void send(Frame frame, Link to) {
-        Message type = frame.writes ? Message.WRITE : Message.READ;
-        if (!frame.writes && frame.sendings == 0 && vouchers.ask(frame.number, to)) type = Message.PROVISIONAL_READ;
-        Writer out = program.begin(type, shard);
-        out.i64(frame.number).i64(resolved());
-        if (frame.writes) out.i64(frame.previous);
-        for (int i = 0; i < frame.requests.size(); i++) {
-            Writer ops = frame.requests.get(i).ops;
-            out.i32(ops.length()).raw(ops.array(), 0, ops.length());
-        }
+        boolean isProvisional = !frame.writes && frame.sendings == 0 && vouchers.ask(frame.number, to);
+        MessageBody head = frame.writes
+                ? write.set(frame.number, resolved(), frame.previous)
+                : read.set(frame.number, resolved()).provisionalIf(isProvisional);
+        Writer out = program.frame(shard, head);
+        for (int i = 0; i < frame.requests.size(); i++) RequestList.add(out, frame.requests.get(i).ops);
         to.send(out);
         frame.sentTo = to;
         frame.sentNs = program.now();
@@ -204,7 +211,7 @@ final class Lane {
 
     void ping(Link to) {
         long resolved = resolved();
-        to.send(program.begin(Message.READ, shard).i64(++lastNumber).i64(resolved));
+        to.send(program.frame(shard, read.set(++lastNumber, resolved)));
     }
 
     /** Sends again what this leader has not been sent, or has not answered in a long time. */
@@ -228,8 +235,9 @@ final class Lane {
         marks.resend(leader);
     }
 
-    void replied(Link from, Reader in) {
-        Frame frame = find(in.i64());
+    /** @param in at the outcomes */
+    void replied(Link from, ReplyMessage reply, Reader in) {
+        Frame frame = find(reply.number());
         // Otherwise it is a ping's answer, a repeat, or the late answer to a read that was given up.
         if (frame != null) {
             checkReply(in, frame.requests.size());
@@ -244,9 +252,9 @@ final class Lane {
         heard(from);
     }
 
-    void repliedProvisionally(Link from, Reader in) {
-        var claim = new Vouchers.Claim(in.i64(), in.longs());
-        Frame frame = find(in.i64());
+    void repliedProvisionally(Link from, ProvisionalReplyMessage reply, Reader in) {
+        var claim = new Vouchers.Claim(reply.term(), reply.quorumPeers());
+        Frame frame = find(reply.number());
         if (frame != null && !frame.writes) {
             checkReply(in, frame.requests.size());
             measure(frame);
@@ -275,8 +283,8 @@ final class Lane {
         for (Frame frame : frames) if (frame.provisional != null) awaitVouch(frame, frame.provisional);
     }
 
-    void vouched(Link from, Reader in) {
-        vouchers.vouched(from, in.i64(), in.i64(), in.i64());
+    void vouched(Link from, TermCheckReplyMessage reply) {
+        vouchers.vouched(from, reply.number(), reply.incarnation(), reply.term());
         for (int i = 0; i < frames.size(); ) {
             Frame frame = frames.get(i);
             if (frame.provisional == null || !vouchers.confirm(frame.number, frame.provisional.claim())) {
@@ -304,11 +312,7 @@ final class Lane {
 
     /** Before anything changes, so that a malformed reply is as if it had never come. */
     private void checkReply(Reader reply, int requests) {
-        Reader in = program.result.wrap(reply.array(), reply.position(), reply.remaining());
-        for (int i = 0; i < requests; i++) {
-            Outcome.read(in);
-            in.skip(in.i32());
-        }
+        RequestList.checkOutcomes(program.result.wrap(reply.array(), reply.position(), reply.remaining()), requests);
     }
 
     private void settle(Frame frame, Reader in) {
@@ -318,8 +322,8 @@ final class Lane {
         int served = 0;
         for (int i = 0; i < frame.requests.size(); i++) {
             Request request = frame.requests.get(i);
-            Outcome outcome = Outcome.read(in);
-            Reader result = program.result.slice(in, in.i32());
+            Reader result = program.result;
+            Outcome outcome = RequestList.nextOutcome(in, result);
             if (outcome != Outcome.BUSY) served++;
             // A read that was refused at its deadline has let go, and its late answer gives the program nothing.
             if (request.released) continue;
@@ -348,12 +352,13 @@ final class Lane {
         if (queued() > 0 || !marks.isEmpty()) program.lanes.flushSoon(this);
     }
 
-    void redirected(Link from, long term, int leader) {
+    void redirected(Link from, RedirectMessage redirect) {
+        int leader = redirect.leader();
         if (leader != 0 && program.routes.toNode(leader) == null) program.atlas.refreshFrom(from);
         boolean wasLeader = from == contact.leader();
         if (wasLeader) forget(link -> link == from);
         // While leadership changes hands, two members can point at each other. Then wait for the search.
-        if (program.routes.redirect(shard, term, leader) && ++redirects <= 3) {
+        if (program.routes.redirect(shard, redirect.term(), leader) && ++redirects <= 3) {
             resend();
             Link next = contact.leader();
             if (next != null && frames.isEmpty() && contact.needsWatching()) ping(next);

@@ -3,11 +3,13 @@ package io.driftwood.client.program;
 import static io.driftwood.client.program.Program.MS;
 
 import io.driftwood.platform.Link;
-import io.driftwood.wire.Horizon;
-import io.driftwood.wire.Message;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.JoinMessage;
+import io.driftwood.wire.message.JoinRefusedMessage;
+import io.driftwood.wire.message.JoinedMessage;
+import io.driftwood.wire.message.LeaveMessage;
+import io.driftwood.wire.message.MessageBody;
+import io.driftwood.wire.message.RenewMessage;
 import org.jspecify.annotations.Nullable;
 
 /** The program's standing with the directory: joining, renewing and leaving (T3). No request ever waits for it. */
@@ -113,19 +115,18 @@ final class Lease {
 
     private void speakTo(Link node) {
         switch (state) {
-            case JOINING ->
-                node.send(begin(Message.JOIN).i64(nonce).string(name).i64(leaseMs));
+            case JOINING -> send(node, new JoinMessage(nonce, name, leaseMs));
             case JOINED -> {
                 renewNs = program.now() + (leaseMs > 0 ? Math.min(RENEW_NS, leaseMs * MS / 4) : RENEW_NS);
-                node.send(begin(Message.RENEW).i64(program.roots.handles()));
+                send(node, new RenewMessage(program.roots.handles()));
             }
-            case LEAVING -> node.send(begin(Message.LEAVE).i64(horizonLeft));
+            case LEAVING -> send(node, new LeaveMessage(horizonLeft));
             case OUTSIDE, GONE -> {}
         }
     }
 
-    private Writer begin(Message type) {
-        return program.begin(type, Refs.DIRECTORY);
+    private void send(Link node, MessageBody body) {
+        node.send(program.frame(Refs.DIRECTORY, body));
     }
 
     void mapChanged() {
@@ -142,15 +143,12 @@ final class Lease {
         if (coordinator != null && ++redirects <= 3) speakTo(coordinator);
     }
 
-    void joined(Link from, Reader in) {
-        if (in.i64() != nonce || state != State.JOINING) return;
-        int givenId = in.i32();
-        long givenKey = in.i64();
-        long givenLeaseMs = in.i64();
-        program.report.joined(Horizon.read(in));
-        id = givenId;
-        key = givenKey;
-        leaseMs = Math.min(givenLeaseMs, Integer.MAX_VALUE);
+    void joined(Link from, JoinedMessage joined) {
+        if (joined.nonce() != nonce || state != State.JOINING) return;
+        program.report.joined(joined.horizon());
+        id = joined.program();
+        key = joined.key();
+        leaseMs = Math.min(joined.leaseMs(), Integer.MAX_VALUE);
         state = State.JOINED;
         heard(from);
         speak();
@@ -158,8 +156,8 @@ final class Lease {
     }
 
     /** It goes on asking until its deadline: room may be made, and another copy of its JOIN may be let in. */
-    void refused(Reader in) {
-        if (in.i64() == nonce) obstacle = in.string();
+    void refused(JoinRefusedMessage refusal) {
+        if (refusal.nonce() == nonce) obstacle = refusal.reason();
     }
 
     /** Only the coordinator answers. */

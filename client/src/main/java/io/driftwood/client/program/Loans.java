@@ -4,7 +4,7 @@ import static io.driftwood.client.program.Program.MS;
 
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Message;
-import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.RootUpdateMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,11 +160,8 @@ final class Loans {
         sequence++;
         carried[(int) (sequence % REMEMBERED)] = exports();
         if (acknowledged < exports()) unacknowledgedNotices++;
-        Writer out = program.begin(Message.NOTICE, lane.shard);
-        out.i64(sequence).i64(statement.resolved).bool(exportAll);
-        if (exportAll) out.i32(0);
-        else statement.held.writeTo(out);
-        sent.writeTo(out);
-        leader.send(out);
+        long[] held = exportAll ? new long[0] : statement.held.toArray();
+        var update = new RootUpdateMessage(sequence, statement.resolved, exportAll, held, sent.toArray());
+        leader.send(program.frame(lane.shard, update));
     }
 }

@@ -1,6 +1,5 @@
 package io.driftwood.client.program;
 
-import io.driftwood.wire.Writer;
 import java.util.Arrays;
 
 /** A growing list of longs. */
@@ -22,8 +21,7 @@ final class Longs {
         System.arraycopy(values, count, values, 0, size);
     }
 
-    void writeTo(Writer out) {
-        out.i32(size);
-        for (int i = 0; i < size; i++) out.i64(values[i]);
+    long[] toArray() {
+        return Arrays.copyOf(values, size);
     }
 }

@@ -1,8 +1,8 @@
 package io.driftwood.client.program;
 
 import io.driftwood.platform.Link;
-import io.driftwood.wire.Message;
-import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.MarkAckMessage;
+import io.driftwood.wire.message.MarkMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,18 +77,16 @@ final class Marks {
     }
 
     private void send(Batch batch, Link to) {
-        Writer out = program.begin(Message.MARK, lane.shard);
-        batch.refs.writeTo(out.i64(program.report.cycle()).i64(batch.token));
-        to.send(out);
+        to.send(program.frame(lane.shard, new MarkMessage(program.report.cycle(), batch.token, batch.refs.toArray())));
         batch.sentTo = to;
         batch.sentNs = program.now();
         batch.sendings++;
         lane.contact.expect();
     }
 
-    void acknowledged(Link from, long cycle, long token) {
+    void acknowledged(Link from, MarkAckMessage ack) {
         // G7: an acknowledgement from another cycle says nothing about this one's seeds.
-        if (cycle == program.report.cycle() && inFlight.removeIf(batch -> batch.token == token))
+        if (ack.cycle() == program.report.cycle() && inFlight.removeIf(batch -> batch.token == ack.token()))
             program.report.oneFewer();
         lane.heard(from);
     }

@@ -13,6 +13,23 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.AnswerMessage;
+import io.driftwood.wire.message.DetourBackMessage;
+import io.driftwood.wire.message.ExpiredMessage;
+import io.driftwood.wire.message.JoinRefusedMessage;
+import io.driftwood.wire.message.JoinedMessage;
+import io.driftwood.wire.message.MapMessage;
+import io.driftwood.wire.message.MarkAckMessage;
+import io.driftwood.wire.message.MessageBody;
+import io.driftwood.wire.message.ProgramHeader;
+import io.driftwood.wire.message.ProvisionalReplyMessage;
+import io.driftwood.wire.message.RedirectMessage;
+import io.driftwood.wire.message.RenewedMessage;
+import io.driftwood.wire.message.ReplyMessage;
+import io.driftwood.wire.message.RootUpdateAckMessage;
+import io.driftwood.wire.message.RootsMessage;
+import io.driftwood.wire.message.TermCheckReplyMessage;
+import io.driftwood.wire.message.WakeMessage;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,6 +71,10 @@ public final class Program implements Actor {
     private final Pools pools;
     private final Questions questions;
     private final Writer out = new Writer(1024);
+    private final ProgramHeader header = new ProgramHeader();
+    private final ReplyMessage reply = new ReplyMessage();
+    private final ProvisionalReplyMessage provisionalReply = new ProvisionalReplyMessage();
+    private final TermCheckReplyMessage termCheckReply = new TermCheckReplyMessage();
     private final ArrayDeque<Runnable> beforeFlush = new ArrayDeque<>();
     private long nowNs;
     private @Nullable Failure ended;
@@ -168,7 +189,7 @@ public final class Program implements Actor {
         Message type = Message.read(frame);
         int group = frame.u16();
         if (type == Message.EXPIRED) {
-            expired(frame.i32());
+            expired(ExpiredMessage.read(frame));
         } else if (group == Refs.DIRECTORY || type == Message.MAP) {
             fromDirectory(type, from, frame);
         } else {
@@ -181,31 +202,32 @@ public final class Program implements Actor {
         switch (type) {
             case MAP -> {
                 boolean first = routes.map().nodes().isEmpty();
-                if (!atlas.received(ClusterMap.read(in))) return;
+                if (!atlas.received(MapMessage.read(in).map())) return;
                 lease.mapChanged();
                 if (first) questions.redirected();
             }
             case REDIRECT -> {
-                long term = in.i64();
-                int leader = in.i32();
+                RedirectMessage redirect = RedirectMessage.read(in);
+                int leader = redirect.leader();
                 if (leader != 0 && routes.toNode(leader) == null) atlas.refreshFrom(from);
-                if (!routes.redirect(Refs.DIRECTORY, term, leader)) return;
+                if (!routes.redirect(Refs.DIRECTORY, redirect.term(), leader)) return;
                 lease.redirected();
                 questions.redirected();
             }
-            case JOINED -> lease.joined(from, in);
-            case JOIN_REFUSED -> lease.refused(in);
+            case JOINED -> lease.joined(from, JoinedMessage.read(in));
+            case JOIN_REFUSED -> lease.refused(JoinRefusedMessage.read(in));
             case RENEWED -> {
                 lease.heard(from);
-                atlas.heardOf(from, in.i64());
+                atlas.heardOf(from, RenewedMessage.read(in).mapVersion());
             }
             case ROOTS -> {
-                if (id() != 0 && ended == null) report.asked(from, in);
+                if (id() != 0 && ended == null) report.asked(from, RootsMessage.read(in));
             }
             case DETOUR_BACK -> {
-                if (in.i32() == id()) unwrap(from, in);
+                DetourBackMessage back = DetourBackMessage.read(in);
+                if (back.program() == id()) unwrap(from, back.inner());
             }
-            case ANSWER -> questions.answered(in);
+            case ANSWER -> questions.answered(AnswerMessage.read(in));
             default -> throw new MalformedException("the directory does not send " + type + " to a program");
         }
     }
@@ -213,13 +235,13 @@ public final class Program implements Actor {
     private void unwrap(Link from, Reader in) {
         Message type = Message.read(in);
         int group = in.u16();
-        if (type == Message.EXPIRED) expired(in.i32());
+        if (type == Message.EXPIRED) expired(ExpiredMessage.read(in));
         else if (group != Refs.DIRECTORY) byDetour(type, lanes.find(group), in);
         else if (type != Message.RENEWED) fromDirectory(type, relay, in);
         else {
             // Not the lease's business: the coordinator itself is as silent as before.
             relay.heard(from);
-            atlas.heardOf(from, in.i64());
+            atlas.heardOf(from, RenewedMessage.read(in).mapVersion());
         }
     }
 
@@ -231,13 +253,14 @@ public final class Program implements Actor {
 
     private void fromShard(Message type, Lane lane, Link from, Reader in) {
         switch (type) {
-            case REPLY -> lane.replied(from, in);
-            case PROVISIONAL_REPLY -> lane.repliedProvisionally(from, in);
-            case VOUCH -> lane.vouched(from, in);
-            case REDIRECT -> lane.redirected(from, in.i64(), in.i32());
-            case MARK_ACK -> lane.marks.acknowledged(from, in.i64(), in.i64());
-            case NOTICE_ACK -> lane.loans.acknowledged(in.i64());
-            case WAKE -> channels.woken(in.i64());
+            case REPLY -> lane.replied(from, reply.read(in), in);
+            case PROVISIONAL_REPLY -> lane.repliedProvisionally(from, provisionalReply.read(in), in);
+            case VOUCH -> lane.vouched(from, termCheckReply.read(in));
+            case REDIRECT -> lane.redirected(from, RedirectMessage.read(in));
+            case MARK_ACK -> lane.marks.acknowledged(from, MarkAckMessage.read(in));
+            case NOTICE_ACK ->
+                lane.loans.acknowledged(RootUpdateAckMessage.read(in).sequence());
+            case WAKE -> channels.woken(WakeMessage.read(in).channel());
             default -> throw new MalformedException("a shard does not send " + type + " to a program");
         }
     }
@@ -258,8 +281,8 @@ public final class Program implements Actor {
         return more;
     }
 
-    private void expired(int program) {
-        if (program != id() || program == 0) return;
+    private void expired(ExpiredMessage message) {
+        if (message.program() != id() || id() == 0) return;
         Failure why = new Failure(Failure.Kind.EXPIRED, "program " + id() + " has expired, and its handles are void");
         end(why);
         lease.expired(why);
@@ -291,13 +314,16 @@ public final class Program implements Actor {
         beforeFlush.add(task);
     }
 
-    /** Starts a frame in the one buffer, so it must be sent before the next is begun. */
-    Writer begin(Message type, int group) {
-        return begin(out, type, group);
+    /** Makes a frame in the one buffer, so it must be sent before the next is made. */
+    Writer frame(int group, MessageBody body) {
+        return frame(out, group, body);
     }
 
-    Writer begin(Writer frame, Message type, int group) {
-        frame.begin(type, group);
-        return type.sender() == Message.Sender.PROGRAM ? frame.i32(lease.id()).i64(lease.key()) : frame;
+    Writer frame(Writer buffer, int group, MessageBody body) {
+        buffer.begin(body.type(), group);
+        if (body.type().sender() == Message.Sender.PROGRAM)
+            header.set(lease.id(), lease.key()).write(buffer);
+        body.write(buffer);
+        return buffer;
     }
 }

@@ -4,9 +4,9 @@ import static io.driftwood.client.program.Program.MS;
 
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.Message;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.message.AnswerMessage;
+import io.driftwood.wire.message.AskMessage;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,10 +78,7 @@ final class Questions {
     }
 
     private void send(Question question, Link to) {
-        to.send(program.begin(Message.ASK, Refs.DIRECTORY)
-                .i64(question.id)
-                .string(question.verb)
-                .bytes(question.arguments));
+        to.send(program.frame(Refs.DIRECTORY, new AskMessage(question.id, question.verb, question.arguments)));
     }
 
     /** There is a new guess at the coordinator. */
@@ -92,14 +89,11 @@ final class Questions {
             if (question.address == null && ++question.redirects <= 3) send(question, coordinator);
     }
 
-    void answered(Reader in) {
-        long id = in.i64();
-        boolean ok = in.bool();
-        byte[] answer = in.bytes();
-        Question question = open.remove(id);
+    void answered(AnswerMessage answer) {
+        Question question = open.remove(answer.id());
         if (question == null) return;
-        if (ok) question.caller.done(answer);
-        else question.caller.failed(Failure.badArgument(new String(answer, StandardCharsets.UTF_8)));
+        if (answer.ok()) question.caller.done(answer.bytes());
+        else question.caller.failed(Failure.badArgument(new String(answer.bytes(), StandardCharsets.UTF_8)));
     }
 
     void end(Failure why) {

@@ -4,9 +4,10 @@ import static io.driftwood.client.program.Program.MS;
 
 import io.driftwood.platform.Link;
 import io.driftwood.wire.ClusterMap;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DetourMessage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +48,8 @@ final class Relay implements Link {
 
     @Override
     public boolean send(byte[] frame, int offset, int length) {
-        Writer out = program.begin(new Writer(length + 16), Message.DETOUR, Refs.DIRECTORY);
-        return node != null && node.send(out.raw(frame, offset, length));
+        var detour = new DetourMessage(new Reader().wrap(frame, offset, length));
+        return node != null && node.send(program.frame(new Writer(length + 16), Refs.DIRECTORY, detour));
     }
 
     @Override

@@ -2,9 +2,9 @@ package io.driftwood.client.program;
 
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Horizon;
-import io.driftwood.wire.Message;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.message.ReportedMessage;
+import io.driftwood.wire.message.RootsMessage;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -43,13 +43,11 @@ final class Report implements Roots.Scanner {
         kept = latest;
     }
 
-    void asked(Link from, Reader in) {
-        long asked = in.i64();
-        Horizon horizon = Horizon.read(in);
-        int[] shards = in.ints();
+    void asked(Link from, RootsMessage question) {
+        long asked = question.cycle();
         if (asked < cycle) return;
         asker = from;
-        if (asked > cycle) begin(asked, horizon, shards);
+        if (asked > cycle) begin(asked, question.horizon(), question.shards());
         else if (awaited == 0) answer();
     }
 
@@ -111,9 +109,7 @@ final class Report implements Roots.Scanner {
 
     private void answer() {
         marked = null;
-        if (asker != null)
-            asker.send(
-                    program.begin(Message.REPORTED, Refs.DIRECTORY).i64(cycle).i64(kept.id()));
+        if (asker != null) asker.send(program.frame(Refs.DIRECTORY, new ReportedMessage(cycle, kept.id())));
     }
 
     /** Q3, Q4: closing lets go of every request, and an unanswered write may have reached an absent shard. */

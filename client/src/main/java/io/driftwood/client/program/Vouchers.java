@@ -3,7 +3,7 @@ package io.driftwood.client.program;
 import static io.driftwood.client.program.Program.MS;
 
 import io.driftwood.platform.Link;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.message.TermCheckMessage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,6 +20,7 @@ final class Vouchers {
 
     private final Program program;
     private final Lane lane;
+    private final TermCheckMessage termCheck = new TermCheckMessage();
     private final List<Member> members = new ArrayList<>(3);
     private int[] nodes = {};
 
@@ -127,7 +128,7 @@ final class Vouchers {
         if (member.number == member.asked) member.waitingSinceNs = program.now();
         member.asked = number;
         member.askedNs = program.now();
-        member.link.send(program.begin(Message.ASK_VOUCH, lane.shard).i64(number));
+        member.link.send(program.frame(lane.shard, termCheck.set(number)));
     }
 
     void claimed(Claim claim) {

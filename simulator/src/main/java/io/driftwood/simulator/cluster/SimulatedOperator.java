@@ -5,11 +5,12 @@ import io.driftwood.platform.Link;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.SimulatedProcess;
-import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Verb;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.AskMessage;
+import java.nio.charset.StandardCharsets;
 
 /** An operator, who gives the coordinator a command once and does not wait for the answer. */
 public final class SimulatedOperator implements Actor {
@@ -29,11 +30,8 @@ public final class SimulatedOperator implements Actor {
     }
 
     public void ask(Machine node, Verb verb, String arguments) {
-        Writer frame = new Writer()
-                .begin(Message.ASK, Refs.DIRECTORY)
-                .i64(++asked)
-                .string(verb.word())
-                .string(arguments);
+        Writer frame = new AskMessage(++asked, verb.word(), arguments.getBytes(StandardCharsets.UTF_8))
+                .frame(new Writer(), Refs.DIRECTORY);
         process.run(() -> process.link(node.host().address()).send(frame));
     }
 

@@ -15,14 +15,19 @@ import io.driftwood.wire.Message;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Loss, delay, cuts and stalls. */
 final class LinkFaults {
-    private static final List<Message> ALL = List.of(Message.values());
+    /** By code, so that reordering the enum changes no seed. */
+    private static final List<Message> ALL = Stream.of(Message.values())
+            .sorted(Comparator.comparingInt(Message::code))
+            .toList();
 
     /** The collector's races are between these. */
     private static final List<Message> RACY = List.of(
@@ -57,7 +62,7 @@ final class LinkFaults {
     }
 
     NetworkProfile drawProfile(Set<FaultKind> faults, long latencyNs) {
-        long[] jitterNs = new long[ALL.size()];
+        long[] jitterNs = new long[ALL.getLast().code() + 1];
         if (faults.contains(FaultKind.DELAY)) Arrays.setAll(jitterNs, _ -> random.oneOf(0, 0, 0, 0, 3, 10, 30) * MS);
         return new NetworkProfile(
                 latencyNs,

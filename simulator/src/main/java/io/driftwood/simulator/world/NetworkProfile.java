@@ -1,7 +1,5 @@
 package io.driftwood.simulator.world;
 
-import io.driftwood.wire.Message;
-
 /**
  * What the network does to every frame.
  *
@@ -12,6 +10,6 @@ import io.driftwood.wire.Message;
 public record NetworkProfile(
         long latencyNs, int lossPerMille, int duplicatePerMille, int latePerMille, long[] jitterNs) {
     public static NetworkProfile fair(long latencyNs) {
-        return new NetworkProfile(latencyNs, 0, 0, 0, new long[Message.values().length]);
+        return new NetworkProfile(latencyNs, 0, 0, 0, new long[256]);
     }
 }

@@ -113,7 +113,7 @@ public final class SimulatedNetwork {
             Runnable arrival = () -> arrive(link, frame);
             if (happens(profile.duplicatePerMille())) world.after(lateNs(), arrival);
             if (happens(profile.lossPerMille())) continue;
-            long jitterNs = random.below(profile.jitterNs()[frame.type().ordinal()]);
+            long jitterNs = random.below(profile.jitterNs()[frame.type().code()]);
             long usualNs = link.lastArrivalNs - world.nowNs() + jitterNs;
             world.after(happens(profile.latePerMille()) ? lateNs() : usualNs, arrival);
         }

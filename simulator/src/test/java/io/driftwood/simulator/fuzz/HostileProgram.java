@@ -106,7 +106,7 @@ final class HostileProgram implements Actor {
     /** A frame of any type, with this program's key in front of any bytes. */
     void strike(byte[] bytes) {
         if (bytes.length < 2) return;
-        Message type = Message.values()[(bytes[0] & 0xFF) % Message.values().length];
+        Message type = Message.of((byte) ((bytes[0] & 0xFF) % Message.values().length));
         Writer out = type.sender() == Message.Sender.PROGRAM ? signed(type, bytes[1] & 3) : new Writer().begin(type, 0);
         broadcast(out.raw(bytes, 2, bytes.length - 2).toArray());
     }

@@ -1,0 +1,27 @@
+package io.driftwood.wire.message;
+
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/**
+ * Asks the directory for an id and a lease.
+ *
+ * @param nonce random, so that a repeat joins only once
+ * @param leaseMs 0 for the cluster's default, and -1 for "never"
+ */
+public record JoinMessage(long nonce, String name, long leaseMs) implements MessageBody {
+    public static JoinMessage read(Reader in) {
+        return new JoinMessage(in.i64(), in.string(), in.i64());
+    }
+
+    @Override
+    public Message type() {
+        return Message.JOIN;
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i64(nonce).string(name).i64(leaseMs);
+    }
+}

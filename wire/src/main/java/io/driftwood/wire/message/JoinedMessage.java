@@ -1,0 +1,28 @@
+package io.driftwood.wire.message;
+
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/**
+ * Gives a program its id, its secret key and its lease.
+ *
+ * @param horizon the latest (Q1)
+ */
+public record JoinedMessage(long nonce, int program, long key, long leaseMs, Horizon horizon) implements MessageBody {
+    public static JoinedMessage read(Reader in) {
+        return new JoinedMessage(in.i64(), in.i32(), in.i64(), in.i64(), Horizon.read(in));
+    }
+
+    @Override
+    public Message type() {
+        return Message.JOINED;
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i64(nonce).i32(program).i64(key).i64(leaseMs);
+        horizon.write(out);
+    }
+}

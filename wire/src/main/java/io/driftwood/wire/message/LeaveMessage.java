@@ -1,0 +1,26 @@
+package io.driftwood.wire.message;
+
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/**
+ * The program is closing. It is answered by EXPIRED.
+ *
+ * @param horizon the one that it leaves behind, or 0 (Q4)
+ */
+public record LeaveMessage(long horizon) implements MessageBody {
+    public static LeaveMessage read(Reader in) {
+        return new LeaveMessage(in.i64());
+    }
+
+    @Override
+    public Message type() {
+        return Message.LEAVE;
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i64(horizon);
+    }
+}

@@ -1,0 +1,17 @@
+package io.driftwood.wire.message;
+
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Writer;
+
+/** What follows a frame's type and group. */
+public interface MessageBody {
+    Message type();
+
+    void write(Writer out);
+
+    /** Makes the buffer into a whole frame. A program's frames need a {@link ProgramHeader} as well. */
+    default Writer frame(Writer out, int group) {
+        write(out.begin(type(), group));
+        return out;
+    }
+}

@@ -1,0 +1,26 @@
+package io.driftwood.wire.message;
+
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/**
+ * Sent twice a second. It renews the lease, and tells the coordinator which link to use.
+ *
+ * @param handles how many references the program holds, for status
+ */
+public record RenewMessage(long handles) implements MessageBody {
+    public static RenewMessage read(Reader in) {
+        return new RenewMessage(in.i64());
+    }
+
+    @Override
+    public Message type() {
+        return Message.RENEW;
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i64(handles);
+    }
+}

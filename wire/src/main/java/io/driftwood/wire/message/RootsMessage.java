@@ -1,0 +1,29 @@
+package io.driftwood.wire.message;
+
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/**
+ * Asks a program to report its roots (G2).
+ *
+ * @param shards those that take part. Marks for any other are dropped, and requests there are not waited for (Q2)
+ */
+public record RootsMessage(long cycle, Horizon horizon, int[] shards) implements MessageBody {
+    public static RootsMessage read(Reader in) {
+        return new RootsMessage(in.i64(), Horizon.read(in), in.ints());
+    }
+
+    @Override
+    public Message type() {
+        return Message.ROOTS;
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i64(cycle);
+        horizon.write(out);
+        out.ints(shards);
+    }
+}
