@@ -25,6 +25,7 @@ found: its symptom, cause and fix.
 |---|---|---|
 | [The replication engine](replication-engine.md) | MicroRaft decides votes, log matching and commitment | It alone runs on our loop and clock; 236 µs of CPU an entry, against 484 and 1,033 |
 | [Restart safety](restart-safety.md) | A restarted member joins as a new one | Trusting the disk lost writes in 20 seeds of 300 |
+| [Read errors](read-errors.md) | Retry every I/O error, and keep a damaged copy's files until it is replaced | Two seconds without a file descriptor deleted every copy of every shard |
 | [The third member](third-member.md) | Send to both followers at once where the network is quick | p99 of 8.1 to 9.7 ms, against 11.6 to 15.7 |
 | [Appends in flight](appends-in-flight.md) | Several on a quick network, about one on a slow one | p50 of 3.2 ms against 4.3 on loopback, but twice the packets on a slow network |
 | [Reads](reads.md) | The program confirms the leader's term with a follower itself | Two turns in place of four; p50 of 4.9 ms against 5.5 to 6.1, with one other change |

@@ -395,3 +395,20 @@ with real processes. Garbage from before a silence waits for its end. The defaul
 ## Status called a serving shard leaderless, and `recover` would have forced it
 
 Found by a review, with one link cut. A node that the coordinator did not hear was taken to be down ([status.md](status.md), `StatusUnderCutsTest`).
+
+## A read that failed deleted the copy
+
+Two seconds without a spare file descriptor, as a cluster started, deleted every copy of every shard. Found by an independent review, with
+`prlimit`. Any failed read counted as corruption, and a corrupt member wiped itself. Reads are now retried, and no copy is deleted before
+it is replaced (R8, [read-errors.md](read-errors.md), `ReadErrorsTest`, `KeepingCopiesTest`).
+
+## Five more ways to lose a copy too early
+
+Found by reading every place that deletes, for the bug above. Recovery wrote over a damaged group's files at once. A listing left out any
+file that it could not examine, which then counted as lost. A read that stopped short was filled with zeros. A fenced member wiped itself when
+first called on. A member that restarted while it was being moved deleted its copy with only two others in existence ([read-errors.md](read-errors.md)).
+
+## A leader that could not read its disk would never have made way
+
+Found by reasoning, once reads were retried for ever. A hand-over waited until the leader had applied its whole log, which takes reading it.
+It no longer waits for that while a read is failing (`KeepingCopiesTest.aLeaderThatCanNeverReadItsDiskMakesWay`).

@@ -177,7 +177,7 @@ final class MapEditor {
                             "Moving {} off node {}{}, to be on {}",
                             Words.group(after.id()),
                             node,
-                            dead ? ", which is silent or can't write" : "",
+                            dead ? ", which is silent or has a failing disk" : "",
                             Words.nodes(after.nodes()));
         }
     }

@@ -13,7 +13,7 @@ import java.util.List;
  *
  * @param node as it would like to be listed; the id is 0 until it has one
  * @param uptimeNs orders the reports of one incarnation
- * @param diskProblem why it can't write, or empty
+ * @param diskProblem why it can't write or read, as the rest of a sentence that begins with its name; or empty
  */
 public record NodeReport(
         NodeEntry node,

@@ -123,7 +123,7 @@ final class Problems {
             add(observer + " has not heard from " + name + (timed ? " for " + Words.duration(node.silentMs()) : "")
                     + "." + aboutSilent(node));
         } else if (report != null && !report.diskProblem().isEmpty() && census.isHeard(node.id())) {
-            add(Words.capital(name) + " acknowledges nothing, because it can't write: " + report.diskProblem());
+            add(Words.capital(name) + " " + report.diskProblem());
         }
     }
 

@@ -18,6 +18,7 @@ import io.driftwood.replication.MemberStatus;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.Witness;
 import io.driftwood.storage.Disk;
+import io.driftwood.storage.Quarantine;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterStatus;
@@ -76,6 +77,9 @@ public final class Node implements Actor {
         if (closed) return;
         self.loop.schedule(self.settings.directory().tickNs(), this::tick);
         membership.tick();
+        // R8. Nobody knows which groups these files held, so they stay until the node has all that it should.
+        if (self.storage.quarantine().of(Quarantine.UNKNOWN_GROUPS) != null && health().ready())
+            self.storage.releaseQuarantine(Quarantine.UNKNOWN_GROUPS);
     }
 
     @Override
@@ -261,7 +265,7 @@ public final class Node implements Actor {
     public Health health() {
         List<String> problems = new ArrayList<>();
         String trouble = self.storage.trouble();
-        if (trouble != null) problems.add("This node acknowledges nothing, because it can't write: " + trouble);
+        if (trouble != null) problems.add("This node " + trouble);
         if (self.fault() != null) problems.add(self.fault());
         if (membership.refusal() != null) problems.add(membership.refusal());
         boolean healthy = problems.isEmpty();

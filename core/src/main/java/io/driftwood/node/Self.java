@@ -70,7 +70,10 @@ final class Self {
     }
 
     Formation.Seed asSeed(long term) {
-        boolean blank = storage.groups().stream().allMatch(log -> log.lastIndex() == 0);
+        // R8. Seeds whose copies are all damaged must not form a new cluster, which would take itself for the
+        // replacement.
+        boolean blank = storage.groups().stream()
+                .allMatch(log -> log.lastIndex() == 0 && storage.quarantine().of(log.id()) == null);
         return new Formation.Seed(entry(), incarnation, blank, term, settings.seeds());
     }
 

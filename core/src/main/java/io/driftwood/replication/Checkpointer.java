@@ -113,7 +113,12 @@ final class Checkpointer {
         }
 
         @Override
-        public void failed(String why) {
+        public void damaged(String why) {
+            trimmed();
+        }
+
+        @Override
+        public void trimmed() {
             if (repeating == this) repeating = null;
         }
     }

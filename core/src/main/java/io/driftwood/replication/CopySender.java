@@ -55,11 +55,11 @@ final class CopySender {
         }
         if (allRead || window.size() >= WINDOW || !context.copies().allows()) return false;
         Reader chunk = reader.poll();
-        String failure = reader.failure();
+        String damage = reader.damage();
         if (chunk != null) {
             add(chunk.rest(), false);
-        } else if (failure != null) {
-            member.log().damaged(failure);
+        } else if (damage != null) {
+            member.log().damaged(damage);
         } else if (reader.isDone()) {
             add(new byte[0], true);
             allRead = true;

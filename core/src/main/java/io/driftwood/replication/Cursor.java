@@ -18,15 +18,16 @@ final class Cursor {
     private final long aheadBytes;
     private final Reader view = new Reader();
     private final ArrayDeque<Fetch> fetches = new ArrayDeque<>();
-    private int failures;
+    private int badReadings;
 
     private static final class Fetch implements EntryCallback {
         final long index;
         byte @Nullable [] bytes;
 
         @Nullable
-        String failure;
+        String damage;
 
+        boolean trimmed;
         boolean wanted = true;
 
         Fetch(long index) {
@@ -39,8 +40,13 @@ final class Cursor {
         }
 
         @Override
-        public void failed(String why) {
-            failure = why;
+        public void damaged(String why) {
+            damage = why;
+        }
+
+        @Override
+        public void trimmed() {
+            trimmed = true;
         }
 
         @Override
@@ -67,13 +73,13 @@ final class Cursor {
         if (!fetches.isEmpty() && fetches.getFirst().index != index) abandonFetches();
         fetchAhead(index, limit);
         Fetch first = fetches.getFirst();
-        if (first.failure != null) {
-            if (++failures >= TRIES) log.damaged(first.failure);
+        if (first.damage != null || first.trimmed) {
+            if (first.damage != null && ++badReadings >= TRIES) log.damaged(first.damage);
             abandonFetches();
             fetchAhead(index, index);
         }
         if (first.bytes == null) return null;
-        failures = 0;
+        badReadings = 0;
         return view.wrap(first.bytes, 0, length);
     }
 

@@ -87,6 +87,11 @@ final class Leader {
         return log.commitIndex() >= Math.max(firstIndex, log.rosterIndex());
     }
 
+    /** R8. A level-up may name voters that have nothing yet. */
+    boolean isEstablished() {
+        return isRosterCommitted() && feeds.stream().allMatch(feed -> !feed.voter || feed.matchIndex() >= firstIndex);
+    }
+
     /** Spacing out full entries too would hold a shard to one for each round trip, however much it had to write. */
     boolean canPropose(boolean full) {
         int window = full || context.nowNs() - proposedNs >= confirmations.spacingNs() ? settings.entriesInFlight() : 1;
@@ -279,9 +284,10 @@ final class Leader {
             heir = null;
             return true;
         }
-        if (voter.matchIndex() == last
-                && member.replica().appliedIndex() == last
-                && context.pacer().reached(invitedNs + settings.heartbeatNs() / 2)) {
+        // One that can't read its disk may never apply the rest, and would keep the group waiting for as long.
+        boolean isDone =
+                member.replica().appliedIndex() == last || context.storage().readTrouble() != null;
+        if (voter.matchIndex() == last && isDone && context.pacer().reached(invitedNs + settings.heartbeatNs() / 2)) {
             invitedNs = context.nowNs();
             member.frame(Signal.TAKE_OVER, voter.to()).i64(last).i32(log.lastTerm());
             context.post().send();

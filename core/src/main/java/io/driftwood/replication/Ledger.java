@@ -6,6 +6,7 @@ import io.driftwood.storage.CheckpointWriter;
 import io.driftwood.storage.EntryCallback;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.LogEntry;
+import io.driftwood.storage.Quarantine;
 import io.driftwood.storage.Storage;
 import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.Reader;
@@ -230,9 +231,31 @@ final class Ledger {
         rosters.headMap(rosters.floorKey(checkpoint.index())).clear();
     }
 
-    /** Forgets every entry, and goes on from another member's checkpoint, or from nothing. */
-    void resetTo(@Nullable StoredCheckpoint checkpoint) {
+    /** Forgets every entry, and goes on from another member's checkpoint, which is durable (R8). */
+    void resetTo(StoredCheckpoint checkpoint) {
+        check(checkpoint.index() > commitIndex, "R8: a replacement has all that is committed here");
         stored.resetTo(checkpoint);
+        restartAt(checkpoint);
+    }
+
+    /** R8: goes on from nothing, but leaves the copy on the disk until it has been {@link #replaced}. */
+    void setAside(String why) {
+        stored.setAside(why);
+        restartAt(null);
+    }
+
+    /** Why a copy was set aside that has not been replaced yet, or null. */
+    @Nullable
+    String whySetAside() {
+        Quarantine.Kept kept = storage.quarantine().of(stored.id());
+        return kept == null ? null : kept.why();
+    }
+
+    void replaced() {
+        storage.releaseQuarantine(stored.id());
+    }
+
+    private void restartAt(@Nullable StoredCheckpoint checkpoint) {
         startAt(cut(checkpoint));
         writtenPosition = storage.position();
         damage = null;
@@ -262,7 +285,7 @@ final class Ledger {
         return storage.oldestGroup() == stored;
     }
 
-    /** Something that was written can't be read back. The member starts again, as if its disk were lost. */
+    /** Something that was read back fails its checksum. The member sets its copy aside, and starts again. */
     void damaged(String why) {
         damage = why;
     }
@@ -290,7 +313,12 @@ final class Ledger {
 
     /** Deletes all but the tombstone, and that too if the group itself is gone. */
     void delete(boolean abandoned) {
-        if (abandoned || tombstone.index() == 0) stored.drop();
-        else if (!isEmpty()) resetTo(null);
+        replaced();
+        if (abandoned || tombstone.index() == 0) {
+            stored.drop();
+        } else if (!isEmpty()) {
+            stored.resetTo(null);
+            restartAt(null);
+        }
     }
 }

@@ -121,12 +121,16 @@ final class LevelUp {
         else if (found.best() == own) claimIfAllAreFrozen(found);
     }
 
-    /** The copy here may go once a leader that has all of it has committed a roster without this node. */
+    /**
+     * R8. The copy here may go once a leader that has all of it has committed a roster without this node, and with
+     * as many voters as the group should have. A member that restarts is dropped from the roster before that.
+     */
     private boolean isRemoved(Report own, Report leader) {
         Placement placement = member.placement();
         return placement != null
                 && !placement.nodes().contains(context.node())
                 && leader.standing() == Report.Standing.ESTABLISHED
+                && leader.roster().voters().size() >= placement.nodes().size()
                 && leader.roster().on(context.node()) == null
                 && Report.BY_LOG.compare(own, leader) <= 0;
     }

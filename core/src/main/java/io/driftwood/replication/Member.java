@@ -103,18 +103,26 @@ final class Member implements Group {
     private Follower join() {
         // What an older epoch committed may not be what the new one went on from, unless its first leader saw this log.
         boolean seen = grant != null && sharesGrantedLog && grant.term() == log.term() && grant.epoch() == fenceEpoch;
-        if (!log.isEmpty() && log.roster().epoch() < fenceEpoch && !seen) {
-            note("discards its copy, of epoch " + log.roster().epoch());
-            wipe();
-        }
+        if (!log.isEmpty() && log.roster().epoch() < fenceEpoch && !seen)
+            setAside("it is of epoch " + log.roster().epoch() + ", and an operator has begun epoch " + fenceEpoch);
         log.raiseTerm(Terms.of(fenceEpoch, 0));
         follower = new Follower(this);
         return follower;
     }
 
-    private void wipe() {
+    private void setAside(String why) {
         replica.close();
-        log.resetTo(null);
+        log.setAside(why);
+    }
+
+    /**
+     * R8. This identity is younger than all that the old copy held. So a log in which the roster that names it is
+     * committed has every entry that was committed in that copy. The checkpoint must have been read back, too.
+     */
+    private boolean hasReplacement() {
+        return identity.equals(log.roster().on(context.node()))
+                && log.commitIndex() >= log.rosterIndex()
+                && replica.isReady();
     }
 
     void receive(Header header, Reader in) {
@@ -186,10 +194,11 @@ final class Member implements Group {
     boolean speak() {
         String damage = log.damage();
         if (damage != null) {
-            LOG.error("This node's copy of group {} is damaged, and must come from the other members: {}", id, damage);
             retire("its copy is damaged");
-            wipe();
+            log.remember(log.committed());
+            setAside(damage);
         }
+        if (context.pacer().isTick() && log.whySetAside() != null && hasReplacement()) log.replaced();
         if (leader != null && follower != null && context.pacer().isTick() && !leader.hasMajority()) {
             follower.consensus().follow(0);
             follower.timer().electionBegan();
@@ -222,7 +231,7 @@ final class Member implements Group {
 
     /** The part of a turn that can overlap with the disk's. Says whether another turn is wanted at once. */
     boolean work() {
-        // A copy that a later epoch has overtaken may be discarded on joining, and is not worth loading before then.
+        // A copy that a later epoch has overtaken may be set aside on joining, and is not worth loading before then.
         boolean overtaken = isFrozen() && log.roster().epoch() < Terms.epoch(log.term());
         // These come first, since the machine may be away again afterwards.
         if (reviewWhenBack != null && !replica.isAway()) reviewWhenBack.run();
@@ -259,8 +268,7 @@ final class Member implements Group {
 
     Report report() {
         Report.Standing standing = follower == null ? Report.Standing.FROZEN : Report.Standing.JOINED;
-        if (leader != null)
-            standing = leader.isRosterCommitted() ? Report.Standing.ESTABLISHED : Report.Standing.LEADING;
+        if (leader != null) standing = leader.isEstablished() ? Report.Standing.ESTABLISHED : Report.Standing.LEADING;
         boolean founder = placement != null && placement.founders().contains(context.process());
         return new Report(
                 identity,
@@ -278,7 +286,7 @@ final class Member implements Group {
         if (follower == null) role = MemberStatus.Role.RECOVERING;
         if (leader != null) role = MemberStatus.Role.LEADER;
         boolean following = follower != null && follower.isCaughtUp() && isVoter() && replica.isReady();
-        String trouble = context.storage().trouble();
+
         return new MemberStatus(
                 id,
                 role,
@@ -292,8 +300,19 @@ final class Member implements Group {
                 leader == null ? following : leader.isServing(),
                 leader != null && leader.reconciler().isSettled(leader),
                 levelUp == null ? List.of() : levelUp.waitingFor(),
-                trouble != null ? trouble : levelUp == null ? "" : levelUp.problem(),
+                problem(),
                 log.roster().loss());
+    }
+
+    /** A read that is failing is the node's problem, and no reason to force the group on. */
+    private String problem() {
+        String trouble = context.storage().writeTrouble();
+        if (trouble != null) return trouble;
+        String problem = levelUp == null ? "" : levelUp.problem();
+        String why = log.whySetAside();
+        return problem.isEmpty() || why == null
+                ? problem
+                : problem + "; its own copy is kept but not used, because " + why;
     }
 
     Writer frame(Signal signal, Identity to) {
@@ -335,7 +354,9 @@ final class Member implements Group {
 
     /** Whether it has data, or should have. */
     boolean matters() {
-        return !log.isEmpty() || (placement != null && placement.nodes().contains(context.node()));
+        return !log.isEmpty()
+                || log.whySetAside() != null
+                || (placement != null && placement.nodes().contains(context.node()));
     }
 
     boolean isFrozen() {

@@ -100,14 +100,14 @@ final class Replica {
             target.restore(chunk);
             return true;
         }
-        String failure = reader.failure();
-        if (failure != null) {
-            log.damaged(failure);
+        String damage = reader.damage();
+        if (damage != null) {
+            log.damaged(damage);
         } else if (reader.isDone()) {
             reader.close();
             loading = null;
         }
-        return failure != null || loading == null;
+        return damage != null || loading == null;
     }
 
     private boolean apply(StateMachine target) {

@@ -32,7 +32,7 @@ record Report(
         FROZEN(0),
         JOINED(1),
         LEADING(2),
-        /** Leading, with this roster committed. */
+        /** Leading, with this roster committed, and with a copy on the disk of each of its voters. */
         ESTABLISHED(3);
 
         private static final Codes<Standing> CODES = Codes.of(Standing.class);

@@ -15,12 +15,11 @@ public final class CheckpointReader implements AutoCloseable {
     private final Checkpoints store;
     private final StoredCheckpoint checkpoint;
     private final ChunkDecoder decoder;
-    private final ArrayDeque<ByteBuffer> ready = new ArrayDeque<>();
+    private final ArrayDeque<Page> ahead = new ArrayDeque<>();
     private @Nullable ByteBuffer decoding;
     private long nextOffset;
-    private int pagesInFlight;
     private boolean closed;
-    private @Nullable String readFailure;
+    private boolean endsTooSoon;
 
     CheckpointReader(Checkpoints store, StoredCheckpoint checkpoint) {
         this.store = store;
@@ -29,19 +28,18 @@ public final class CheckpointReader implements AutoCloseable {
         readAhead();
     }
 
-    /** The next chunk, lent until the next call; or null if it is not here yet, or after the last, or on failure. */
+    /** The next chunk, lent until the next call; or null if it is not here yet, or after the last, or on damage. */
     public @Nullable Reader poll() {
-        while (!closed && !isDone() && failure() == null) {
+        while (!closed && !isDone() && damage() == null) {
             if (decoding != null) {
                 Reader chunk = decoder.next();
                 if (chunk != null) return chunk;
                 store.giveBack(decoding);
+                decoding = null;
             }
-            decoding = ready.pollFirst();
-            if (decoding == null) {
-                if (pagesInFlight == 0 && failure() == null) readFailure = name() + " is corrupt: it ends too soon";
-                break;
-            }
+            endsTooSoon = ahead.isEmpty();
+            if (endsTooSoon || !ahead.getFirst().isFilled) break;
+            decoding = ahead.removeFirst().buffer;
             decoder.feed(decoding);
             readAhead();
         }
@@ -53,9 +51,10 @@ public final class CheckpointReader implements AutoCloseable {
         return decoder.isDone();
     }
 
-    /** Why the rest can't be read, or null. */
-    public @Nullable String failure() {
-        return readFailure != null ? readFailure : decoder.failure();
+    /** How the bytes that were read differ from those written, or null. A read that fails only takes longer (S6). */
+    public @Nullable String damage() {
+        String corrupt = decoder.damage();
+        return corrupt == null && endsTooSoon ? name() + " is corrupt: it ends too soon" : corrupt;
     }
 
     private String name() {
@@ -63,15 +62,32 @@ public final class CheckpointReader implements AutoCloseable {
     }
 
     private void readAhead() {
-        for (; nextOffset < checkpoint.bytes() && pagesInFlight + ready.size() < PAGES_AHEAD; pagesInFlight++) {
-            ByteBuffer page = store.takePage();
-            store.disk.read(name(), nextOffset, page, (@Nullable String failure) -> {
-                pagesInFlight--;
-                if (failure != null) readFailure = failure;
-                if (closed) store.giveBack(page);
-                else ready.addLast(page);
-            });
-            nextOffset += store.pageBytes;
+        for (; nextOffset < checkpoint.bytes() && ahead.size() < PAGES_AHEAD; nextOffset += store.pageBytes) {
+            ahead.addLast(new Page(nextOffset));
+            ahead.getLast().read();
+        }
+    }
+
+    private final class Page implements Disk.Completion {
+        final ByteBuffer buffer = store.takePage();
+        final long offset;
+        boolean isFilled;
+
+        Page(long offset) {
+            this.offset = offset;
+        }
+
+        void read() {
+            if (closed) completed(null);
+            else store.disk.read(name(), offset, buffer, this);
+        }
+
+        @Override
+        public void completed(@Nullable String failure) {
+            store.health.reportRead(this, closed ? null : failure);
+            if (closed) store.giveBack(buffer);
+            else if (failure != null) store.loop.schedule(Health.RETRY_NS, this::read);
+            else isFilled = true;
         }
     }
 
@@ -80,7 +96,7 @@ public final class CheckpointReader implements AutoCloseable {
         if (closed) return;
         closed = true;
         if (decoding != null) store.giveBack(decoding);
-        while (!ready.isEmpty()) store.giveBack(ready.removeFirst());
+        for (Page page : ahead) if (page.isFilled) store.giveBack(page.buffer);
         checkpoint.release();
     }
 }

@@ -16,12 +16,12 @@ final class Checkpoints {
     final int pageBytes;
     private final ArrayDeque<ByteBuffer> pages = new ArrayDeque<>();
 
-    Checkpoints(Disk disk, Loop loop, Health health, int pageBytes) {
+    Checkpoints(Disk disk, Loop loop, Health health, int pageBytes, Quarantine quarantine) {
         this.disk = disk;
         this.loop = loop;
         this.health = health;
         this.pageBytes = pageBytes;
-        files = new FilePool(disk, loop, "checkpoint-", SPARE_FILES);
+        files = new FilePool(disk, loop, "checkpoint-", SPARE_FILES, quarantine);
     }
 
     ByteBuffer takePage() {

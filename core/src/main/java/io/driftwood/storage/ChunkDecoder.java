@@ -20,7 +20,7 @@ final class ChunkDecoder {
     private int chunkFilled;
     private int chunksDone;
     private long fedBytes;
-    private @Nullable String failure;
+    private @Nullable String damage;
 
     ChunkDecoder(CheckpointFile file) {
         this.file = file;
@@ -37,7 +37,7 @@ final class ChunkDecoder {
     /** The next chunk, lent until the next call; or null if it needs another page, is done or has failed. */
     @Nullable
     Reader next() {
-        if (isDone() || failure != null) return null;
+        if (isDone() || damage != null) return null;
         headerFilled += take(header, headerFilled, CHUNK_HEADER_BYTES);
         if (headerFilled < CHUNK_HEADER_BYTES) return null;
         int length = Bytes.i32(header, 0);
@@ -60,16 +60,16 @@ final class ChunkDecoder {
     }
 
     private @Nullable Reader fail() {
-        failure = file.name() + " is corrupt at chunk " + chunksDone;
+        damage = file.name() + " is corrupt at chunk " + chunksDone;
         return null;
     }
 
     boolean isDone() {
-        return chunksDone == file.chunks() && failure == null;
+        return chunksDone == file.chunks() && damage == null;
     }
 
     @Nullable
-    String failure() {
-        return failure;
+    String damage() {
+        return damage;
     }
 }

@@ -30,7 +30,7 @@ public interface Disk {
     /** A little-endian buffer, for a whole number of blocks. */
     ByteBuffer allocate(int bytes);
 
-    /** The names of the files, sorted. It blocks, so it is for recovery only. */
+    /** The names of the files, sorted. All of them, or it throws. It blocks, so it is for recovery only. */
     List<String> list();
 
     /** Blocks, so it is for recovery only. */
@@ -43,7 +43,7 @@ public interface Disk {
      */
     void readNow(String file, long offset, ByteBuffer into);
 
-    /** Fills the buffer, in the lane for reads. Past the end of the file there are zeros. */
+    /** Fills the buffer, in the lane for reads. Past the end of the file there are zeros; to stop short of it is a failure. */
     void read(String file, long offset, ByteBuffer into, Completion completion);
 
     /**

@@ -7,10 +7,13 @@ public interface EntryCallback {
     /** The bytes are lent until this returns. */
     void read(Reader entry);
 
-    /** The entry has been released and trimmed, or is corrupt, or the disk failed. */
-    void failed(String why);
+    /** The bytes were read, and fail their checksum. A read that itself fails is tried again, and is not told of (S6). */
+    void damaged(String why);
 
-    /** A read that is no longer wanted is skipped, and then neither method is called. */
+    /** The entry was released, or written again elsewhere, and its segment has gone. */
+    void trimmed();
+
+    /** A read that is no longer wanted is skipped, and then no method is called. */
     default boolean isWanted() {
         return true;
     }

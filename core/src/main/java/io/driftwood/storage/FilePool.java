@@ -2,6 +2,7 @@ package io.driftwood.storage;
 
 import io.driftwood.platform.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +26,16 @@ final class FilePool {
     private final String prefix;
     private final int maxSpares;
     private final ArrayDeque<Spare> spares = new ArrayDeque<>();
+    private final Quarantine quarantine;
+
+    /** Given back, but in quarantine. */
+    private final List<String> withheld = new ArrayList<>();
+
     private long nextNumber = 1;
     private boolean shedding;
 
-    FilePool(Disk disk, Loop loop, String prefix, int maxSpares) {
+    FilePool(Disk disk, Loop loop, String prefix, int maxSpares, Quarantine quarantine) {
+        this.quarantine = quarantine;
         this.disk = disk;
         this.loop = loop;
         this.prefix = prefix;
@@ -69,7 +76,12 @@ final class FilePool {
         return null;
     }
 
+    /** The only way in which a file that was in use comes to be written over or deleted. */
     void giveBack(String file, int owner) {
+        if (quarantine.holds(file)) {
+            withheld.add(file); // S7
+            return;
+        }
         if (spares.size() >= maxSpares || owner != ANYONE && latestOf(owner) != null) {
             remove(file);
             return;
@@ -77,6 +89,13 @@ final class FilePool {
         spares.addLast(new Spare(file, owner, loop.nanoTime()));
         if (!shedding) loop.schedule(KEEP_NS, this::shed);
         shedding = true;
+    }
+
+    /** Takes back the files that have left the quarantine. */
+    void reclaim() {
+        List<String> files = List.copyOf(withheld);
+        withheld.clear();
+        for (String file : files) giveBack(file, ANYONE);
     }
 
     void remove(String file) {

@@ -164,6 +164,13 @@ public final class GroupLog {
         storage.trim();
     }
 
+    /** Starts again from nothing, and keeps the copy's files until {@link Storage#releaseQuarantine} (S7). */
+    public void setAside(String why) {
+        Invariants.check(!dropped, "a dropped group is not written");
+        storage.quarantine(this, why);
+        resetTo(null);
+    }
+
     private void replaceCheckpoint(@Nullable StoredCheckpoint next) {
         StoredCheckpoint old = checkpoint;
         if (next != null && next != old) next.claim();

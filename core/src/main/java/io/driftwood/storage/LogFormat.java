@@ -28,6 +28,9 @@ final class LogFormat {
     /** An entry again. A run of these from the checkpoint to the last entry replaces the originals. */
     static final int REPEAT = 4;
 
+    /** Its payload is the whole {@link Quarantine}. */
+    static final int QUARANTINE = 5;
+
     private final Format format = new Format();
 
     record BatchHeader(Segment segment, int offset, int length) {}

@@ -3,6 +3,7 @@ package io.driftwood.storage;
 import static io.driftwood.storage.LogFormat.RECORD_HEADER_BYTES;
 
 import io.driftwood.platform.Loop;
+import io.driftwood.wire.Invariants;
 import io.driftwood.wire.Reader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -23,6 +24,7 @@ final class LogReader {
     private final Disk disk;
     private final Loop loop;
     private final SharedLog log;
+    private final Health health;
     private final int pageBytes;
     private final LogFormat format = new LogFormat();
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
@@ -33,7 +35,8 @@ final class LogReader {
     private long windowEnd;
     private boolean busy;
 
-    LogReader(Disk disk, Loop loop, SharedLog log, int pageBytes) {
+    LogReader(Disk disk, Loop loop, SharedLog log, Health health, int pageBytes) {
+        this.health = health;
         this.disk = disk;
         this.loop = loop;
         this.log = log;
@@ -59,7 +62,7 @@ final class LogReader {
             if (!request.callback.isWanted()) {
                 requests.removeFirst();
             } else if (segment == null) {
-                requests.removeFirst().callback.failed("the entry has been trimmed from the log");
+                requests.removeFirst().callback.trimmed();
             } else if (request.handle >= log.durable()) {
                 Batch batch = log.pendingBatch(request.handle);
                 deliver(batch.buffer, Segment.offsetOf(request.handle) - batch.offset);
@@ -73,6 +76,7 @@ final class LogReader {
             served += RECORD_HEADER_BYTES + request.length;
         }
         busy = false;
+        health.reportRead(this, null);
     }
 
     private boolean isInWindow(Request request) {
@@ -107,14 +111,16 @@ final class LogReader {
         if (window.capacity() < bytes) window = disk.allocate(Math.max(bytes, 2 * window.capacity()));
         // What becomes durable during the read may or may not be in the window.
         long end = Math.min(start + bytes, log.durable());
+        Invariants.check(request.end() <= end, "an entry that begins in the durable log ends there");
         windowEnd = 0;
         disk.read(segment.file(), Segment.offsetOf(start), window.limit(bytes), (@Nullable String failure) -> {
-            if (failure == null && request.end() <= end) {
-                windowStart = start;
-                windowEnd = end;
-            } else {
-                requests.removeFirst().callback.failed(failure != null ? failure : "no entry has that length");
+            health.reportRead(this, failure);
+            if (failure != null) {
+                loop.schedule(Health.RETRY_NS, this::serve); // S6
+                return;
             }
+            windowStart = start;
+            windowEnd = end;
             serve();
         });
     }
@@ -137,8 +143,12 @@ final class LogReader {
         int offset = Segment.offsetOf(request.handle);
         int at = (int) (request.handle - windowStart);
         int end = at + RECORD_HEADER_BYTES + request.length;
-        if (format.isRecord(window, at, end, LogFormat.salt(segment, offset))) deliver(window, at);
-        else requests.removeFirst().callback.failed(segment.file() + " is corrupt at byte " + offset);
+        if (format.isRecord(window, at, end, LogFormat.salt(segment, offset))) {
+            deliver(window, at);
+            return;
+        }
+        windowEnd = 0; // so that whoever asks again gets a second reading
+        requests.removeFirst().callback.damaged(segment.file() + " is corrupt at byte " + offset);
     }
 
     private void deliver(ByteBuffer buffer, int at) {

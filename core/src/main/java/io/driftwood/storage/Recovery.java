@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Recovery {
     /**
+     * @param unreadable why the newest part of the log can't be replayed, so that any group may have been in it; or null
      * @param segments the ones replayed, oldest first
      * @param end the position after the last sound batch, or 0
      */
     record Result(
             SortedMap<Integer, Found> groups,
             SortedMap<Integer, String> lost,
+            @Nullable String unreadable,
             List<Segment> segments,
             long end,
             long highestSequence) {}
@@ -65,20 +67,23 @@ final class Recovery {
     private final Disk disk;
     private final int pageBytes;
     private final SegmentScanner scanner;
+    private final Quarantine quarantine;
     private final TreeMap<Long, Segment> segments = new TreeMap<>();
     private final TreeMap<Integer, Found> groups = new TreeMap<>();
     private final TreeMap<Integer, String> lost = new TreeMap<>();
     private String gap = "a segment of the log is missing or corrupt";
 
-    private Recovery(Disk disk, int pageBytes) {
+    private Recovery(Disk disk, int pageBytes, Quarantine quarantine) {
+        this.quarantine = quarantine;
         this.disk = disk;
         this.pageBytes = pageBytes;
         scanner = new SegmentScanner(disk, pageBytes);
     }
 
-    static Result of(Disk disk, List<String> segmentFiles, int pageBytes) {
+    /** It also fills in the quarantine, as the log last had it. */
+    static Result of(Disk disk, List<String> segmentFiles, int pageBytes, Quarantine quarantine) {
         try {
-            return new Recovery(disk, pageBytes).run(segmentFiles);
+            return new Recovery(disk, pageBytes, quarantine).run(segmentFiles);
         } catch (MalformedException e) {
             throw new StorageException("the log passes its checksums but makes no sense: " + e.getMessage(), e);
         }
@@ -91,7 +96,8 @@ final class Recovery {
         }
         long highestSequence = segments.isEmpty() ? 0 : segments.lastKey();
         while (!segments.isEmpty() && wasNeverBegun(segments.lastEntry().getValue())) segments.pollLastEntry();
-        if (segments.isEmpty()) return new Result(groups, lost, List.of(), 0, highestSequence);
+        if (segments.isEmpty())
+            return new Result(groups, lost, "no segment of the log was found", List.of(), 0, highestSequence);
 
         List<Segment> chain = chainTo(segments.lastEntry().getValue());
         for (int i = 0; i + 1 < chain.size(); i++) {
@@ -103,14 +109,14 @@ final class Recovery {
             // Any group may have had records in the batch that can't be read.
             for (int group : groups.keySet()) lost.put(group, corruptAt(newest, end));
             groups.clear();
-            return new Result(groups, lost, chain, 0, highestSequence);
+            return new Result(groups, lost, corruptAt(newest, end), chain, 0, highestSequence);
         }
         groups.forEach((group, found) -> {
             String damage = damage(found);
             if (damage != null) lost.put(group, damage);
         });
         groups.keySet().removeAll(lost.keySet());
-        return new Result(groups, lost, chain, newest.position(end), highestSequence);
+        return new Result(groups, lost, null, chain, newest.position(end), highestSequence);
     }
 
     private boolean wasNeverBegun(Segment segment) {
@@ -150,14 +156,19 @@ final class Recovery {
                 else found.repeat(entry);
             }
             case LogFormat.SUMMARY -> {
-                byte[] payload = new byte[LogFormat.payloadBytes(buffer, at)];
-                buffer.get(at + LogFormat.RECORD_HEADER_BYTES, payload);
-                Summary summary = Summary.decode(Reader.of(payload));
+                Summary summary = Summary.decode(payload(buffer, at));
                 groups.computeIfAbsent(group, _ -> new Found(summary)).apply(summary);
             }
             case LogFormat.DROP -> groups.remove(group);
+            case LogFormat.QUARANTINE -> quarantine.decode(payload(buffer, at));
             default -> throw new MalformedException("a record is of no known type");
         }
+    }
+
+    private static Reader payload(ByteBuffer buffer, int at) {
+        byte[] payload = new byte[LogFormat.payloadBytes(buffer, at)];
+        buffer.get(at + LogFormat.RECORD_HEADER_BYTES, payload);
+        return Reader.of(payload);
     }
 
     private @Nullable String damage(Found found) {
@@ -167,11 +178,11 @@ final class Recovery {
         if (!disk.list().contains(file.name())) return file.name() + " is missing";
         var decoder = new ChunkDecoder(file);
         ByteBuffer page = disk.allocate(pageBytes);
-        for (long offset = 0; !decoder.isDone() && decoder.failure() == null; offset += pageBytes) {
+        for (long offset = 0; !decoder.isDone() && decoder.damage() == null; offset += pageBytes) {
             disk.readNow(file.name(), offset, page.clear());
             decoder.feed(page);
             while (decoder.next() != null) {}
         }
-        return decoder.failure();
+        return decoder.damage();
     }
 }

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** Appends records to segments, and commits all that gathered during one write with the next (S1). */
 final class SharedLog {
     private static final int SPARE_BATCHES = 12;
-    private static final long RETRY_NS = 100_000_000;
 
     private record Waiter(long position, long order, Runnable task) implements Comparable<Waiter> {
         @Override
@@ -83,9 +82,18 @@ final class SharedLog {
         if (open != null && open.length >= Batch.FULL_BYTES) seal(open);
         // Were the summaries alone to fill a segment, each record would begin another, and cost all of them again.
         if (Segment.offsetOf(position) < Math.max(settings.segmentBytes(), 2 * openingBytes)) return false;
+        endSegment();
+        return true;
+    }
+
+    /** Begins another, which must get its summaries next (S3). */
+    void endSegment() {
         if (open != null) seal(open);
         head = beginSegment(head.sequence() + 1, position);
-        return true;
+    }
+
+    List<String> filesFrom(long sequence) {
+        return segments.tailMap(sequence).values().stream().map(Segment::file).toList();
     }
 
     /** The new segment has its summaries. */
@@ -139,7 +147,7 @@ final class SharedLog {
         health.report(Health.Part.LOG, failure);
         if (failure != null) {
             // S1: after a failed sync the kernel may call the pages clean, so syncing again would prove nothing.
-            loop.schedule(RETRY_NS, this::writeFirst);
+            loop.schedule(Health.RETRY_NS, this::writeFirst);
             return;
         }
         Batch batch = pending.removeFirst();

@@ -4,8 +4,11 @@ import io.driftwood.platform.Loop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,8 +21,11 @@ public final class Storage {
     private final Health health = new Health();
     private final TreeMap<Integer, GroupLog> groups = new TreeMap<>();
     private final SortedMap<Integer, String> lost;
+    private final Quarantine quarantine = new Quarantine();
+    private final FilePool segmentFiles;
     private final NamedRecords records;
     private final Checkpoints checkpoints;
+    private final IntHashSet releasing = new IntHashSet();
     private final SharedLog log;
     private final LogReader reader;
 
@@ -27,15 +33,12 @@ public final class Storage {
      * Recovers what the disk holds, and checks every entry and checkpoint that is still needed. What it finds is
      * durable already. Nothing is written before the first {@link #flush}.
      *
-     * @throws StorageException if the disk can't be read or is in another version's format
+     * @throws StorageException if the disk can't be read or is in another version's format. Nothing on it has changed
      */
     public static Storage open(Disk disk, Loop loop, StorageSettings settings) {
         var storage = new Storage(disk, loop, settings);
-        storage.groups.values().forEach(GroupLog::summarise);
-        storage.lost.forEach((group, why) -> {
-            LOG.error("This node's copy of group {} is lost, and must come from the other members: {}", group, why);
-            storage.log.add(LogFormat.DROP, 0, group, 0, 0, new byte[0], 0, 0);
-        });
+        storage.summarise();
+        storage.quarantine.groups().forEach(storage::announce);
         storage.trim();
         return storage;
     }
@@ -43,23 +46,32 @@ public final class Storage {
     private Storage(Disk disk, Loop loop, StorageSettings settings) {
         this.settings = settings;
         records = new NamedRecords(disk, loop, health);
-        checkpoints = new Checkpoints(disk, loop, health, settings.pageBytes());
-        var segmentFiles = new FilePool(disk, loop, "log-", settings.spareSegments());
+        checkpoints = new Checkpoints(disk, loop, health, settings.pageBytes(), quarantine);
+        segmentFiles = new FilePool(disk, loop, "log-", settings.spareSegments(), quarantine);
         List<String> unusedSegments = new ArrayList<>(segmentFiles.existing());
         List<String> unusedCheckpoints = new ArrayList<>(checkpoints.files.existing());
 
-        Recovery.Result found = Recovery.of(disk, unusedSegments, settings.pageBytes());
+        Recovery.Result found = Recovery.of(disk, unusedSegments, settings.pageBytes(), quarantine);
         lost = Collections.unmodifiableSortedMap(found.lost());
+        // S7. A damaged log may not say which files are whose, so all are kept.
+        List<String> all = Stream.concat(unusedSegments.stream(), unusedCheckpoints.stream())
+                .toList();
+        lost.forEach((group, why) -> quarantine.add(group, why, all));
+        if (found.unreadable() != null && !all.isEmpty())
+            quarantine.add(Quarantine.UNKNOWN_GROUPS, found.unreadable(), all);
         for (Segment segment : found.segments()) unusedSegments.remove(segment.file());
         unusedSegments.forEach(file -> segmentFiles.giveBack(file, FilePool.ANYONE));
         log = new SharedLog(disk, loop, settings, segmentFiles, health, found);
-        reader = new LogReader(disk, loop, log, settings.pageBytes());
+        reader = new LogReader(disk, loop, log, health, settings.pageBytes());
         found.groups().forEach((id, group) -> {
             groups.computeIfAbsent(id, _ -> new GroupLog(this, id)).recover(group, checkpoints);
             CheckpointFile file = group.summary.checkpoint();
             if (file != null) unusedCheckpoints.remove(file.name());
         });
         unusedCheckpoints.forEach(file -> checkpoints.files.giveBack(file, FilePool.ANYONE));
+        for (int id : quarantine.groups()) {
+            if (id != Quarantine.UNKNOWN_GROUPS) groups.putIfAbsent(id, new GroupLog(this, id));
+        }
     }
 
     /** The groups stored here, by id. */
@@ -67,9 +79,54 @@ public final class Storage {
         return List.copyOf(groups.values());
     }
 
-    /** Groups that {@link #open} found damaged, with why. They have been removed, as if the disk were empty. */
+    /** Groups that {@link #open} found damaged, with why. They start empty, and their files are in quarantine. */
     public SortedMap<Integer, String> lost() {
         return lost;
+    }
+
+    public Quarantine quarantine() {
+        return quarantine;
+    }
+
+    /** Ends the head segment, so that the files hold the copy just as it is now, and nothing later. */
+    void quarantine(GroupLog group, String why) {
+        List<String> files = new ArrayList<>(log.filesFrom(group.oldestSequence()));
+        StoredCheckpoint checkpoint = group.checkpoint();
+        if (checkpoint != null) files.add(checkpoint.file().name());
+        quarantine.add(group.id(), why, files);
+        log.endSegment();
+        openSegment();
+        announce(group.id());
+    }
+
+    private void announce(int group) {
+        Quarantine.Kept kept = Objects.requireNonNull(quarantine.of(group));
+        String whose =
+                group == Quarantine.UNKNOWN_GROUPS ? "Whatever this node held" : "This node's copy of group " + group;
+        LOG.error(
+                "{} is set aside, and must come from the other members: {}. Until it has, these files are kept: {}",
+                whose,
+                kept.why(),
+                kept.files());
+    }
+
+    /** Gives up what is in quarantine for a group, once all that is in the log now, its replacement included, is durable. */
+    public void releaseQuarantine(int group) {
+        if (quarantine.of(group) == null || !releasing.add(group)) return;
+        Quarantine.Kept kept = quarantine.of(group);
+        whenDurable(position(), () -> {
+            releasing.remove(group);
+            // Another copy may have been set aside meanwhile, and that one has no replacement yet.
+            if (quarantine.of(group) != kept) return;
+            LOG.info(
+                    "The files that were kept of {} are no longer needed",
+                    group < 0 ? "the damaged log" : "group " + group);
+            advance();
+            quarantine.remove(group);
+            noteQuarantine();
+            segmentFiles.reclaim();
+            checkpoints.files.reclaim();
+        });
     }
 
     /** A group's log, which starts empty if it isn't stored here yet. */
@@ -113,9 +170,22 @@ public final class Storage {
      * Why the log or the records can't be written, or null. Both try again by themselves, so this passes with its cause.
      * A checkpoint's failure is told only to its writer: no other may ever follow, to show that the disk is well again.
      */
-    public @Nullable String trouble() {
+    public @Nullable String writeTrouble() {
         String ofLog = health.failure(Health.Part.LOG);
         return ofLog != null ? ofLog : health.failure(Health.Part.RECORDS);
+    }
+
+    /** Why a read is failing, or null. It is tried again for as long as it is wanted (S6). */
+    public @Nullable String readTrouble() {
+        return health.readFailure();
+    }
+
+    /** What is wrong with the disk, as the rest of a sentence that begins with the node's name; or null. */
+    public @Nullable String trouble() {
+        String writing = writeTrouble();
+        String reading = readTrouble();
+        if (writing != null) return "acknowledges nothing, because it can't write: " + writing;
+        return reading == null ? null : "can't read its disk, and keeps trying: " + reading;
     }
 
     /** About how much of the log can't be trimmed yet. */
@@ -157,10 +227,24 @@ public final class Storage {
     }
 
     void advance() {
-        if (!log.advance()) return;
-        groups.values().forEach(GroupLog::summarise); // S3
+        if (log.advance()) openSegment();
+    }
+
+    private void openSegment() {
+        summarise();
         log.opened();
         trim();
+    }
+
+    /** S3. */
+    private void summarise() {
+        groups.values().forEach(GroupLog::summarise);
+        if (!quarantine.isEmpty()) noteQuarantine();
+    }
+
+    private void noteQuarantine() {
+        byte[] bytes = quarantine.encode();
+        log.add(LogFormat.QUARANTINE, 0, 0, 0, 0, bytes, 0, bytes.length);
     }
 
     void trim() {

@@ -11,6 +11,10 @@
  *       and recovery knows which entries it should find.
  *   <li><b>S4.</b> A checkpoint becomes current through a record in the log, written after its file is durable.
  *   <li><b>S5.</b> A file is given up only when the records that made it needless are durable.
+ *   <li><b>S6.</b> A read or write that fails is reported and tried again. It says nothing of what is on the disk: only
+ *       bytes that were read and fail their checksum, or a file that a whole listing lacks, are damage.
+ *   <li><b>S7.</b> The files of a copy that is damaged or set aside stay as they are, across restarts too, until the
+ *       caller says that it has been replaced.
  * </ul>
  */
 package io.driftwood.storage;

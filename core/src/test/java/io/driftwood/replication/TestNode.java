@@ -200,6 +200,10 @@ final class TestNode {
         place(cluster.placement);
     }
 
+    MemoryDisk disk() {
+        return disk;
+    }
+
     MemoryDisk copyOfDisk() {
         return disk.copy(loop(null, true));
     }

@@ -17,6 +17,9 @@ public final class MemoryDisk implements Disk {
     private final TreeMap<String, byte[]> files = new TreeMap<>();
     int reads;
 
+    /** Whether reads in the background fail, as when the process has no descriptor to spare. */
+    public boolean unreadable;
+
     public MemoryDisk(Loop loop) {
         this.loop = loop;
     }
@@ -63,7 +66,8 @@ public final class MemoryDisk implements Disk {
     @Override
     public void read(String file, long offset, ByteBuffer into, Completion completion) {
         reads++;
-        later(completion, () -> readNow(file, offset, into));
+        if (unreadable) loop.schedule(LATENCY_NS, () -> completion.completed(file + ": Too many open files"));
+        else later(completion, () -> readNow(file, offset, into));
     }
 
     @Override

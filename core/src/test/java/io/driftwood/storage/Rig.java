@@ -92,8 +92,13 @@ final class Rig {
             }
 
             @Override
-            public void failed(String why) {
+            public void damaged(String why) {
                 answers.add(why);
+            }
+
+            @Override
+            public void trimmed() {
+                answers.add("the entry has been trimmed from the log");
             }
         };
         for (LogEntry entry : entries) storage.group(group).read(entry.handle(), entry.length(), callback);
@@ -105,7 +110,7 @@ final class Rig {
         for (int i = 0; i < checkpoint.chunks(); i++) {
             settle();
             Reader chunk = reader.poll();
-            assertNotNull(chunk, reader.failure());
+            assertNotNull(chunk, reader.damage());
             assertArrayEquals(content(group, checkpoint.index() + i), copy(chunk));
         }
         reader.close();

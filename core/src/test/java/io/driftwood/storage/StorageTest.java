@@ -67,8 +67,13 @@ class StorageTest {
                 }
 
                 @Override
-                public void failed(String why) {
+                public void damaged(String why) {
                     throw new AssertionError(why);
+                }
+
+                @Override
+                public void trimmed() {
+                    throw new AssertionError("trimmed");
                 }
             });
         }
@@ -137,7 +142,7 @@ class StorageTest {
             rig.loop.run(1_000_000_000, () -> {
                 while (reader.poll() != null) {}
             });
-            assertNotNull(reader.failure());
+            assertNotNull(reader.damage());
             assertFalse(reader.isDone());
         }
     }
@@ -149,7 +154,9 @@ class StorageTest {
         Rig next = rig.restart(disk -> disk.files().remove("checkpoint-1"));
         assertEquals(Set.of(1), next.storage.lost().keySet());
         assertEquals(
-                List.of(2), next.storage.groups().stream().map(GroupLog::id).toList());
+                List.of(0L, 3L),
+                next.storage.groups().stream().map(GroupLog::lastIndex).toList());
+        assertNull(next.storage.group(1).checkpoint());
         next.settle();
         assertEquals(Set.of(), next.restart(_ -> {}).storage.lost().keySet());
     }

@@ -31,6 +31,8 @@ public final class SeedRunner {
             "coordinator lost in TRACE",
             "coordinator lost in MARK",
             "coordinator lost in SWEEP",
+            "copies: set aside",
+            "copies: deleted once replaced",
             "cycles: partial",
             "cycles: partial, in a clean outage",
             "done: by a program that had expired",
@@ -41,7 +43,9 @@ public final class SeedRunner {
             "frames: answered provisionally",
             "freed: by a local collection",
             "freed: in a clean outage",
-            "members: went on from a checkpoint");
+            "members: went on from a checkpoint",
+            "reads: seen failing",
+            "starts: given up for a read error");
 
     private final Set<FaultKind> faults;
     private final PrintStream out;

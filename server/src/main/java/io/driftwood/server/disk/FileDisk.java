@@ -11,15 +11,19 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +34,8 @@ import org.slf4j.LoggerFactory;
 public final class FileDisk implements Disk, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
     private static final int BLOCK_BYTES = 4096;
+    private static final long RETRY_NS = 100_000_000;
+    private static final int MAX_RETRIES = 200;
     private static final String LOCK_FILE = "lock";
 
     private final Path directory;
@@ -57,7 +63,8 @@ public final class FileDisk implements Disk, AutoCloseable {
             // R1: a killed process leaves writes that can be read but that a power cut would still take back.
             for (String file : disk.list()) {
                 OwnerOnly.restrict(directory.resolve(file));
-                try (FileChannel channel = FileChannel.open(directory.resolve(file), READ)) {
+                try (FileChannel channel =
+                        disk.patiently(file, () -> FileChannel.open(directory.resolve(file), READ))) {
                     channel.force(false);
                 }
             }
@@ -134,37 +141,52 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public List<String> list() {
-        try (Stream<Path> files = Files.list(directory)) {
-            return files.filter(Files::isRegularFile)
-                    .map(file -> file.getFileName().toString())
-                    .filter(name -> !name.equals(LOCK_FILE))
-                    .sorted()
-                    .toList();
-        } catch (IOException e) {
-            throw unreadable("", e);
+        return patiently("", this::listOnce);
+    }
+
+    /** {@link Files#isRegularFile} would not do: it says no when it can't tell, and the file would count as lost. */
+    private List<String> listOnce() throws IOException {
+        List<String> names = new ArrayList<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+            for (Path file : files) {
+                if (Files.readAttributes(file, BasicFileAttributes.class).isRegularFile())
+                    names.add(file.getFileName().toString());
+            }
+        } catch (DirectoryIteratorException e) {
+            throw e.getCause();
         }
+        return names.stream().filter(name -> !name.equals(LOCK_FILE)).sorted().toList();
     }
 
     @Override
     public long size(String file) {
-        try {
-            return Files.size(directory.resolve(file));
-        } catch (IOException e) {
-            throw unreadable(file, e);
-        }
+        return patiently(file, () -> Files.size(directory.resolve(file)));
     }
 
     @Override
     public void readNow(String file, long offset, ByteBuffer into) {
-        try {
+        patiently(file, () -> {
             recovering.read(file, offset, into);
-        } catch (IOException e) {
-            throw unreadable(file, e);
-        }
+            return into;
+        });
     }
 
-    private StorageException unreadable(String file, IOException e) {
-        return new StorageException("cannot read " + directory.resolve(file) + ": " + e, e);
+    private interface Attempt<T> {
+        T run() throws IOException;
+    }
+
+    /** S6, at start-up. The node is not listening yet, so only its log can say why it waits; in the end it gives up. */
+    private <T> T patiently(String file, Attempt<T> attempt) {
+        for (int failures = 0; ; failures++) {
+            try {
+                return attempt.run();
+            } catch (IOException e) {
+                String why = "cannot read " + directory.resolve(file) + ": " + e;
+                if (failures == MAX_RETRIES) throw new StorageException(why + ". Nothing has been changed", e);
+                if (failures == 0) LOG.error("{}; trying again", why);
+                LockSupport.parkNanos(RETRY_NS);
+            }
+        }
     }
 
     // Reads and writes go through duplicates, because the loop may be reading the same buffer meanwhile.

@@ -40,10 +40,22 @@ final class OpenFiles {
     }
 
     void read(String file, long offset, ByteBuffer into) throws IOException {
-        FileChannel from = open(file, false);
+        try {
+            read(open(file, false), offset, into);
+        } catch (IOException e) {
+            close(); // The descriptor may be what is wrong.
+            throw e;
+        }
+    }
+
+    static void read(FileChannel from, long offset, ByteBuffer into) throws IOException {
         into.position(0);
-        while (from.read(into, offset + into.position()) > 0) {
+        while (into.hasRemaining()) {
+            int count = from.read(into, offset + into.position());
             if (!into.hasRemaining() || offset + into.position() >= from.size()) break;
+            // S6: zeros in place of the rest would look like damage, or like the end of the log.
+            if (count <= 0)
+                throw new IOException("a read stopped at byte " + (offset + into.position()) + " of " + from.size());
         }
         while (into.hasRemaining()) into.put((byte) 0);
     }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.driftwood.platform.Loop;
 import io.driftwood.storage.CheckpointWriter;
@@ -15,6 +16,7 @@ import io.driftwood.storage.StorageException;
 import io.driftwood.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -26,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -110,6 +113,27 @@ class FileDiskTest implements Loop {
             disk.readNow("odd", 0, buffer);
             assertEquals(0x030201, buffer.getLong(0));
             assertEquals(0, buffer.get(5000));
+        }
+    }
+
+    @Test
+    void aFileThatCannotBeExaminedIsWaitedForAndNotLeftOut(@TempDir Path directory, @TempDir Path elsewhere)
+            throws Exception {
+        try (FileDisk disk = FileDisk.open(directory, tasks::add)) {
+            Files.createSymbolicLink(directory.resolve("log-1"), elsewhere.resolve("log-1"));
+            var listing = CompletableFuture.supplyAsync(disk::list);
+            assertThrows(TimeoutException.class, () -> listing.get(300, TimeUnit.MILLISECONDS));
+            Files.createFile(elsewhere.resolve("log-1"));
+            assertEquals(List.of("log-1"), listing.get());
+        }
+    }
+
+    @Test
+    void aReadThatStopsShortOfTheEndFails() throws IOException {
+        Path shorterThanItSays = Path.of("/sys/devices/system/cpu/online");
+        assumeTrue(Files.isReadable(shorterThanItSays) && Files.size(shorterThanItSays) == 4096);
+        try (FileChannel channel = FileChannel.open(shorterThanItSays)) {
+            assertThrows(IOException.class, () -> OpenFiles.read(channel, 0, ByteBuffer.allocate(4096)));
         }
     }
 

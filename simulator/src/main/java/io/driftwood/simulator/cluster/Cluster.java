@@ -5,6 +5,7 @@ import io.driftwood.directory.Directory;
 import io.driftwood.node.Node;
 import io.driftwood.platform.Link;
 import io.driftwood.replication.MemberStatus;
+import io.driftwood.simulator.check.CopyWatch;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
@@ -28,6 +29,7 @@ public final class Cluster implements AutoCloseable {
     final World world;
     final Tuning tuning;
     final ShadowShards shadows;
+    final CopyWatch copies;
     private final SimulatedNetwork net;
     private final SeededRandom random;
     private final List<Machine> machines = new ArrayList<>();
@@ -50,6 +52,7 @@ public final class Cluster implements AutoCloseable {
         this.random = random;
         this.tuning = tuning;
         this.shadows = shadows;
+        copies = new CopyWatch(world);
         for (int i = 0; i < nodes; i++) addMachine();
     }
 

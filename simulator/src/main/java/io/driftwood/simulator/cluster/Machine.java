@@ -6,10 +6,13 @@ import io.driftwood.replication.Group;
 import io.driftwood.replication.MemberStatus;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.Witness;
+import io.driftwood.simulator.check.CopyWatch;
 import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedProcess;
+import io.driftwood.simulator.world.World;
+import io.driftwood.storage.StorageException;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,15 +57,33 @@ public final class Machine {
         Witness witness = cluster.shadows.witnessOf(toString(), this::shard, ref -> {
             if (termLeading(Refs.shard(ref)) >= 0) freedAsLeader.add(ref);
         });
-        Node started = new Node(settings, loop, loop, disk.mount(loop), io.driftwood.node.Host.NONE, witness);
+        Node started;
+        try {
+            started = new Node(settings, loop, loop, disk.mount(loop), io.driftwood.node.Host.NONE, witness);
+        } catch (StorageException e) {
+            if (!disk.hasReadErrors()) throw e;
+            giveUpStarting(loop);
+            return;
+        }
         node = started;
+        CopyWatch.Life copies = cluster.copies.started(toString(), started, disk);
         loop.begin(started, () -> {
             freedAsLeader.forEach(cluster.shadows::seenGone);
             freedAsLeader.clear();
             cluster.shadows.seenAtLeaders(id -> termLeading(id) < 0 ? null : shard(id));
             cluster.observe(started);
+            copies.afterTurn(cluster.map());
         });
         started.start();
+    }
+
+    /** The process exits, and its supervisor starts another. */
+    private void giveUpStarting(SimulatedProcess loop) {
+        cluster.world.log(this + " cannot read its disk, and exits");
+        cluster.world.count("starts: given up for a read error");
+        loop.kill(false);
+        process = null;
+        cluster.world.after(100 * World.MS, this::start);
     }
 
     /** @param powerLost whether peers meet silence, rather than closed connections */

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +25,12 @@ public final class SimulatedDisk {
     private @Nullable Mount mounted;
     private long minLatencyNs = 100_000;
     private long maxLatencyNs = 1_000_000;
+    private Consumer<String> destroyed = _ -> {};
     private boolean full;
     private boolean failing;
+    private int readErrorPercent;
+    private boolean readErrorsAtStart;
+    private boolean hasRotted;
 
     public SimulatedDisk(RandomGenerator random) {
         this.random = random;
@@ -49,6 +54,7 @@ public final class SimulatedDisk {
     public SimulatedDisk copy() {
         var copy = new SimulatedDisk(random);
         files.forEach((name, file) -> copy.files.put(name, file.copy()));
+        copy.hasRotted = hasRotted;
         copy.setLatencyNs(minLatencyNs, maxLatencyNs);
         return copy;
     }
@@ -65,8 +71,42 @@ public final class SimulatedDisk {
                 files.values().stream().filter(file -> file.size() > 0).toList();
         if (candidates.isEmpty()) return false;
         SimulatedFile file = candidates.get(random.nextInt(candidates.size()));
+        hasRotted = true;
         file.flipBit(random.nextInt(file.size()), random.nextInt(8));
         return true;
+    }
+
+    /** Whether anything on it could rightly be called damaged. */
+    public boolean hasRotted() {
+        return hasRotted;
+    }
+
+    /**
+     * So many of its reads fail, each leaving rubbish in the buffer.
+     *
+     * @param atStart whether that includes recovery's reads and listings, so that no node can start
+     */
+    public void setReadErrors(int percent, boolean atStart) {
+        readErrorPercent = percent;
+        readErrorsAtStart = atStart;
+    }
+
+    public boolean hasReadErrors() {
+        return readErrorPercent > 0;
+    }
+
+    private boolean readFails() {
+        return readErrorPercent > 0 && random.nextInt(100) < readErrorPercent;
+    }
+
+    private void readAtStart(String name) {
+        if (readErrorsAtStart && readFails())
+            throw new StorageException("cannot read " + name + ": Input/output error");
+    }
+
+    /** Tells of each file whose first block is about to be written over, or that is about to be cut or removed. */
+    public void onDestroy(Consumer<String> listener) {
+        destroyed = listener;
     }
 
     /** While it is full, no file can grow. */
@@ -114,16 +154,19 @@ public final class SimulatedDisk {
 
         @Override
         public List<String> list() {
+            readAtStart("the directory");
             return List.copyOf(files.keySet());
         }
 
         @Override
         public long size(String name) {
+            readAtStart(name);
             return existing(name).size();
         }
 
         @Override
         public void readNow(String name, long offset, ByteBuffer into) {
+            readAtStart(name);
             checkAligned(offset, into.limit());
             existing(name).read(Math.toIntExact(offset), into);
         }
@@ -138,8 +181,11 @@ public final class SimulatedDisk {
         public void read(String name, long offset, ByteBuffer into, Completion completion) {
             Supplier<@Nullable String> end = () -> {
                 if (!files.containsKey(name)) return name + ": no such file";
-                readNow(name, offset, into);
-                return null;
+                checkAligned(offset, into.limit());
+                existing(name).read(Math.toIntExact(offset), into);
+                if (!readFails()) return null;
+                into.putLong(random.nextInt(into.limit() - 7), random.nextLong());
+                return name + ": Too many open files";
             };
             submit(Lane.READ, new Operation(() -> {}, end, completion));
         }
@@ -154,6 +200,7 @@ public final class SimulatedDisk {
         @Override
         public void shrink(String name, long bytes, Completion completion) {
             Supplier<@Nullable String> end = () -> {
+                if (files.containsKey(name) && bytes < existing(name).size()) destroyed.accept(name);
                 if (bytes == 0) files.remove(name);
                 else if (files.containsKey(name)) existing(name).shrink(Math.toIntExact(bytes));
                 return null;
@@ -201,6 +248,7 @@ public final class SimulatedDisk {
 
         void begin() {
             SimulatedFile file = files.computeIfAbsent(name, _ -> new SimulatedFile());
+            if (offset == 0 && file.wasEverSynced()) destroyed.accept(name);
             int count = from.limit();
             if (failing) {
                 failure = name + ": Input/output error";

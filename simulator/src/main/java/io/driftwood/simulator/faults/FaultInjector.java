@@ -184,6 +184,7 @@ public final class FaultInjector {
             case OLD_DISK -> machines.oldDisk(victim, durationNs);
             case CORRUPTION -> machines.corrupt(victim, durationNs);
             case FULL_DISK, DISK_ERRORS -> machines.spoilDisk(victim, fault == FaultKind.FULL_DISK, durationNs);
+            case READ_ERRORS -> machines.readErrors(victim, durationNs);
             case GONE -> machines.destroy(victim);
             case JOIN -> machines.join();
             case DRAIN -> machines.drain(victim, durationNs + SECOND);

@@ -53,7 +53,9 @@ public enum FaultKind {
     /** After the storm: a leader is cut off from the nodes, and read from just after its successor has taken a write. */
     DEPOSED_LEADER,
     /** A program is cut off from the coordinator's node alone. After the storm, full cycles must go on in spite of it. */
-    PROGRAM_COORDINATOR_CUT;
+    PROGRAM_COORDINATOR_CUT,
+    /** Files can't be opened or read on several nodes at once, often while one of them or all are starting. */
+    READ_ERRORS;
 
     /** As on the command line, such as {@code power-cut}. */
     public String word() {

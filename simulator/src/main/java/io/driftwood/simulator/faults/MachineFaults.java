@@ -12,6 +12,7 @@ import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.Verb;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -128,6 +129,29 @@ final class MachineFaults {
             if (full) disk.setFull(false);
             else disk.setFailing(false);
         });
+        return true;
+    }
+
+    /** A healthy cluster seldom reads its disks, so most of these come with a crash, of the victim or of all. */
+    boolean readErrors(Machine victim, long durationNs) {
+        int percent = random.oneOf(20, 100, 100);
+        boolean atStart = random.chance(30);
+        boolean writesToo = random.chance(25); // as when no file can be opened
+        List<Machine> struck =
+                cluster.machines().stream().filter(_ -> random.chance(80)).toList();
+        List<SimulatedDisk> disks = struck.stream().map(Machine::disk).toList();
+        for (SimulatedDisk disk : disks) {
+            disk.setReadErrors(percent, atStart);
+            if (writesToo) disk.setFailing(true);
+        }
+        active.add(struck + " cannot read" + (writesToo ? " or write" : ""), durationNs, () -> {
+            for (SimulatedDisk disk : disks) {
+                disk.setReadErrors(0, false);
+                if (writesToo) disk.setFailing(false);
+            }
+        });
+        if (random.chance(50)) crash(victim, durationNs / 2);
+        else if (random.chance(60)) powerCut(victim, durationNs / 2);
         return true;
     }
 

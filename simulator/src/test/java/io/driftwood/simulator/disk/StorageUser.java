@@ -249,7 +249,12 @@ final class StorageUser {
             }
 
             @Override
-            public void failed(String why) {
+            public void trimmed() {
+                damaged("trimmed");
+            }
+
+            @Override
+            public void damaged(String why) {
                 if (groups.getOrDefault(log.id(), Kept.EMPTY).entries.contains(entry)) fail(why);
             }
         });

@@ -1,0 +1,164 @@
+package io.driftwood.simulator.check;
+
+import io.driftwood.node.Node;
+import io.driftwood.replication.MemberStatus;
+import io.driftwood.simulator.disk.SimulatedDisk;
+import io.driftwood.simulator.world.World;
+import io.driftwood.storage.GroupLog;
+import io.driftwood.storage.Quarantine;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * R8. A copy is put out of use only if its disk has rotted or its epoch is over. Its files are destroyed only when the
+ * node has again all that it had applied, or when a whole group of other nodes has.
+ */
+public final class CopyWatch {
+    /** Asking for a status is slow. An applied index that is a little old only makes the check a little weaker. */
+    private static final int TURNS_PER_STATUS = 16;
+
+    private final World world;
+
+    /** By group and machine: the longest log that it has had, and the most that it has been seen to apply. */
+    private final Map<Integer, Map<String, Reach>> reaches = new TreeMap<>();
+
+    private static final class Reach {
+        long logged;
+        long applied;
+    }
+
+    /** @param applied what a replacement must reach */
+    private record SetAside(long applied, Quarantine.Kept kept) {}
+
+    public CopyWatch(World world) {
+        this.world = world;
+    }
+
+    public Life started(String machine, Node node, SimulatedDisk disk) {
+        Life life = new Life(machine, node, disk);
+        disk.onDestroy(life::destroyed);
+        return life;
+    }
+
+    /** One process on one disk. */
+    public final class Life {
+        private final String machine;
+        private final Node node;
+        private final SimulatedDisk disk;
+        private final Map<Integer, SetAside> setAside = new TreeMap<>();
+        private final Map<Integer, GroupLog> held = new TreeMap<>();
+        private ClusterMap map = ClusterMap.EMPTY;
+        private long turns;
+
+        /** A position in the log that is past the segments of every copy that this process set aside. */
+        private long setAsideAt;
+
+        private boolean wasFailing;
+
+        private Life(String machine, Node node, SimulatedDisk disk) {
+            this.machine = machine;
+            this.node = node;
+            this.disk = disk;
+        }
+
+        public void afterTurn(ClusterMap latest) {
+            map = latest;
+            if (!node.storage().quarantine().isEmpty()) noteQuarantine();
+            List<GroupLog> logs = node.storage().groups();
+            held.values().removeIf(log -> hasGone(log, logs));
+            for (GroupLog log : logs) {
+                if (log.lastIndex() == 0) continue;
+                held.put(log.id(), log);
+                Reach reach = reach(log.id());
+                reach.logged = Math.max(reach.logged, log.lastIndex());
+            }
+            boolean isFailing = node.storage().readTrouble() != null;
+            if (isFailing && !wasFailing) world.count("reads: seen failing");
+            wasFailing = isFailing;
+            if (turns++ % TURNS_PER_STATUS != 0) return;
+            for (MemberStatus member : node.members()) {
+                Reach reach = reach(member.group());
+                reach.applied = Math.max(reach.applied, member.appliedIndex());
+            }
+        }
+
+        private void noteQuarantine() {
+            Quarantine quarantine = node.storage().quarantine();
+            for (int group : quarantine.groups()) {
+                Quarantine.Kept kept = quarantine.of(group);
+                SetAside known = setAside.get(group);
+                if (kept == null || group == Quarantine.UNKNOWN_GROUPS || (known != null && known.kept == kept))
+                    continue;
+                setAside.put(group, new SetAside(reach(group).applied, kept));
+                if (turns > 0) setAsideAt = node.storage().position();
+                world.count("copies: set aside");
+                if (!disk.hasRotted() && epoch(group) == 0 && !isAbandoned(group))
+                    world.fail("a sound copy is taken for damaged", machine + ", group " + group + ": " + kept.why());
+            }
+        }
+
+        private boolean hasGone(GroupLog log, List<GroupLog> logs) {
+            if (log.lastIndex() > 0 && logs.contains(log)) return false;
+            int group = log.id();
+            if (node.storage().quarantine().of(group) != null && logs.contains(log) && setAside.containsKey(group))
+                return true;
+            world.count("copies: deleted once replaced");
+            if (!isElsewhere(group, reach(group).applied)) fail(group, "its log");
+            return true;
+        }
+
+        private void destroyed(String file) {
+            for (int group : new ArrayList<>(setAside.keySet())) {
+                SetAside copy = setAside.get(group);
+                if (copy == null || !copy.kept.files().contains(file) || isStillWritten(group, file)) continue;
+                GroupLog log = held.get(group);
+                if ((log != null && log.lastIndex() >= copy.applied) || isElsewhere(group, copy.applied))
+                    setAside.remove(group);
+                else fail(group, file);
+            }
+        }
+
+        /** A segment that was still in memory when it was set aside has yet to be written. */
+        private boolean isStillWritten(int group, String file) {
+            return file.startsWith("log-")
+                    && node.storage().quarantine().of(group) != null
+                    && node.storage().durable() < setAsideAt;
+        }
+
+        private void fail(int group, String what) {
+            world.fail("a copy is deleted before it is replaced", machine + ", group " + group + ": " + what);
+        }
+
+        private boolean isElsewhere(int group, long index) {
+            // One of a group may lag, but a majority may not.
+            if (isAbandoned(group)) return true;
+            if (othersThatHaveHad(group, index) < 2) return false;
+            // A forced recovery may have only two nodes to go on with.
+            return epoch(group) > 0 || othersThatHaveHad(group, 1) >= 3;
+        }
+
+        private long othersThatHaveHad(int group, long index) {
+            return reaches.getOrDefault(group, Map.of()).entrySet().stream()
+                    .filter(other -> !other.getKey().equals(machine) && other.getValue().logged >= index)
+                    .count();
+        }
+
+        private boolean isAbandoned(int group) {
+            return group != Refs.DIRECTORY && map.shard(group) == null;
+        }
+
+        private int epoch(int group) {
+            ClusterMap.ShardEntry entry = group == Refs.DIRECTORY ? map.directoryGroup() : map.shard(group);
+            MemberStatus member = node.member(group);
+            return Math.max(entry == null ? 0 : entry.epoch(), member == null ? 0 : (int) (member.term() >>> 32));
+        }
+
+        private Reach reach(int group) {
+            return reaches.computeIfAbsent(group, _ -> new TreeMap<>()).computeIfAbsent(machine, _ -> new Reach());
+        }
+    }
+}
