@@ -412,3 +412,8 @@ first called on. A member that restarted while it was being moved deleted its co
 
 Found by reasoning, once reads were retried for ever. A hand-over waited until the leader had applied its whole log, which takes reading it.
 It no longer waits for that while a read is failing (`KeepingCopiesTest.aLeaderThatCanNeverReadItsDiskMakesWay`).
+
+## Reordering an enum would have changed what old logs mean
+
+Found by swapping `SET_LONG` and `ADD`, which every test passed. Codes were positions, and no test read bytes that another build had written.
+Codes are now explicit, and formats are [pinned](golden-bytes.md) (`GoldenBytesTest`, `GoldenFramesTest`, `GoldenDiskTest`).
