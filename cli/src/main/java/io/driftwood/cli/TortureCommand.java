@@ -48,6 +48,9 @@ final class TortureCommand implements Callable<Integer> {
     @Option(names = "--no-mounts", description = "Keeps data in plain directories, even as root.")
     boolean noMounts;
 
+    @Option(names = "--tls", description = "Gives the cluster TLS and tokens.")
+    boolean tls;
+
     @Option(names = "--keep-going", description = "Goes on after a round with a violation.")
     boolean keepGoing;
 
@@ -111,6 +114,7 @@ final class TortureCommand implements Callable<Integer> {
                 LocalNode.command(),
                 only,
                 !noMounts,
+                tls,
                 keepGoing,
                 busyMachine,
                 cluster,

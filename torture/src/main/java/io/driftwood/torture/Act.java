@@ -16,6 +16,10 @@ enum Act {
     /** A program that reaches the coordinator, and not some shard. */
     PROGRAM_HALF_CUT,
     DIRECTORY_OUTAGE,
+    /** A program with the default lease is killed while the heap is tight. */
+    DEAD_PROGRAM,
+    /** One node can't reach the coordinator, and reaches all else. */
+    COORDINATOR_LINK_CUT,
     COORDINATOR_CUT,
     TICKETS,
     RESTORE,
@@ -38,7 +42,7 @@ enum Act {
             case ONE_NODE_PAUSED, ALONE -> 1;
             case OVERLAPPING -> 3;
             case SHARD_OUTAGE, PROGRAM_OUTAGE, MAINTENANCE, PROGRAM_HALF_CUT, DIRECTORY_OUTAGE, OUTSIDE_FAULTS -> 0;
-            case COORDINATOR_CUT, TICKETS, RESTORE, NEW_CREDENTIALS -> 0;
+            case DEAD_PROGRAM, COORDINATOR_LINK_CUT, COORDINATOR_CUT, TICKETS, RESTORE, NEW_CREDENTIALS -> 0;
         };
     }
 

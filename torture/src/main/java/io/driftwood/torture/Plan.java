@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param nodeCommand starts a node, given its options; its last word is the subcommand
  * @param only the faults and scenes to use; empty for all
  * @param mayMount whether to try to give each node a file system of its own
+ * @param tls whether our own cluster has TLS and tokens
  * @param busyMachine whether other work shares the machine, and may hold up a probe unseen
  * @param existing the seeds of a cluster to use as it is, with no faults of ours; empty to start one
  * @param credentials for such a cluster, or empty
@@ -29,6 +30,7 @@ public record Plan(
         List<String> nodeCommand,
         List<String> only,
         boolean mayMount,
+        boolean tls,
         boolean keepGoing,
         boolean busyMachine,
         List<String> existing,
@@ -58,6 +60,8 @@ public record Plan(
                                         Act.MAINTENANCE,
                                         Act.PROGRAM_HALF_CUT,
                                         Act.DIRECTORY_OUTAGE,
+                                        Act.DEAD_PROGRAM,
+                                        Act.COORDINATOR_LINK_CUT,
                                         Act.COORDINATOR_CUT,
                                         Act.TICKETS,
                                         Act.RESTORE,
@@ -70,9 +74,10 @@ public record Plan(
         return existing.isEmpty();
     }
 
-    /** Our own cluster has TLS and tokens only if they are to be changed. */
+    /** Our own cluster also has TLS and tokens if a fault that was named is about them. */
     boolean isSecured() {
-        return ownsCluster() && only.contains(Act.NEW_CREDENTIALS.word());
+        return ownsCluster()
+                && (tls || only.contains(Act.NEW_CREDENTIALS.word()) || only.contains(Fault.STRANGERS.word()));
     }
 
     Keyring keyring() {
@@ -99,7 +104,9 @@ public record Plan(
                 Act.OVERLAPPING,
                 Act.MAINTENANCE,
                 Act.PROGRAM_HALF_CUT,
-                Act.DIRECTORY_OUTAGE));
+                Act.DIRECTORY_OUTAGE,
+                Act.DEAD_PROGRAM,
+                Act.COORDINATOR_LINK_CUT));
         acts.removeIf(act -> act.lanes() > 0 && act != Act.ONE_NODE_PAUSED ? faults().isEmpty() : !wants(act.word()));
         Act.onRequest().stream().filter(act -> only.contains(act.word())).forEach(acts::add);
         if (!only.isEmpty()) acts.sort(null);

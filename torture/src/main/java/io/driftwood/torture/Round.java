@@ -4,12 +4,15 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.driftwood.torture.check.LeaseCheck;
 import io.driftwood.torture.check.Promise;
+import io.driftwood.torture.fault.CoordinatorLinkCut;
+import io.driftwood.torture.fault.DeadProgram;
 import io.driftwood.torture.fault.HalfCut;
 import io.driftwood.torture.fault.Maintenance;
 import io.driftwood.torture.fault.Recovery;
 import io.driftwood.torture.fault.Rekeying;
 import io.driftwood.torture.fault.Scenes;
 import io.driftwood.torture.fault.Trials;
+import io.driftwood.torture.load.Access;
 import io.driftwood.torture.load.Assignment;
 import io.driftwood.torture.load.Stagehand;
 import io.driftwood.torture.load.Watcher;
@@ -132,6 +135,11 @@ final class Round {
             new HalfCut(rig.lab(), watcher, recorder, rig.random())
                     .perform(rig.workers().getFirst());
         if (act == Act.DIRECTORY_OUTAGE) scenes.directoryOutage();
+        if (act == Act.DEAD_PROGRAM)
+            new DeadProgram(watcher, recorder, rig.access(), rig.random())
+                    .perform(rig.workers().getFirst());
+        if (act == Act.COORDINATOR_LINK_CUT)
+            new CoordinatorLinkCut(rig.lab(), watcher, recorder, rig.random()).perform();
         if (act == Act.COORDINATOR_CUT)
             new HalfCut(rig.lab(), watcher, recorder, rig.random())
                     .fromCoordinator(rig.workers().getFirst());
@@ -146,10 +154,15 @@ final class Round {
         return new Trials(rig.lab(), watcher, recorder, rig.access(), rig.random());
     }
 
+    private long leaseMs() {
+        if (act == Act.DEAD_PROGRAM) return Access.DEFAULT_LEASE;
+        return act == Act.PROGRAM_OUTAGE ? Stagehand.LONG_LEASE_MS : LeaseCheck.LEASE_MS;
+    }
+
     private String assignment(boolean probeOnly) {
         Assignment assignment = new Assignment(
                 rig.access(),
-                act == Act.PROGRAM_OUTAGE ? Stagehand.LONG_LEASE_MS : LeaseCheck.LEASE_MS,
+                leaseMs(),
                 rig.name(),
                 root,
                 directory.toString(),

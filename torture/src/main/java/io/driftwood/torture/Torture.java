@@ -95,7 +95,7 @@ public final class Torture {
             watcher.checkAdmitted();
             ClusterStatus first = watcher.await(this::canBegin, START_LIMIT_MS).orElseThrow(this::noCluster);
             SplittableRandom random = new SplittableRandom(plan.seed());
-            Nemesis nemesis = new Nemesis(lab, watcher, workers, possibleFaults(lab), random.nextLong());
+            Nemesis nemesis = new Nemesis(lab, watcher, access, workers, possibleFaults(lab), random.nextLong());
             Rig rig = new Rig(plan, name, lab, access, watcher, workers, nemesis, random);
             long startUs = clock.nowUs();
             summary.put("seed", plan.seed());

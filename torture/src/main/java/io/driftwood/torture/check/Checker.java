@@ -23,6 +23,7 @@ public final class Checker {
         violations.addAll(LeaseCheck.check(history));
         violations.addAll(GarbageCheck.check(history));
         violations.addAll(TicketCheck.check(history));
+        violations.addAll(SceneCheck.check(history));
         violations.addAll(timing.check(history));
         for (Call door : history.of(Loads.WATCH, "door")) {
             String what = door.key() + (door.result() == 0 ? " was kept out" : " was let in");

@@ -15,7 +15,9 @@ public enum Promise {
     OUTAGE("collection goes on through an outage"),
     LEASES("only a silent program expires"),
     MAINTENANCE("planned work fails no call"),
-    CREDENTIALS("current credentials admit, and no others");
+    CREDENTIALS("current credentials admit, and no others"),
+    HOSTILE_CLIENTS("no client ends a node, or keeps others out once it has gone"),
+    STATUS("the status advises no recovery of a group that is serving");
 
     private final String words;
 

@@ -1,5 +1,8 @@
 package io.driftwood.torture.fault;
 
+import io.driftwood.torture.hostile.HostileClient;
+import io.driftwood.torture.load.LargeObject;
+import io.driftwood.torture.machine.IoErrors;
 import io.driftwood.torture.machine.Lab;
 import io.driftwood.torture.machine.NodeProcess;
 import java.util.Locale;
@@ -36,7 +39,18 @@ public enum Fault {
     PAUSE_PROGRAM_PAST_LEASE(Target.PROGRAM),
     KILL_PROGRAM(Target.PROGRAM),
     EVICT_PROGRAM(Target.PROGRAM),
-    CUT_PROGRAM(Target.PROGRAM);
+    CUT_PROGRAM(Target.PROGRAM),
+    OPEN_ERRORS_AT_START(Target.ALL_NODES),
+    READ_ERRORS_AT_START(Target.ALL_NODES),
+    OPEN_ERRORS_IN_REPAIR(Target.DISK_AND_ALL_NODES),
+    READ_ERRORS_IN_REPAIR(Target.DISK_AND_ALL_NODES),
+    POISON_REQUEST(Target.HOSTILE_CLIENT),
+    MALFORMED_REQUESTS(Target.HOSTILE_CLIENT),
+    LARGE_WRITES(Target.HOSTILE_CLIENT),
+    LARGE_READS(Target.HOSTILE_CLIENT),
+    STRANGERS(Target.HOSTILE_CLIENT),
+    PARTIAL_FRAMES(Target.HOSTILE_CLIENT),
+    GARBAGE_FRAMES(Target.HOSTILE_CLIENT);
 
     /** What a fault must have to itself while it lasts. */
     enum Target {
@@ -46,6 +60,8 @@ public enum Fault {
         ALL_NODES,
         DISK_AND_ALL_NODES,
         PROGRAM,
+        /** A node, and the hostile client, of which there is one. */
+        HOSTILE_CLIENT,
         /** Nothing, though it centres on a node. */
         NETWORK
     }
@@ -88,6 +104,18 @@ public enum Fault {
             case KILL_PROGRAM -> ProgramFaults.kill(strike);
             case EVICT_PROGRAM -> ProgramFaults.evict(strike);
             case CUT_PROGRAM -> ProgramFaults.cut(strike);
+            case OPEN_ERRORS_AT_START -> IoFaults.openErrorsAtStart(strike);
+            case READ_ERRORS_AT_START -> IoFaults.readErrorsAtStart(strike);
+            case OPEN_ERRORS_IN_REPAIR -> IoFaults.inRepair(strike, NodeProcess::failOpens);
+            case READ_ERRORS_IN_REPAIR -> IoFaults.inRepair(strike, NodeProcess::failReads);
+            case POISON_REQUEST -> ClientFaults.onShard(strike, word(), (client, _) -> client.poison());
+            case MALFORMED_REQUESTS -> ClientFaults.onShard(strike, word(), (client, _) -> client.malformedRequests());
+            case LARGE_WRITES ->
+                ClientFaults.onShard(strike, word(), (client, id) -> client.largeWrites(id, LargeObject.BYTES));
+            case LARGE_READS -> ClientFaults.onShard(strike, word(), HostileClient::largeReads);
+            case STRANGERS -> ClientFaults.onNode(strike, word(), HostileClient::strangers);
+            case PARTIAL_FRAMES -> ClientFaults.onNode(strike, word(), HostileClient::partialFrames);
+            case GARBAGE_FRAMES -> ClientFaults.onNode(strike, word(), HostileClient::garbage);
         }
     }
 
@@ -109,6 +137,8 @@ public enum Fault {
         if (needsMount && !lab.nodes().stream().allMatch(node -> node.disk().isMounted()))
             return Optional.of("it needs the right to mount loop devices");
         if (this == CLOCK_STEP && NodeProcess.clockLibrary().isEmpty()) return Optional.of("it needs libfaketime");
+        if ((this == READ_ERRORS_AT_START || this == READ_ERRORS_IN_REPAIR) && !IoErrors.canFailReads())
+            return Optional.of("it needs strace, and the right to attach it");
         if (destroysNode() && lab.nodes().size() < 4) return Optional.of("it needs four nodes");
         return Optional.empty();
     }

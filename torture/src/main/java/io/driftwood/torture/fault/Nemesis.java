@@ -1,6 +1,7 @@
 package io.driftwood.torture.fault;
 
 import io.driftwood.client.DriftwoodException;
+import io.driftwood.torture.load.Access;
 import io.driftwood.torture.load.Watcher;
 import io.driftwood.torture.machine.Lab;
 import io.driftwood.torture.machine.NodeProcess;
@@ -34,6 +35,7 @@ public final class Nemesis {
 
     private final Lab lab;
     private final Watcher watcher;
+    private final Access access;
     private final List<ProgramProcess> victims;
     private final List<Fault> kinds;
     private final SplittableRandom random;
@@ -48,9 +50,11 @@ public final class Nemesis {
     /** @param claims what it has to itself until it ends */
     private record Deal(Fault fault, Strike strike, String phase, List<?> claims) {}
 
-    public Nemesis(Lab lab, Watcher watcher, List<ProgramProcess> victims, List<Fault> kinds, long seed) {
+    public Nemesis(
+            Lab lab, Watcher watcher, Access access, List<ProgramProcess> victims, List<Fault> kinds, long seed) {
         this.lab = lab;
         this.watcher = watcher;
+        this.access = access;
         this.victims = victims;
         this.kinds = kinds;
         random = new SplittableRandom(seed);
@@ -154,6 +158,7 @@ public final class Nemesis {
                 case NODE, DISK -> List.of(node);
                 case ALL_NODES, DISK_AND_ALL_NODES -> nodes;
                 case PROGRAM -> List.of(program);
+                case HOSTILE_CLIENT -> List.of(node, fault.target);
                 case NETWORK -> List.of();
             };
             if (!Collections.disjoint(busy, claims)) continue;
@@ -162,7 +167,8 @@ public final class Nemesis {
             if (fault.losesDisk() && !claimDisk()) continue;
             deck.remove(fault);
             busy.addAll(claims);
-            Strike strike = new Strike(lab, watcher, recorder, random.split(), node, program, new ArrayList<>());
+            Strike strike =
+                    new Strike(lab, watcher, access, recorder, random.split(), node, program, new ArrayList<>());
             return new Deal(fault, strike, PHASES.get(dealt++ % PHASES.size()), claims);
         }
         // Cards that can't be played for now must not hold up all the others.

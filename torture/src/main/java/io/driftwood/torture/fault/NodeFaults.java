@@ -189,7 +189,7 @@ final class NodeFaults {
     }
 
     /** Signals are quicker than deaths, so pausing first makes it one instant for all. */
-    private static void killAtOnce(Strike strike) {
+    static void killAtOnce(Strike strike) {
         strike.lab().nodes().forEach(NodeProcess::pause);
         strike.lab().nodes().forEach(NodeProcess::kill);
     }

@@ -1,5 +1,6 @@
 package io.driftwood.torture.fault;
 
+import io.driftwood.torture.load.Access;
 import io.driftwood.torture.load.Watcher;
 import io.driftwood.torture.machine.Lab;
 import io.driftwood.torture.machine.NodeProcess;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 record Strike(
         Lab lab,
         Watcher watcher,
+        Access access,
         Recorder recorder,
         SplittableRandom random,
         NodeProcess node,

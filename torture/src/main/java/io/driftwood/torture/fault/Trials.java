@@ -87,7 +87,8 @@ public record Trials(Lab lab, Watcher watcher, Recorder recorder, Access access,
                     .note(why)
                     .done(0));
             if (obstacle.isPresent()) continue;
-            new Nemesis(lab, watcher, lab.programs(), List.of(fault), random.nextLong()).run(recorder, 1, FAULT_MS);
+            new Nemesis(lab, watcher, access, lab.programs(), List.of(fault), random.nextLong())
+                    .run(recorder, 1, FAULT_MS);
             awaitWhole();
         }
     }

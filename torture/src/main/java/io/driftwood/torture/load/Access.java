@@ -20,6 +20,9 @@ import java.util.function.BooleanSupplier;
  * @param programCredentials the same, for programs
  */
 public record Access(List<String> seeds, String operatorCredentials, String programCredentials) {
+    /** In place of a length: whatever the cluster gives. */
+    public static final long DEFAULT_LEASE = 0;
+
     public static Access with(List<String> seeds, Keyring keyring) {
         return new Access(seeds, keyring.of(Keyring.OPERATOR), keyring.of(Keyring.PROGRAM));
     }
@@ -36,8 +39,9 @@ public record Access(List<String> seeds, String operatorCredentials, String prog
     Optional<Driftwood> connect(String name, long leaseMs, BooleanSupplier wanted) {
         while (wanted.getAsBoolean()) {
             try {
-                return Optional.of(
-                        Driftwood.connect(options(programCredentials).name(name).lease(Duration.ofMillis(leaseMs))));
+                Options options = options(programCredentials).name(name);
+                return Optional.of(Driftwood.connect(
+                        leaseMs == DEFAULT_LEASE ? options : options.lease(Duration.ofMillis(leaseMs))));
             } catch (RefusedException e) {
                 Clock.sleepMs(200);
             }

@@ -1,9 +1,12 @@
 package io.driftwood.torture.machine;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * One node's disk. With the right to mount, it is a file system of its own on a loop device, which can be stalled,
@@ -40,6 +43,15 @@ public final class Disk implements AutoCloseable {
     /** A file on this disk that is none of the node's. */
     Path scratch() {
         return mountPoint.resolve("scratch");
+    }
+
+    /** The node's directory, and all that is in it. */
+    List<Path> files() {
+        try (Stream<Path> all = Files.list(Os.makeDirectory(data()))) {
+            return Stream.concat(Stream.of(data()), all).toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** This and the next four are for a node that is not running. */

@@ -1,9 +1,11 @@
 package io.driftwood.torture.machine;
 
+import io.driftwood.torture.record.Clock;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -59,6 +61,11 @@ public final class NodeProcess implements AutoCloseable {
 
     public String address() {
         return format(advertised);
+    }
+
+    /** Behind the proxy. */
+    public InetSocketAddress realAddress() {
+        return real;
     }
 
     public Disk disk() {
@@ -136,6 +143,42 @@ public final class NodeProcess implements AutoCloseable {
         else if (disk.isMounted()) disk.makeRoom();
         else if (current != null)
             Os.succeeds("prlimit", "--pid", current.pid(), "--fsize=" + (full ? "1" : "unlimited") + ":");
+    }
+
+    /** Returns the moment that it has bound its port, which is before it has read its disk, or when the time is up. */
+    public void awaitListening(int limitMs) {
+        knock(limitMs, false);
+    }
+
+    /** Returns the moment that it is running, and hangs up on nonsense, or when the time is up. */
+    public void awaitRunning(int limitMs) {
+        knock(limitMs, true);
+    }
+
+    private void knock(int limitMs, boolean untilAnswered) {
+        for (long endNs = System.nanoTime() + limitMs * 1_000_000L; System.nanoTime() < endNs; Clock.sleepMs(2)) {
+            try (Socket socket = new Socket(real.getAddress(), real.getPort())) {
+                if (!untilAnswered) return;
+                socket.setSoTimeout(limitMs);
+                socket.getOutputStream().write(new byte[] {-1, -1, -1, -1, -1, -1, -1, -1});
+                var _ = socket.getInputStream().read();
+                return;
+            } catch (IOException notYet) {
+                if (death().isPresent()) return;
+            }
+        }
+    }
+
+    public IoErrors failOpens() {
+        Process current = process;
+        return current == null ? IoErrors.NONE : IoErrors.ofOpens(current);
+    }
+
+    /** Of the files that its disk has now. The JVM's own are spared, since it crashes if it can't read a class. */
+    public IoErrors failReads() {
+        Process current = process;
+        if (current == null) return IoErrors.NONE;
+        return IoErrors.ofReads(current, disk.files(), log.resolveSibling(name + ".strace"));
     }
 
     /** libfaketime, if it is installed. */

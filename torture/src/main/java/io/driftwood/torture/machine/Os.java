@@ -40,6 +40,9 @@ public final class Os {
     private static final MethodHandle SET_AFFINITY = function("sched_setaffinity", AFFINITY);
     private static final MethodHandle SET_SCHEDULER =
             function("sched_setscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS));
+    private static final MethodHandle PRLIMIT =
+            function("prlimit", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS));
+    private static final int RLIMIT_NOFILE = 7;
     private static final int SCHED_FIFO = 1;
     private static final long CORE_SET_BYTES = 1024;
 
@@ -76,6 +79,21 @@ public final class Os {
 
     static void resume(Process process) {
         if (process.isAlive()) call(KILL, (int) process.pid(), SIGCONT);
+    }
+
+    /** Sets the soft limit, and returns what it was. Does nothing to a process that has ended. */
+    static long limitOpenFiles(Process process, long files) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment softAndHard = arena.allocate(JAVA_LONG, 2);
+            int pid = (int) process.pid();
+            if (!process.isAlive() || call(PRLIMIT, pid, RLIMIT_NOFILE, MemorySegment.NULL, softAndHard) != 0)
+                return files;
+            long before = softAndHard.get(JAVA_LONG, 0);
+            softAndHard.set(JAVA_LONG, 0, files);
+            if (call(PRLIMIT, pid, RLIMIT_NOFILE, softAndHard, MemorySegment.NULL) != 0 && process.isAlive())
+                throw new IllegalStateException("could not limit the files of process " + pid);
+            return before;
+        }
     }
 
     /** Stops an ext4 file system dead. What it had not yet written to its device is lost, as in a power cut. */

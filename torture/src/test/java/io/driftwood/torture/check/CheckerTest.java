@@ -3,6 +3,7 @@ package io.driftwood.torture.check;
 import static io.driftwood.torture.check.Promise.CHANNELS;
 import static io.driftwood.torture.check.Promise.CREDENTIALS;
 import static io.driftwood.torture.check.Promise.DURABLE;
+import static io.driftwood.torture.check.Promise.HOSTILE_CLIENTS;
 import static io.driftwood.torture.check.Promise.LEASES;
 import static io.driftwood.torture.check.Promise.LINEARIZABLE;
 import static io.driftwood.torture.check.Promise.MAINTENANCE;
@@ -13,6 +14,7 @@ import static io.driftwood.torture.check.Promise.OUTCOMES;
 import static io.driftwood.torture.check.Promise.PAUSELESS;
 import static io.driftwood.torture.check.Promise.PROMPT;
 import static io.driftwood.torture.check.Promise.REFUSAL;
+import static io.driftwood.torture.check.Promise.STATUS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
@@ -319,6 +321,32 @@ class CheckerTest {
         String underWay = "9-25 counter add done result=2";
         passes(past, underWay, "40-41 counter read done result=1");
         passes(past, underWay, "40-41 counter read done result=2");
+    }
+
+    @Test
+    void aShardMustServeAgainOnceAnAttackIsOver() {
+        String attack = "0-30000 fault poison done";
+        passes(attack, "8000-8100 watch served done key=poison result=1");
+        String unserved = "8000-23000 watch served done key=poison";
+        breaks(HOSTILE_CLIENTS, attack, unserved);
+        passes(attack, unserved, "7000-9000 fault split done");
+        breaks(HOSTILE_CLIENTS, attack, unserved, "24000-29000 fault split done");
+    }
+
+    @Test
+    void aDeadProgramIsWaitedForButFillsNoHeap() {
+        String scene = "0-85000 watch tight_heap done";
+        passes(scene, "0-50000 watch outlived done", "60000-60001 step allocate refused note=RefusedException");
+        breaks(OUTAGE, scene, "60000-60001 step allocate refused note=HeapFullException");
+        breaks(LEASES, scene, "0-28000 watch outlived done");
+    }
+
+    @Test
+    void adviceToRecoverAShardThatIsServing() {
+        String advice = "5000-5000 watch advice done shard=2";
+        String after = "5500-5501 step read done shard=2";
+        breaks(STATUS, advice, "4500-4501 step read done shard=2", after);
+        passes(advice, "4500-4501 step read refused shard=2", "4500-4501 step read done shard=3", after);
     }
 
     @Test

@@ -1,0 +1,238 @@
+package io.driftwood.torture.hostile;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.driftwood.torture.record.Clock;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** One attack on one node. The sizes are those that once ended nodes, or larger. */
+public final class HostileClient {
+    private static final int ATTACK_S = 8;
+    private static final int OK = 0;
+    private static final int STRANGERS = 4_500;
+    private static final byte TLS_HANDSHAKE = 0x16;
+    private static final int FRAME_TYPES = 48;
+
+    /** Nodes limit how many may be in their handshakes, and the point is to get past that. */
+    private static final int GREETINGS_AT_ONCE = 16;
+
+    private final InetSocketAddress coordinator;
+    private final InetSocketAddress victim;
+    private final int shard;
+    private final RawDialer dialer;
+    private final Semaphore greetings = new Semaphore(GREETINGS_AT_ONCE);
+    private final AtomicInteger blows = new AtomicInteger();
+    private final Map<String, Integer> tally = new ConcurrentSkipListMap<>();
+    private final AtomicReference<RuntimeException> failure = new AtomicReference<>();
+
+    private interface Attacker {
+        void attack() throws IOException;
+    }
+
+    /**
+     * @param shard one that the victim leads, for the attacks that make requests
+     * @param credentials a program's directory, or empty
+     */
+    public HostileClient(InetSocketAddress coordinator, InetSocketAddress victim, int shard, String credentials) {
+        this.coordinator = coordinator;
+        this.victim = victim;
+        this.shard = shard;
+        dialer = new RawDialer(credentials);
+    }
+
+    /** False if nothing got as far as it was meant to, so that the node's survival proves nothing. */
+    public boolean landed() {
+        return blows.get() > 0;
+    }
+
+    /** What was sent, and how it was answered. */
+    public String describe() {
+        return blows + " blows, " + tally;
+    }
+
+    /** Honest programs may take the foretold slot first, so it tries many times. */
+    public void poison() {
+        swarm(1, () -> {
+            RawProgram program = join();
+            RawConnection leader = greet(victim);
+            for (int tries = 0; tries < 30; tries++) {
+                program.write(leader, shard, RawRequests.reserve());
+                ByteBuffer reply = RawProgram.awaitReply(leader);
+                if (reply.get() != OK) continue;
+                long latest = reply.getLong(reply.position() + Integer.BYTES + Long.BYTES * (RawRequests.BLANKS - 1));
+                program.write(leader, shard, RawRequests.poison(latest));
+                blows.incrementAndGet();
+                countOutcome(leader);
+            }
+        });
+    }
+
+    /** Each reply must be kept until its program says that it has it, which these never do. */
+    public void malformedRequests() {
+        byte[] requests = RawRequests.malformed();
+        swarm(100, () -> writeAndNeverResolve(requests, 60));
+    }
+
+    /** Hundreds of programs, each with one write of {@code bytes} in flight. */
+    public void largeWrites(long object, int bytes) {
+        byte[] requests = RawRequests.setBytes(object, bytes);
+        swarm(600, () -> writeAndNeverResolve(requests, 60));
+    }
+
+    /** Each gets a few large replies that must be kept, and then asks for more than it ever takes from its socket. */
+    public void largeReads(long object) {
+        swarm(300, () -> {
+            RawProgram program = join();
+            RawConnection leader = greet(victim);
+            for (int i = 0; i < 3; i++) {
+                program.write(leader, shard, RawRequests.addAndRead(object));
+                if (countOutcome(leader) == OK) blows.incrementAndGet();
+            }
+            for (int i = 0; i < 30; i++) program.read(leader, shard, RawRequests.read(object));
+            hold();
+        });
+    }
+
+    private void writeAndNeverResolve(byte[] requests, int frames) throws IOException {
+        RawProgram program = join();
+        RawConnection leader = greet(victim);
+        awaitOthers();
+        for (int i = 0; i < frames; i++) {
+            program.write(leader, shard, requests);
+            countOutcome(leader);
+            blows.incrementAndGet();
+        }
+    }
+
+    /** No credentials, and one byte on each connection: the first of a TLS handshake. */
+    public void strangers() {
+        var system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
+        long spareFiles = system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount();
+        long count = Math.min(STRANGERS, spareFiles / 2);
+        swarm(GREETINGS_AT_ONCE, () -> {
+            while (blows.get() < count) {
+                dialer.dial(victim).getOutputStream().write(TLS_HANDSHAKE);
+                blows.incrementAndGet();
+            }
+            hold();
+        });
+    }
+
+    /** Each connection sends 7 MiB of a frame of 8, and no more. */
+    public void partialFrames() {
+        byte[] most = new byte[7 << 20];
+        swarm(200, () -> {
+            RawConnection connection = greet(victim);
+            connection.write(new RawBytes().i32(8 << 20).toArray());
+            blows.incrementAndGet();
+            connection.write(most);
+            hold();
+        });
+    }
+
+    /** A valid hello, and mostly a valid id and key too, and then rubbish. The node hangs up, so it keeps dialling. */
+    public void garbage() {
+        swarm(4, () -> {
+            RawProgram program = join();
+            while (dialer.isOpen()) {
+                try (RawConnection connection = greet(victim)) {
+                    sendGarbage(program, connection);
+                    blows.incrementAndGet();
+                    Clock.sleepMs(5);
+                } catch (IOException hungUp) {
+                    Clock.sleepMs(5);
+                }
+            }
+        });
+    }
+
+    private void sendGarbage(RawProgram program, RawConnection connection) throws IOException {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        int type = random.nextInt(FRAME_TYPES);
+        int group = random.nextInt(8) == 0 ? random.nextInt(1 << 16) : random.nextInt(2) * shard;
+        // Rubbish that happened to be a whole JOIN could leave a program that never expires.
+        byte[] body = edgyBytes(type == RawProgram.JOIN ? random.nextInt(8) : random.nextInt(80));
+        switch (random.nextInt(8)) {
+            case 0 -> connection.write(edgyBytes(16));
+            case 1 -> connection.send(new RawBytes().u8(type).u16(group), body);
+            case 2 -> program.read(connection, shard, RawRequests.noise(random));
+            case 3 -> program.write(connection, shard, RawRequests.noise(random));
+            default -> connection.send(program.begin(type == RawProgram.WRITE ? RawProgram.READ : type, group), body);
+        }
+    }
+
+    /** Mostly the bytes that make small, huge and negative numbers. */
+    private static byte[] edgyBytes(int length) {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        int[] edges = {0, 0, 0, 0, 1, 0x7F, 0x80, 0xFF};
+        byte[] bytes = new byte[length];
+        for (int i = 0; i < length; i++)
+            bytes[i] = (byte) (random.nextInt(8) == 0 ? random.nextInt() : edges[random.nextInt(edges.length)]);
+        return bytes;
+    }
+
+    private RawProgram join() throws IOException {
+        try (RawConnection connection = greet(coordinator)) {
+            return RawProgram.join(connection);
+        }
+    }
+
+    private RawConnection greet(InetSocketAddress node) throws IOException {
+        greetings.acquireUninterruptibly();
+        try {
+            return dialer.greet(node);
+        } finally {
+            greetings.release();
+        }
+    }
+
+    private int countOutcome(RawConnection leader) throws IOException {
+        int outcome = RawProgram.awaitReply(leader).get();
+        tally.merge("outcome " + outcome, 1, Integer::sum);
+        return outcome;
+    }
+
+    /** If the first began at once, they would slow the others' joining, and few would ever strike together. */
+    private void awaitOthers() {
+        while (dialer.isOpen() && (greetings.hasQueuedThreads() || greetings.availablePermits() < GREETINGS_AT_ONCE))
+            Clock.sleepMs(50);
+    }
+
+    private void hold() {
+        while (dialer.isOpen()) Clock.sleepMs(100);
+    }
+
+    /** Runs so many attackers at once, until they have all ended or the time is up. */
+    private void swarm(int attackers, Attacker attacker) {
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+                dialer) {
+            for (int i = 0; i < attackers; i++) threads.execute(() -> run(attacker));
+            threads.shutdown();
+            var _ = threads.awaitTermination(ATTACK_S, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+        if (failure.get() != null) throw new IllegalStateException("the hostile client failed", failure.get());
+    }
+
+    private void run(Attacker attacker) {
+        try {
+            attacker.attack();
+        } catch (IOException e) {
+            if (dialer.isOpen()) tally.merge("cut off", 1, Integer::sum);
+        } catch (RuntimeException e) {
+            failure.set(e);
+        }
+    }
+}
