@@ -216,7 +216,7 @@
             <version>3.12.0</version>
             <configuration>
               <doclint>none</doclint>
-              <excludePackageNames>io.driftwood.client.program</excludePackageNames>
+              <excludePackageNames>io.driftwood.client.internal:io.driftwood.client.internal.*</excludePackageNames>
               <quiet>true</quiet>
             </configuration>
             <executions>

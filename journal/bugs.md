@@ -64,7 +64,7 @@ being trimmed while other groups wrote on. They are now written again at the hea
 
 ## Every receive was rejected
 
-`receive` failed with "null is not an object". Found by the simulator's first run. Inside `Inbox.Take`, a field inherited
+`receive` failed with "null is not an object". Found by the simulator's first run. Inside `ChannelReceiver.Take`, a field inherited
 from `Request` hid the inbox's own `channel`, so the take named channel 0.
 
 ## A shard that went silent just after answering was never found absent

@@ -22,7 +22,7 @@ These were weighed by reasoning. Only the last was built.
 | **the loop keeps the record, and everything reaches it through one queue** | chosen |
 
 References only ever come from replies, and the loop reads the replies. So it appends them to the scope's `long[]`
-(`Hand`), with no lock, and a `Ref` is only a number and a pointer to its scope, made when someone asks for it. Calls,
+(`RootSet`), with no lock, and a `Ref` is only a number and a pointer to its scope, made when someone asks for it. Calls,
 copies and closes all go through one queue (`Mailbox`), and their order in it is their order in time. Three races are
 left, and each is closed in one place:
 

@@ -14,7 +14,7 @@ back: four turns of some loop. The leader's trip is R2's proof that it still lea
 
 The proof needs only that a majority had joined no later term at some time after the read began. It doesn't matter who
 collects it. So the leader replies at once, with its term and its voters, and the program believes that when one of those
-voters has vouched. If none does, the frame goes again as a plain read, so safety rests on one small method, `Vouchers.confirm`.
+voters has vouched. If none does, the frame goes again as a plain read, so safety rests on one small method, `ClientReadQuorum.confirm`.
 
 We first meant the leader to confirm itself as well, and race the vouch. That needs no fallback, but a lone read would cost
 nine packets instead of four. On a slow network a vouch is asked for only if a packet is going to that node anyway, since

@@ -128,7 +128,7 @@ from run to run. A deadline was looked at once in a turn, and four things made a
 |---|---|---|
 | All the sockets that a turn called for were opened in it, and all the silent ones closed. | 900 dials in 0.7 s; at worst 2.4 s | a slice in each turn (`DeferredSocketOps`) |
 | Each broken link cost a pass over every lane. | 0.2 s, with closing 425 links | one pass for all |
-| A turn reads from every shard that has answered. | up to 0.9 s | deadlines are looked at every 30 ms within it (`Lanes.midTurn`) |
+| A turn reads from every shard that has answered. | up to 0.9 s | deadlines are looked at every 30 ms within it (`ShardSessions.midTurn`) |
 | A new lane gave its shard 50 ms, which is less than such a turn, and then searched all three members. | by reading | above 32 shards, four of the program's usual round trips |
 
 | the longest call of each run, in seconds | before, in turn with it | after |

@@ -73,7 +73,7 @@ waited 106 ms too long, which that test allows on an unsteady machine.
 
 Faults at random seldom make a stale read: the planted one survived to seed 1,364, and three planted in vouching were not
 caught in 2,000 seeds. With the scene `deposed-leader`, it and two of those fall within 33 seeds. The third, a vouch from a
-member that the leader did not name, has only `VouchersTest`.
+member that the leader did not name, has only `ClientReadQuorumTest`.
 
 ## Cost
 

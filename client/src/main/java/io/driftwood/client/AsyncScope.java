@@ -1,8 +1,8 @@
 package io.driftwood.client;
 
-import io.driftwood.client.program.Caller;
-import io.driftwood.client.program.Program;
-import io.driftwood.client.program.Where;
+import io.driftwood.client.internal.ProgramProtocol;
+import io.driftwood.client.internal.common.Caller;
+import io.driftwood.client.internal.routing.Where;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Presence;
@@ -26,12 +26,12 @@ import org.jspecify.annotations.Nullable;
 public final class AsyncScope {
     private static final Result.Decoder<Void> NOTHING = (call, in) -> null;
 
-    private final Owner owner;
+    private final HandleOwner owner;
     private final Engine engine;
-    private final Program program;
+    private final ProgramProtocol program;
     final long timeoutNs;
 
-    AsyncScope(Owner owner, long timeoutNs) {
+    AsyncScope(HandleOwner owner, long timeoutNs) {
         this.owner = owner;
         this.engine = owner.engine;
         this.program = engine.program;
@@ -48,13 +48,13 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<List<Ref>> reserve(Place... places) {
-        Owner to = owner.forNext();
+        HandleOwner to = owner.forNext();
         Where[] wheres = new Where[places.length];
         for (int i = 0; i < wheres.length; i++) wheres[i] = places[i].where;
-        Promise<List<Ref>> promise = new Promise<>();
+        CallFuture<List<Ref>> promise = new CallFuture<>();
         long deadlineNs = engine.deadline(timeoutNs);
         engine.start(
-                () -> program.reserve(wheres, to.hand, deadlineNs, promise.after(ids -> handles(to, ids))), promise);
+                () -> program.reserve(wheres, to.rootSet, deadlineNs, promise.after(ids -> handles(to, ids))), promise);
         return promise;
     }
 
@@ -161,12 +161,12 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<@Nullable Ref> getRoot(String name) {
-        Call call = onRoot(Op.GET_ROOT, name);
-        return call.send(call.expect(Call::readRef));
+        ClientCall call = onRoot(Op.GET_ROOT, name);
+        return call.send(call.expect(ClientCall::readRef));
     }
 
     public CompletableFuture<Void> setRoot(String name, @Nullable Ref value) {
-        Call call = onRoot(Op.SWAP_ROOT, name).value(value);
+        ClientCall call = onRoot(Op.SWAP_ROOT, name).value(value);
         return call.send(call.expect(NOTHING));
     }
 
@@ -175,24 +175,24 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<@Nullable Ref> swapRoot(String name, @Nullable Ref value) {
-        Call call = onRoot(Op.SWAP_ROOT, name).value(value);
-        return call.send(call.expect(Call::readRef));
+        ClientCall call = onRoot(Op.SWAP_ROOT, name).value(value);
+        return call.send(call.expect(ClientCall::readRef));
     }
 
     public CompletableFuture<Boolean> compareAndSetRoot(String name, @Nullable Ref expected, @Nullable Ref value) {
         long wanted = expected == null ? Refs.NULL : expected.id();
-        Call call = onRoot(Op.CAS_ROOT, name).compared(expected).value(value);
+        ClientCall call = onRoot(Op.CAS_ROOT, name).compared(expected).value(value);
         return call.send(call.expect((self, in) -> in.i64() == wanted));
     }
 
     public CompletableFuture<List<String>> listRoots(String after, int limit) {
         if (limit > Limit.LISTED_ROOTS.max()) throw new BadArgumentException(Limit.LISTED_ROOTS.exceededBy(limit));
-        Call call = onRoot(Op.LIST_ROOTS, after).field(limit);
+        ClientCall call = onRoot(Op.LIST_ROOTS, after).field(limit);
         return call.send(call.expect((self, in) -> in.list(Reader::string)));
     }
 
     public CompletableFuture<Location> locate(Ref object) {
-        Promise<Location> promise = new Promise<>();
+        CallFuture<Location> promise = new CallFuture<>();
         long deadlineNs = engine.deadline(timeoutNs);
         return start(object, promise, () -> program.locate(object.id, deadlineNs, promise.after(this::location)));
     }
@@ -200,24 +200,24 @@ public final class AsyncScope {
     public CompletableFuture<Boolean> exists(long id) {
         if (Refs.shard(id) == Refs.DIRECTORY || Refs.isName(id))
             throw new BadArgumentException(id + " is not an object's id");
-        Call call = call().begin(Op.PROBE);
+        ClientCall call = call().begin(Op.PROBE);
         call.where(new Where(Where.Kind.HOME, id));
         call.ops.i64(id);
         return call.send(call.expect((self, in) -> Presence.read(in) != Presence.GONE));
     }
 
     public CompletableFuture<Void> migrate(Ref object, Place destination) {
-        Promise<Void> promise = new Promise<>();
+        CallFuture<Void> promise = new CallFuture<>();
         long deadlineNs = engine.deadline(timeoutNs);
         return start(object, promise, () -> program.migrate(object.id, destination.where, deadlineNs, promise));
     }
 
     public CompletableFuture<Ref> openChannel(Place place, int capacity) {
-        Call call = call();
+        ClientCall call = call();
         call.where(place.where);
         if (place.neighbour != null) call.begin(Op.VISIT).target(place.neighbour);
         call.begin(Op.OPEN_CHANNEL).field(capacity);
-        return call.send(call.expect(Call::readRef));
+        return call.send(call.expect(ClientCall::readRef));
     }
 
     public CompletableFuture<Void> send(Ref channel, byte[] bytes, @Nullable Ref... refs) {
@@ -225,55 +225,55 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<Void> send(Ref channel, Draft message) {
-        Call call = call();
-        call.inOrderOn(channel.id());
+        ClientCall call = call();
+        program.keepInOrder(call, channel.id());
         message.writeTo(call.begin(Op.ALLOCATE));
         call.begin(Op.SEND).target(channel).ops.i64(Refs.name(0));
         return call.send(call.expect(NOTHING));
     }
 
     public CompletableFuture<Optional<Message>> receive(Ref channel, Duration timeout) {
-        Owner to = owner.forNext();
-        Promise<Optional<Message>> promise = new Promise<>();
+        HandleOwner to = owner.forNext();
+        CallFuture<Optional<Message>> promise = new CallFuture<>();
         Caller<byte[]> caller = promise.after(image -> message(to, image));
         long untilNs = engine.deadline(Options.nanos(timeout));
-        return start(channel, promise, () -> program.receive(channel.id, to.hand, untilNs, timeoutNs, caller));
+        return start(channel, promise, () -> program.receive(channel.id, to.rootSet, untilNs, timeoutNs, caller));
     }
 
     public CompletableFuture<byte[]> issueTicket(Ref object, Duration life) {
-        return Tickets.issue(owner.forNext(), timeoutNs, object, life);
+        return TicketCalls.issue(owner.forNext(), timeoutNs, object, life);
     }
 
     public CompletableFuture<Ref> redeem(byte[] ticket) {
-        return Tickets.redeem(call(), ticket);
+        return TicketCalls.redeem(call(), ticket);
     }
 
     Batch batch(Place place) {
-        return new Batch(new Call(owner.forNext(), timeoutNs, 320), place);
+        return new Batch(new ClientCall(owner.forNext(), timeoutNs, 320), place);
     }
 
     private Batch single() {
         return new Batch(call(), Place.anywhere());
     }
 
-    private Call call() {
-        return new Call(owner.forNext(), timeoutNs, 32);
+    private ClientCall call() {
+        return new ClientCall(owner.forNext(), timeoutNs, 32);
     }
 
-    private Call onRoot(Op op, String name) {
-        Call call = call().begin(op);
+    private ClientCall onRoot(Op op, String name) {
+        ClientCall call = call().begin(op);
         call.where(Where.ROOTS);
         call.ops.bytes(Utf8.encode(name, BadArgumentException::new));
         return call;
     }
 
     /** Runs work on the loop, if the object is still held when its turn comes. */
-    private <T> Promise<T> start(Ref object, Promise<T> promise, Runnable work) {
+    private <T> CallFuture<T> start(Ref object, CallFuture<T> promise, Runnable work) {
         owner.checkOpen();
         engine.checkOwns(object);
         engine.start(
                 () -> {
-                    if (object.owner.hand.isReleased()) promise.failed(Owner.CLOSED);
+                    if (object.owner.rootSet.isReleased()) promise.failed(HandleOwner.CLOSED);
                     else work.run();
                 },
                 promise);
@@ -284,13 +284,13 @@ public final class AsyncScope {
         return new Location(Refs.shard(ref), engine.nodeOf(Refs.shard(ref)));
     }
 
-    private static List<Ref> handles(Owner owner, long[] ids) {
+    private static List<Ref> handles(HandleOwner owner, long[] ids) {
         Ref[] refs = new Ref[ids.length];
         for (int i = 0; i < ids.length; i++) refs[i] = owner.handle(ids[i]);
         return List.of(refs);
     }
 
-    private static Optional<Message> message(Owner owner, byte[] image) {
+    private static Optional<Message> message(HandleOwner owner, byte[] image) {
         if (image.length == 0) return Optional.empty();
         return Optional.of(new Message(new View(owner, Refs.NULL, 0, image, 0, Path.NONE)));
     }

@@ -1,6 +1,6 @@
 package io.driftwood.client;
 
-import io.driftwood.client.program.Program;
+import io.driftwood.client.internal.ProgramProtocol;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
@@ -28,13 +28,13 @@ public final class Batch {
     private static final Result.Decoder<Long> LONG = (call, in) -> in.i64();
     private static final Result.Decoder<byte[]> BYTES = (call, in) -> in.bytes();
 
-    private final Call call;
+    private final ClientCall call;
     private List<Ref> created = List.of();
 
     /** How many bytes of the request belong to operations that were accepted whole. */
     private int soundBytes;
 
-    Batch(Call call, Place place) {
+    Batch(ClientCall call, Place place) {
         this.call = call;
         call.where(place.where);
         // Visiting the neighbour makes the request follow it, if it has migrated.
@@ -65,9 +65,9 @@ public final class Batch {
         declared.id = Refs.name(created.size());
         created.add(declared);
         return end((self, in) -> {
-            Program program = self.owner.engine.program;
+            ProgramProtocol program = self.owner.engine.program;
             declared.id = in.i64();
-            program.hold(declared.owner.hand, declared.id);
+            program.hold(declared.owner.rootSet, declared.id);
             return declared;
         });
     }
@@ -109,7 +109,7 @@ public final class Batch {
 
     public Result<@Nullable Ref> getRef(Ref object, int field) {
         on(Op.GET_REF, object, field);
-        return end(Call::readRef);
+        return end(ClientCall::readRef);
     }
 
     public Result<Long> getLong(Ref object, int field) {
@@ -139,7 +139,7 @@ public final class Batch {
 
     public Result<@Nullable Ref> swapRef(Ref object, int field, @Nullable Ref value) {
         on(Op.SWAP_REF, object, field).value(value);
-        return end(Call::readRef);
+        return end(ClientCall::readRef);
     }
 
     public Result<Long> swapLong(Ref object, int field, long value) {
@@ -172,7 +172,7 @@ public final class Batch {
     public Result<@Nullable Ref> compareAndExchangeRef(
             Ref object, int field, @Nullable Ref expected, @Nullable Ref value) {
         on(Op.CAS_REF, object, field).compared(expected).value(value);
-        return end(Call::readRef);
+        return end(ClientCall::readRef);
     }
 
     public Result<Long> compareAndExchangeLong(Ref object, int field, long expected, long value) {
@@ -203,12 +203,12 @@ public final class Batch {
         return call.send(last);
     }
 
-    private Call begin(Op op) {
+    private ClientCall begin(Op op) {
         checkSound();
         return call.begin(op);
     }
 
-    private Call on(Op op, Ref object, int field) {
+    private ClientCall on(Op op, Ref object, int field) {
         return begin(op).target(object).field(field);
     }
 

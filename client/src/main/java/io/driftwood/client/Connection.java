@@ -1,6 +1,6 @@
 package io.driftwood.client;
 
-import io.driftwood.client.program.Failure;
+import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.EventLoop;
 import java.lang.ref.Cleaner;
@@ -37,7 +37,8 @@ final class Connection {
         loop.onRefused((address, reason) -> {
             // Once in, one node that turns us away is no worse than one that is down.
             if (engine.cluster() != 0) LOG.warn("{} refused the connection: {}", address, reason);
-            else engine.program.close(new Failure(Failure.Kind.BAD_ARGUMENT, address + ": " + reason), () -> {});
+            else
+                engine.program.close(new CallFailure(CallFailure.Kind.BAD_ARGUMENT, address + ": " + reason), () -> {});
         });
         loop.spaceTurns(() -> engine.program.turnSpacingNs(options.lingerNs)).start(() -> engine);
         Connection connection = new Connection(engine, loop);
@@ -69,7 +70,8 @@ final class Connection {
     private void stopped(@Nullable Throwable thrown) {
         if (thrown != null) {
             LOG.error("the client's loop has failed", thrown);
-            engine.program.close(new Failure(Failure.Kind.BROKEN, "the client's loop has failed: " + thrown), () -> {});
+            engine.program.close(
+                    new CallFailure(CallFailure.Kind.BROKEN, "the client's loop has failed: " + thrown), () -> {});
             engine.stop();
         }
         closed.complete(null);

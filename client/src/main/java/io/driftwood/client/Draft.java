@@ -50,7 +50,7 @@ public final class Draft {
         if (longs > 0) draft.longs = new long[longs];
         if (blobs > 0) {
             draft.blobs = new byte[blobs][];
-            Arrays.fill(draft.blobs, Call.NO_BYTES);
+            Arrays.fill(draft.blobs, ClientCall.NO_BYTES);
         }
         return draft;
     }
@@ -96,7 +96,7 @@ public final class Draft {
         if (size > Image.MAX_BYTES) throw new BadArgumentException(Limit.OBJECT_BYTES.exceededBy(size));
     }
 
-    void writeTo(Call call) {
+    void writeTo(ClientCall call) {
         check();
         Writer out = call.ops.i64(header());
         for (Ref ref : refs) call.value(ref);

@@ -44,7 +44,7 @@ public final class Driftwood implements AutoCloseable {
         engine = connection.engine;
         timeoutNs = Options.nanos(options.deadline);
         programId = engine.program.id();
-        automatic = new Scope(Owner.automatic(engine), timeoutNs);
+        automatic = new Scope(HandleOwner.automatic(engine), timeoutNs);
     }
 
     /** Connects with the default options, given some nodes as {@code host:port}. */
@@ -80,7 +80,7 @@ public final class Driftwood implements AutoCloseable {
 
     private static CompletableFuture<Driftwood> join(Connection connection, Options options) {
         Engine engine = connection.engine;
-        Promise<Void> joined = new Promise<>();
+        CallFuture<Void> joined = new CallFuture<>();
         CompletableFuture<Driftwood> connected = new CompletableFuture<>();
         joined.whenDone((nothing, failure) -> {
             if (failure != null) connected.completeExceptionally(failure);
@@ -93,12 +93,12 @@ public final class Driftwood implements AutoCloseable {
 
     /** Opens a scope. It costs a few small objects, and asks nothing of the cluster. */
     public Scope scope() {
-        return new Scope(Owner.scoped(engine), timeoutNs);
+        return new Scope(HandleOwner.scoped(engine), timeoutNs);
     }
 
     /** Opens a scope whose calls have a deadline of their own. */
     public Scope scope(Duration deadline) {
-        return new Scope(Owner.scoped(engine), Options.nanos(Options.positive(deadline, "deadline")));
+        return new Scope(HandleOwner.scoped(engine), Options.nanos(Options.positive(deadline, "deadline")));
     }
 
     /**
@@ -117,14 +117,14 @@ public final class Driftwood implements AutoCloseable {
 
     /** Completes on the client's loop after a delay, unless the client has closed by then. For pacing and for retries. */
     public CompletableFuture<Void> after(Duration delay) {
-        Promise<Void> promise = new Promise<>();
+        CallFuture<Void> promise = new CallFuture<>();
         engine.start(() -> engine.loop.schedule(Options.nanos(delay), () -> promise.done(null)), promise);
         return promise;
     }
 
     /** The cluster's nodes, as last heard. */
     public List<Node> nodes() {
-        return engine.geography().nodes;
+        return engine.topology().nodes;
     }
 
     /** The node that should lead a shard, as last heard, or 0. */

@@ -1,8 +1,8 @@
 package io.driftwood.client;
 
-import io.driftwood.client.program.Failure;
-import io.driftwood.client.program.Hand;
-import io.driftwood.client.program.Program;
+import io.driftwood.client.internal.ProgramProtocol;
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.roots.RootSet;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
@@ -16,18 +16,18 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
-/** Joins the callers' threads to the {@link Program}, which only the loop may touch. */
+/** Joins the callers' threads to the {@link ProgramProtocol}, which only the loop may touch. */
 final class Engine implements Actor {
     private static final int MAX_WAITING_CALLS = Limit.WAITING_CALLS.max();
     private static final int WORK_PER_TURN = 2048;
-    private static final Failure BEHIND = new Failure(Failure.Kind.REFUSED, Limit.WAITING_CALLS.reached());
-    static final Failure STOPPED = new Failure(Failure.Kind.CLOSED, "the client has been closed");
+    private static final CallFailure BEHIND = new CallFailure(CallFailure.Kind.REFUSED, Limit.WAITING_CALLS.reached());
+    static final CallFailure STOPPED = new CallFailure(CallFailure.Kind.CLOSED, "the client has been closed");
 
     final Loop loop;
-    final Program program;
+    final ProgramProtocol program;
     private final Mailbox mailbox;
     private final @Nullable Cleaner cleaner;
-    private volatile Geography geography = new Geography(ClusterMap.EMPTY);
+    private volatile Topology topology = new Topology(ClusterMap.EMPTY);
     private volatile boolean stopped;
 
     /** Only ever compared with the current thread, for which a stale value gives the same answer. */
@@ -37,7 +37,7 @@ final class Engine implements Actor {
         this.loop = loop;
         this.cleaner = cleaner;
         mailbox = new Mailbox(wake);
-        program = new Program(loop, network, options.seeds, map -> geography = new Geography(map));
+        program = new ProgramProtocol(loop, network, options.seeds, map -> topology = new Topology(map));
     }
 
     @Override
@@ -64,7 +64,7 @@ final class Engine implements Actor {
         if (!stopped) mailbox.post(work, Integer.MAX_VALUE);
     }
 
-    void start(Runnable call, Promise<?> promise) {
+    void start(Runnable call, CallFuture<?> promise) {
         if (stopped) promise.failed(STOPPED);
         else if (!mailbox.post(call, MAX_WAITING_CALLS)) promise.failed(BEHIND);
         // The loop may have stopped between the check and the post. The program had ended by then, so nothing ran.
@@ -82,12 +82,12 @@ final class Engine implements Actor {
         mailbox.drain(Integer.MAX_VALUE);
     }
 
-    void release(Hand hand) {
-        post(() -> program.release(hand));
+    void release(RootSet rootSet) {
+        post(() -> program.release(rootSet));
     }
 
-    void releaseWhenDropped(Owner owner, Hand hand) {
-        if (cleaner != null) cleaner.register(owner, () -> release(hand));
+    void releaseWhenDropped(HandleOwner owner, RootSet rootSet) {
+        if (cleaner != null) cleaner.register(owner, () -> release(rootSet));
     }
 
     /** Throws unless the handle is open, names an object, and is this client's. */
@@ -135,15 +135,15 @@ final class Engine implements Actor {
         return cause;
     }
 
-    Geography geography() {
-        return geography;
+    Topology topology() {
+        return topology;
     }
 
     int nodeOf(int shard) {
-        return geography.nodeOf(shard);
+        return topology.nodeOf(shard);
     }
 
     long cluster() {
-        return geography.cluster;
+        return topology.cluster;
     }
 }

@@ -19,7 +19,7 @@ public final class Message {
     }
 
     public byte[] bytes() {
-        return body.bytesCount() == 0 ? Call.NO_BYTES : body.getBytes(0);
+        return body.bytesCount() == 0 ? ClientCall.NO_BYTES : body.getBytes(0);
     }
 
     public int refCount() {

@@ -1,6 +1,6 @@
 package io.driftwood.client;
 
-import io.driftwood.client.program.Caller;
+import io.driftwood.client.internal.common.Caller;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
@@ -96,7 +96,7 @@ public final class Operator implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> ask(@Nullable String address, Verb verb, String words, Function<byte[], T> read) {
-        Promise<T> promise = new Promise<>();
+        CallFuture<T> promise = new CallFuture<>();
         Caller<byte[]> caller = promise.after(read);
         byte[] arguments = Utf8.encode(words, BadArgumentException::new);
         engine.start(

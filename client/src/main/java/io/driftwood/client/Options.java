@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /** How to connect. Each method gives a changed copy: {@code Options.seeds("10.0.0.1:7400").name("planner-3")}. */
 public final class Options {
     static final long NEVER = -1;
-    private static final Duration LONGEST_LINGER = Duration.ofMillis(10);
+    private static final Duration MAX_LINGER = Duration.ofMillis(10);
 
     final List<String> seeds;
     String name = "program";
@@ -96,7 +96,7 @@ public final class Options {
      * this is set, it is a part of the measured round trip: nothing if that is short, and at most 0.4 ms.
      */
     public Options linger(Duration linger) {
-        if (linger.isNegative() || linger.compareTo(LONGEST_LINGER) > 0)
+        if (linger.isNegative() || linger.compareTo(MAX_LINGER) > 0)
             throw new BadArgumentException("the linger must be from 0 to 10 ms, not " + linger);
         Options changed = copy();
         changed.lingerNs = linger.toNanos();

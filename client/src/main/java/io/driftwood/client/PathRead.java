@@ -1,8 +1,8 @@
 package io.driftwood.client;
 
-import io.driftwood.client.program.Failure;
-import io.driftwood.client.program.Program;
-import io.driftwood.client.program.Request;
+import io.driftwood.client.internal.ProgramProtocol;
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
@@ -15,16 +15,16 @@ final class PathRead implements Runnable {
     /** In place of a field: the path starts at the object itself. */
     static final int ITSELF = -1;
 
-    final Promise<View> promise = new Promise<>();
-    private final Owner owner;
-    private final Program program;
+    final CallFuture<View> promise = new CallFuture<>();
+    private final HandleOwner owner;
+    private final ProgramProtocol program;
     private final Ref start;
     private final Stretch first;
     private final long deadlineNs;
     private int unanswered = 1;
     private @Nullable View root;
 
-    PathRead(Owner owner, Ref start, int field, Path path, long timeoutNs) {
+    PathRead(HandleOwner owner, Ref start, int field, Path path, long timeoutNs) {
         this.owner = owner;
         this.program = owner.engine.program;
         this.start = start;
@@ -34,11 +34,11 @@ final class PathRead implements Runnable {
 
     @Override
     public void run() {
-        if (start.owner.hand.isReleased() || owner.hand.isReleased()) {
-            promise.failed(Owner.CLOSED);
+        if (start.owner.rootSet.isReleased() || owner.rootSet.isReleased()) {
+            promise.failed(HandleOwner.CLOSED);
             return;
         }
-        program.hold(owner.hand, start.id);
+        program.hold(owner.rootSet, start.id);
         program.submit(first, deadlineNs);
     }
 
@@ -65,7 +65,7 @@ final class PathRead implements Runnable {
         @Override
         protected void onReply(Reader in) {
             // A closed scope holds nothing, so the references in this reply could not safely be followed.
-            if (owner.hand.isReleased() && (path.edges > 0 || field != ITSELF)) promise.failed(Owner.CLOSED);
+            if (owner.rootSet.isReleased() && (path.edges > 0 || field != ITSELF)) promise.failed(HandleOwner.CLOSED);
             if (promise.isDone()) return;
             byte[] reply = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
             in.wrap(reply, 0, reply.length);
@@ -78,7 +78,7 @@ final class PathRead implements Runnable {
         private @Nullable View followField(Reader in) {
             long target = in.i64();
             if (target == Refs.NULL) return null;
-            program.hold(owner.hand, target);
+            program.hold(owner.rootSet, target);
             if (in.bool()) return visit(target, path, in);
             unanswered++;
             program.submit(new Stretch(target, ITSELF, path, null, 0), deadlineNs);
@@ -88,7 +88,7 @@ final class PathRead implements Runnable {
         private View visit(long object, Path from, Reader in) {
             int at = in.position();
             Image.skip(in);
-            program.holdEdges(owner.hand, in.array(), at);
+            program.holdEdges(owner.rootSet, in.array(), at);
             View view = new View(owner, object, shardOr(0), in.array(), at, from);
             for (int edge = 0; edge < from.fields.length; edge++) {
                 long next = in.i64();
@@ -106,7 +106,7 @@ final class PathRead implements Runnable {
         }
 
         @Override
-        protected void onFailure(Failure failure) {
+        protected void onFailure(CallFailure failure) {
             promise.failed(failure);
         }
     }

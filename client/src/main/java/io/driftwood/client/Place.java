@@ -1,6 +1,6 @@
 package io.driftwood.client;
 
-import io.driftwood.client.program.Where;
+import io.driftwood.client.internal.routing.Where;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -7,12 +7,12 @@ import io.driftwood.wire.Refs;
  * the same object, whichever scopes they are in. The null reference is Java's {@code null}.
  */
 public final class Ref {
-    final Owner owner;
+    final HandleOwner owner;
 
     /** Changes once, if a batch made this handle: from NULL to a name in that batch, and at its commit to the id. */
     long id;
 
-    Ref(Owner owner, long id) {
+    Ref(HandleOwner owner, long id) {
         this.owner = owner;
         this.id = id;
     }

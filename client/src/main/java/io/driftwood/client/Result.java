@@ -6,11 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What one operation of a {@link Batch} gave. It has a value once the batch has committed. */
 public final class Result<T extends @Nullable Object> {
-    private final Call call;
+    private final ClientCall call;
     private final Decoder<T> decoder;
     private @Nullable T value;
     /** Only the result that a call is sent with has one. */
-    private @Nullable Promise<T> promise;
+    private @Nullable CallFuture<T> promise;
 
     @Nullable
     Result<?> next;
@@ -18,10 +18,10 @@ public final class Result<T extends @Nullable Object> {
     /** Runs on the loop, with the reader at the operation's result. */
     interface Decoder<T extends @Nullable Object> {
         @Nullable
-        T decode(Call call, Reader in);
+        T decode(ClientCall call, Reader in);
     }
 
-    Result(Call call, Decoder<T> decoder) {
+    Result(ClientCall call, Decoder<T> decoder) {
         this.call = call;
         this.decoder = decoder;
     }
@@ -33,8 +33,8 @@ public final class Result<T extends @Nullable Object> {
         return value;
     }
 
-    Promise<T> promise() {
-        if (promise == null) promise = new Promise<>();
+    CallFuture<T> promise() {
+        if (promise == null) promise = new CallFuture<>();
         return promise;
     }
 

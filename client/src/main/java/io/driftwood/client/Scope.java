@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * for a write, an {@link OutcomeUnknownException}. Since the wait is bounded, only {@link #receive} heeds interrupts.
  */
 public final class Scope implements AutoCloseable {
-    private final Owner owner;
+    private final HandleOwner owner;
     private final Engine engine;
     private final AsyncScope async;
 
-    Scope(Owner owner, long timeoutNs) {
+    Scope(HandleOwner owner, long timeoutNs) {
         this.owner = owner;
         this.engine = owner.engine;
         this.async = new AsyncScope(owner, timeoutNs);

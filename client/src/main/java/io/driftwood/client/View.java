@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class View {
     private static final View[] NOTHING = {};
 
-    private final Owner owner;
+    private final HandleOwner owner;
     private final long id;
     private final int shard;
     private final byte[] bytes;
@@ -27,7 +27,7 @@ public final class View {
     /** One for each edge of the path. */
     final @Nullable View[] followed;
 
-    View(Owner owner, long id, int shard, byte[] bytes, int at, Path path) {
+    View(HandleOwner owner, long id, int shard, byte[] bytes, int at, Path path) {
         this.shard = shard;
         this.owner = owner;
         this.id = id;

@@ -10,11 +10,16 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Dependencies point one way, and protocol code touches the world only through the platform. */
@@ -48,7 +53,34 @@ class ArchitectureTest {
             Map.entry("build", ""));
 
     private static final Pattern PROTOCOL = Pattern.compile("io\\.driftwood\\."
-            + "(wire|platform|heap|storage|replication|collector|shard|cycle|directory|node|client\\.program)\\..*");
+            + "(wire|platform|heap|storage|replication|collector|shard|cycle|directory|node|client\\.internal)\\..*");
+
+    private static final int MAX_CYCLE_CLASSES = 5;
+
+    /** The areas that still have a larger cycle of classes. Nothing may be added. */
+    private static final Set<String> STILL_TANGLED = Set.of("raft", "replication", "storage", "transport");
+
+    /** The simple names that are still shared. Nothing may be added. */
+    private static final Set<String> STILL_SHARED = Set.of(
+            "Batch",
+            "Census",
+            "Disk",
+            "Health",
+            "Leader",
+            "Leadership",
+            "Ledger",
+            "Message",
+            "Node",
+            "Outcome",
+            "Pacer",
+            "Plan",
+            "Planner",
+            "Recovery",
+            "Round",
+            "Session",
+            "Snapshot",
+            "Summary",
+            "Verdict");
 
     private static final Pattern WORLDLY_CLASS = Pattern.compile(String.join(
             "|",
@@ -72,6 +104,22 @@ class ArchitectureTest {
             "java\\.util\\.UUID\\.randomUUID\\(\\)",
             "java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)",
             ".*\\.parallel(Stream)?\\(\\)"));
+
+    @Test
+    void theClientsLayersUseOnlyThoseBeforeThem() {
+        List<String> layers = Stream.of("common", "routing", "rpc", "roots", "channels", "lease")
+                .map(layer -> "io.driftwood.client.internal." + layer)
+                .toList();
+        for (int i = 1; i < layers.size(); i++) {
+            noClasses()
+                    .that()
+                    .resideInAnyPackage(layers.subList(0, i).toArray(String[]::new))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAPackage(layers.get(i))
+                    .check(CLASSES);
+        }
+    }
 
     @Test
     void eachPackageUsesOnlyWhatIsBelowIt() {
@@ -101,6 +149,55 @@ class ArchitectureTest {
                 .beFreeOfCycles()
                 .ignoreDependency(resideInAPackage("io.driftwood.platform"), resideInAPackage("io.driftwood.wire"))
                 .check(CLASSES);
+    }
+
+    /** Classes that all lead to each other can be understood only together. A nested class counts as its outermost. */
+    @Test
+    void noCycleHasMoreThanFiveClasses() {
+        Map<JavaClass, Set<JavaClass>> uses = new HashMap<>();
+        for (JavaClass from : CLASSES) {
+            Set<JavaClass> used = uses.computeIfAbsent(outermost(from), _ -> new HashSet<>());
+            for (var dependency : from.getDirectDependenciesFromSelf())
+                used.add(outermost(dependency.getTargetClass().getBaseComponentType()));
+        }
+        Map<JavaClass, Set<JavaClass>> reaches = new HashMap<>();
+        for (JavaClass from : uses.keySet()) reaches.put(from, reachable(from, uses));
+        Set<String> wrong = new TreeSet<>();
+        reaches.forEach((from, reached) -> {
+            List<String> cycle = reached.stream()
+                    .filter(to -> reaches.getOrDefault(to, Set.of()).contains(from))
+                    .map(JavaClass::getSimpleName)
+                    .sorted()
+                    .toList();
+            if (cycle.size() > MAX_CYCLE_CLASSES && !STILL_TANGLED.contains(area(from))) wrong.add(area(from) + cycle);
+        });
+        assertEquals(Set.of(), wrong);
+    }
+
+    private static JavaClass outermost(JavaClass type) {
+        return type.getEnclosingClass().map(ArchitectureTest::outermost).orElse(type);
+    }
+
+    private static Set<JavaClass> reachable(JavaClass from, Map<JavaClass, Set<JavaClass>> uses) {
+        Set<JavaClass> reached = new HashSet<>(Set.of(from));
+        for (var next = new ArrayDeque<>(reached); !next.isEmpty(); )
+            for (JavaClass to : uses.getOrDefault(next.remove(), Set.of())) if (reached.add(to)) next.add(to);
+        return reached;
+    }
+
+    /** A name in a document, a stack trace or a search then means one thing. */
+    @Test
+    void noTwoClassesShareASimpleName() {
+        Map<String, Set<String>> packagesByName = new TreeMap<>();
+        for (JavaClass type : CLASSES) {
+            if (!type.isTopLevelClass() || type.getSimpleName().equals("package-info")) continue;
+            packagesByName
+                    .computeIfAbsent(type.getSimpleName(), _ -> new TreeSet<>())
+                    .add(type.getPackageName());
+        }
+        packagesByName.values().removeIf(packages -> packages.size() == 1);
+        packagesByName.keySet().removeAll(STILL_SHARED);
+        assertEquals(Map.of(), packagesByName);
     }
 
     @Test
@@ -133,7 +230,7 @@ class ArchitectureTest {
                         "io.driftwood.torture..")
                 .should()
                 .dependOnClassesThat()
-                .haveNameMatching("io\\.driftwood\\.(client\\.program\\..*|platform\\..*|wire\\."
+                .haveNameMatching("io\\.driftwood\\.(client\\.internal\\..*|platform\\..*|wire\\."
                         + "(?!ClusterStatus|CycleStatus|ShardStats|ProcessStats|Horizon|Verb).*)")
                 .allowEmptyShould(true)
                 .check(CLASSES);

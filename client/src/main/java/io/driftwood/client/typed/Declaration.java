@@ -17,12 +17,12 @@ public record Declaration(String name, List<Component> components) {
     /** All that any program has declared, by the type number that its objects have. */
     public static Map<Integer, Declaration> inHeap(Scope scope) {
         Map<Integer, Declaration> declarations = new HashMap<>();
-        for (Registry.Entry entry : Registry.read(scope))
-            declarations.put(Registry.FIRST_NUMBER + declarations.size(), of(entry));
+        for (TypeRegistry.Entry entry : TypeRegistry.read(scope))
+            declarations.put(TypeRegistry.FIRST_NUMBER + declarations.size(), of(entry));
         return declarations;
     }
 
-    private static Declaration of(Registry.Entry entry) {
+    private static Declaration of(TypeRegistry.Entry entry) {
         int[] rowLengths = new int[Kind.Row.values().length];
         List<Component> components = new ArrayList<>();
         for (String field : entry.fields()) {

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class Field<T, V> {
-    final Layout layout;
+    final RecordLayout layout;
     final int position;
-    final Layout.Slot slot;
+    final RecordLayout.Slot slot;
     final Accessor<T, V> accessor;
 
     /** A reference to a record's accessor. It is serializable only because that lets its name be found. */
@@ -25,7 +25,7 @@ public final class Field<T, V> {
         V get(T object);
     }
 
-    private Field(Layout layout, int position, Accessor<T, V> accessor) {
+    private Field(RecordLayout layout, int position, Accessor<T, V> accessor) {
         this.layout = layout;
         this.position = position;
         this.slot = layout.slots.get(position);
@@ -42,9 +42,11 @@ public final class Field<T, V> {
                     false,
                     accessor.getClass().getClassLoader());
             if (owner.isRecord() && lambda.getImplMethodSignature().startsWith("()")) {
-                Layout layout = Layout.of(owner);
-                int position =
-                        layout.slots.stream().map(Layout.Slot::name).toList().indexOf(lambda.getImplMethodName());
+                RecordLayout layout = RecordLayout.of(owner);
+                int position = layout.slots.stream()
+                        .map(RecordLayout.Slot::name)
+                        .toList()
+                        .indexOf(lambda.getImplMethodName());
                 if (position >= 0) return new Field<>(layout, position, accessor);
             }
         } catch (ReflectiveOperationException e) {

@@ -46,8 +46,8 @@ public final class Graph {
     public <T extends Record> void define(Handle<T> declared, T value) {
         TypedBatch batch = batchOf.get(declared.ref());
         if (batch == null) throw new BadArgumentException(declared + " was not declared in this graph");
-        Layout layout = Layout.of(value.getClass());
-        Layout.Rows rows = layout.encode(value);
+        RecordLayout layout = RecordLayout.of(value.getClass());
+        RecordLayout.Rows rows = layout.encode(value);
         for (int field = 0; field < rows.refs().length; field++) {
             Ref to = rows.refs()[field];
             if (to == null || batchOf.getOrDefault(to, batch) == batch) continue;

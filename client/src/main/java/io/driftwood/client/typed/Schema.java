@@ -31,23 +31,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Schema {
     private final Driftwood heap;
-    private final List<Registry.Entry> entries;
+    private final List<TypeRegistry.Entry> entries;
 
-    /** By {@link Layout#index}. Zero for what is not declared. */
+    /** By {@link RecordLayout#index}. Zero for what is not declared. */
     private final int[] numberOfLayout;
 
     /** By line of the registry. */
-    private final @Nullable Layout[] layouts;
+    private final @Nullable RecordLayout[] layouts;
 
-    private Schema(Driftwood heap, List<Layout> declared, List<Registry.Entry> entries) {
+    private Schema(Driftwood heap, List<RecordLayout> declared, List<TypeRegistry.Entry> entries) {
         this.heap = heap;
         this.entries = entries;
         numberOfLayout = new int
                 [1 + declared.stream().mapToInt(layout -> layout.index).max().orElse(0)];
-        layouts = new Layout[entries.size()];
-        for (Layout layout : declared) {
-            int line = Registry.indexOf(entries, layout);
-            numberOfLayout[layout.index] = Registry.FIRST_NUMBER + line;
+        layouts = new RecordLayout[entries.size()];
+        for (RecordLayout layout : declared) {
+            int line = TypeRegistry.indexOf(entries, layout);
+            numberOfLayout[layout.index] = TypeRegistry.FIRST_NUMBER + line;
             layouts[line] = layout;
         }
     }
@@ -56,15 +56,15 @@ public final class Schema {
     public static Schema declare(Driftwood heap, Class<?>... types) {
         Set<Class<?>> closure = new LinkedHashSet<>();
         for (Class<?> type : types) gather(type, closure);
-        List<Layout> declared =
-                closure.stream().filter(Class::isRecord).map(Layout::of).toList();
+        List<RecordLayout> declared =
+                closure.stream().filter(Class::isRecord).map(RecordLayout::of).toList();
         Set<String> names = new LinkedHashSet<>();
-        for (Layout layout : declared) {
-            String name = Layout.nameOf(layout.type);
+        for (RecordLayout layout : declared) {
+            String name = RecordLayout.nameOf(layout.type);
             if (!names.add(name)) throw new DeclarationException("two classes are both called " + name);
         }
         try (Scope scope = heap.scope()) {
-            return new Schema(heap, declared, Registry.declare(scope, declared));
+            return new Schema(heap, declared, TypeRegistry.declare(scope, declared));
         } catch (OutcomeUnknownException e) {
             // Declaring twice does no harm, and that write's outcome is no schema.
             throw new RefusedException("the types could not be declared: " + e.getMessage());
@@ -74,7 +74,7 @@ public final class Schema {
     private static void gather(Class<?> type, Set<Class<?>> closure) {
         if (type == Object.class || !closure.add(type)) return;
         if (type.isSealed()) for (Class<?> permitted : type.getPermittedSubclasses()) gather(permitted, closure);
-        else for (Layout.Slot slot : Layout.of(type).slots) gather(slot.target(), closure);
+        else for (RecordLayout.Slot slot : RecordLayout.of(type).slots) gather(slot.target(), closure);
     }
 
     public Driftwood heap() {
@@ -93,22 +93,22 @@ public final class Schema {
 
     /** A record as the untyped calls take it. */
     public Draft encode(Object value) {
-        Layout layout = Layout.of(value.getClass());
+        RecordLayout layout = RecordLayout.of(value.getClass());
         return layout.encode(value).draft(number(layout));
     }
 
     /** A record from what an untyped call read. */
     public <T> T decode(View view, Class<T> expected) {
-        int line = view.type() - Registry.FIRST_NUMBER;
-        Layout layout = line >= 0 && line < layouts.length ? layouts[line] : null;
+        int line = view.type() - TypeRegistry.FIRST_NUMBER;
+        RecordLayout layout = line >= 0 && line < layouts.length ? layouts[line] : null;
         if (layout != null && expected.isAssignableFrom(layout.type)) return expected.cast(layout.decode(view));
         String found =
                 line >= 0 && line < layouts.length ? "a " + entries.get(line).name() : "of an undeclared type";
-        throw new WrongTypeException("expected a " + Layout.nameOf(expected) + ", but " + view + " is "
+        throw new WrongTypeException("expected a " + RecordLayout.nameOf(expected) + ", but " + view + " is "
                 + (view.isBlank() ? "reserved and not yet filled" : found));
     }
 
-    int number(Layout layout) {
+    int number(RecordLayout layout) {
         int number = layout.index < numberOfLayout.length ? numberOfLayout[layout.index] : 0;
         if (number == 0) throw new DeclarationException(layout.type.getName() + " is not declared in this schema");
         return number;
@@ -117,6 +117,6 @@ public final class Schema {
     /** Whether some objects of the field's type may have been made without it. */
     boolean wasAddedLater(Field<?, ?> field) {
         return field.position
-                >= entries.get(number(field.layout) - Registry.FIRST_NUMBER).original();
+                >= entries.get(number(field.layout) - TypeRegistry.FIRST_NUMBER).original();
     }
 }

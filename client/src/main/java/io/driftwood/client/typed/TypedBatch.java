@@ -18,7 +18,7 @@ public final class TypedBatch {
     /** The last check of a type, which a run of operations on one object need not repeat. */
     private @Nullable Ref checked;
 
-    private @Nullable Layout checkedLayout;
+    private @Nullable RecordLayout checkedLayout;
 
     TypedBatch(Schema schema, Batch batch) {
         this.schema = schema;

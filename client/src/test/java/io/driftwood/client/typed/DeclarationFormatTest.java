@@ -25,24 +25,24 @@ class DeclarationFormatTest {
             byte[] chart,
             double depth) {}
 
-    private final Layout layout = Layout.of(Port.class);
+    private final RecordLayout layout = RecordLayout.of(Port.class);
 
     @Test
     void aDeclarationIsALineOfText() {
         List<String> fields =
-                layout.slots.stream().map(Layout.Slot::declaration).toList();
-        var entry = new Registry.Entry(Layout.nameOf(Port.class), 8, fields);
+                layout.slots.stream().map(RecordLayout.Slot::declaration).toList();
+        var entry = new TypeRegistry.Entry(RecordLayout.nameOf(Port.class), 8, fields);
         assertEquals(DECLARATION, new String(entry.toBytes(), UTF_8));
-        assertEquals(entry, Registry.Entry.parse(DECLARATION));
-        assertEquals("driftwood/types", Registry.ROOT);
-        assertEquals(0xF010, Registry.FIRST_NUMBER);
+        assertEquals(entry, TypeRegistry.Entry.parse(DECLARATION));
+        assertEquals("driftwood/types", TypeRegistry.ROOT);
+        assertEquals(0xF010, TypeRegistry.FIRST_NUMBER);
     }
 
     @Test
     void eachComponentTakesTheNextFieldOfItsRow() {
         assertEquals(
                 List.of(0, 0, 0, 1, 1, 2, 1, 3),
-                layout.slots.stream().map(Layout.Slot::number).toList());
+                layout.slots.stream().map(RecordLayout.Slot::number).toList());
         var rows = layout.encode(new Port(null, 5, "é", -1, null, true, new byte[] {7}, 1.5));
         assertEquals(2, rows.refs().length);
         assertArrayEquals(new long[] {5, -1, 1, 0x3FF8000000000000L}, rows.longs());

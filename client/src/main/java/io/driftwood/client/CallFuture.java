@@ -1,0 +1,87 @@
+package io.driftwood.client;
+
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.common.Caller;
+import io.driftwood.wire.MalformedException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A call's future. After "unknown", the real outcome goes to a second one, which the exception carries (R6). */
+final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> implements Caller<T> {
+    private CompletableFuture<T> waiting = this;
+
+    @Override
+    public boolean done(@Nullable T value) {
+        return waiting.complete(value);
+    }
+
+    @Override
+    public void failed(CallFailure failure) {
+        waiting.completeExceptionally(exception(failure));
+    }
+
+    @Override
+    public void overdue(String why) {
+        if (waiting != this || isDone()) return;
+        waiting = new CompletableFuture<>();
+        completeExceptionally(new OutcomeUnknownException(why, waiting));
+    }
+
+    @Override
+    public boolean hasGivenUp() {
+        return waiting.isDone();
+    }
+
+    void whenDone(BiConsumer<T, @Nullable Throwable> action) {
+        var unused = whenComplete(action);
+    }
+
+    /** A caller whose result is converted on its way to this promise. */
+    <S> Caller<S> after(Function<S, T> convert) {
+        return new Caller<>() {
+            @Override
+            public boolean done(@Nullable S value) {
+                try {
+                    return CallFuture.this.done(convert.apply(value));
+                } catch (MalformedException e) {
+                    failed(new CallFailure(CallFailure.Kind.BROKEN, "a node gave a bad answer: " + e.getMessage()));
+                    return false;
+                }
+            }
+
+            @Override
+            public void failed(CallFailure failure) {
+                CallFuture.this.failed(failure);
+            }
+
+            @Override
+            public void overdue(String why) {
+                CallFuture.this.overdue(why);
+            }
+
+            @Override
+            public boolean hasGivenUp() {
+                return CallFuture.this.hasGivenUp();
+            }
+        };
+    }
+
+    private static DriftwoodException exception(CallFailure failure) {
+        String why = failure.message();
+        return switch (failure.kind()) {
+            case REFUSED -> new RefusedException(why);
+            case HEAP_FULL -> new HeapFullException(why);
+            case CHANNEL_FULL -> new ChannelFullException(why);
+            case CONFLICT -> new ConflictException(why);
+            case BAD_ARGUMENT -> new BadArgumentException(why);
+            case WRONG_TYPE -> new WrongTypeException(why);
+            case FREED -> new FreedException(why);
+            case NO_TICKET -> new NoTicketException(why);
+            case EXPIRED -> new ExpiredException(why, failure.mayHaveRun());
+            case CLOSED -> new ClosedException(why, failure.mayHaveRun());
+            case BROKEN -> new DriftwoodException(why, failure.mayHaveRun());
+        };
+    }
+}

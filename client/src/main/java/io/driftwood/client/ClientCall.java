@@ -1,0 +1,170 @@
+package io.driftwood.client;
+
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.rpc.Request;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A request made of handles. The caller's thread encodes it; the loop sends it and decodes its results. */
+class ClientCall extends Request implements Runnable {
+    static final byte[] NO_BYTES = {};
+
+    /** Of the results. */
+    final HandleOwner owner;
+
+    private final long timeoutNs;
+    private long dueNs;
+    private @Nullable CallFuture<?> promise;
+    private @Nullable Result<?> firstResult;
+    private @Nullable Result<?> lastResult;
+    /** Publishes the results to other threads. */
+    private volatile boolean answered;
+
+    /** The other owners of the handles in it. Pointing to them also stops the JVM from releasing them too soon. */
+    private @Nullable List<HandleOwner> lenders;
+
+    private @Nullable List<Mention> mentions;
+
+    /** A place where the request speaks of an object that it creates, whose name may not be settled yet. */
+    private record Mention(int at, Ref ref) {}
+
+    ClientCall(HandleOwner owner, long timeoutNs, int capacity) {
+        super(capacity);
+        this.owner = owner;
+        this.timeoutNs = timeoutNs;
+    }
+
+    final ClientCall begin(Op op) {
+        if (promise != null) throw new IllegalStateException("the batch has been sent already");
+        op(op);
+        return this;
+    }
+
+    final ClientCall target(Ref ref) {
+        return put(ref, Use.TARGET);
+    }
+
+    final ClientCall value(@Nullable Ref ref) {
+        return put(ref, Use.VALUE);
+    }
+
+    final ClientCall compared(@Nullable Ref ref) {
+        return put(ref, Use.MENTION);
+    }
+
+    final ClientCall field(int field) {
+        ops.i32(field);
+        return this;
+    }
+
+    private ClientCall put(@Nullable Ref ref, Use use) {
+        if (ref == null) {
+            ops.i64(Refs.NULL);
+        } else if (ref.isPending()) {
+            if (mentions == null) mentions = new ArrayList<>();
+            mentions.add(new Mention(ops.reserve(8), ref));
+        } else {
+            borrow(ref);
+            ref(ref.id, use);
+        }
+        return this;
+    }
+
+    private void borrow(Ref ref) {
+        HandleOwner lender = ref.owner;
+        lender.checkOpen();
+        if (lender == owner) return;
+        owner.engine.checkOwns(ref);
+        if (lenders == null) lenders = new ArrayList<>(2);
+        if (lenders.isEmpty() || lenders.get(lenders.size() - 1) != lender) lenders.add(lender);
+    }
+
+    /** Writes in the names of the objects that the request creates, given in order. */
+    final void settleNames(List<Ref> created) {
+        if (mentions == null) return;
+        for (Mention mention : mentions) {
+            long name = mention.ref.id;
+            int index = Refs.slot(name);
+            if (!Refs.isName(name) || index >= created.size() || created.get(index) != mention.ref)
+                throw new BadArgumentException("a handle names an object that no committed batch, nor this one, makes");
+            Bytes.putI64(ops.array(), mention.at, name);
+        }
+    }
+
+    final <T> Result<T> expect(Result.Decoder<T> decoder) {
+        Result<T> result = new Result<>(this, decoder);
+        if (lastResult == null) firstResult = result;
+        else lastResult.next = result;
+        lastResult = result;
+        return result;
+    }
+
+    /** Hands the call to the loop. The promise is that of its last result. */
+    final <T> CallFuture<T> send(Result<T> last) {
+        return send(last.promise());
+    }
+
+    private <T> CallFuture<T> send(CallFuture<T> outcome) {
+        if (promise != null) throw new IllegalStateException("the batch has been sent already");
+        if (ops.length() > MAX_BYTES) throw new BadArgumentException(Limit.REQUEST_BYTES.exceededBy(ops.length()));
+        owner.checkOpen();
+        promise = outcome;
+        dueNs = owner.engine.deadline(timeoutNs);
+        owner.engine.start(this, outcome);
+        return outcome;
+    }
+
+    /** On the loop. A scope that another thread closed after the caller's check is caught here, exactly. */
+    @Override
+    public void run() {
+        boolean closed = false;
+        if (lenders != null) for (HandleOwner lender : lenders) closed |= lender.rootSet.isReleased();
+        if (closed || owner.rootSet.isReleased()) onFailure(HandleOwner.CLOSED);
+        else owner.engine.program.submit(this, dueNs);
+        lenders = null;
+    }
+
+    @Override
+    protected void onReply(Reader in) {
+        for (Result<?> result = firstResult; result != null; result = result.next) result.decode(in);
+        answered = true;
+        if (lastResult != null) lastResult.keepPromise();
+    }
+
+    final boolean isAnswered() {
+        return answered;
+    }
+
+    @Override
+    protected void onFailure(CallFailure failure) {
+        if (promise != null) promise.failed(failure);
+    }
+
+    @Override
+    protected void onOverdue(String why) {
+        if (promise != null) promise.overdue(why);
+    }
+
+    final @Nullable Ref readRef(Reader in) {
+        long id = in.i64();
+        if (id == Refs.NULL) return null;
+        owner.engine.program.hold(owner.rootSet, id);
+        return owner.handle(id);
+    }
+
+    final View readView(long id, Reader in) {
+        int at = in.position();
+        byte[] image = Arrays.copyOfRange(in.array(), at, at + Image.skip(in));
+        owner.engine.program.hold(owner.rootSet, id);
+        owner.engine.program.holdEdges(owner.rootSet, image, 0);
+        return new View(owner, id, shardOr(Refs.shard(id)), image, 0, Path.NONE);
+    }
+}

@@ -1,0 +1,39 @@
+package io.driftwood.client;
+
+import io.driftwood.wire.ClusterMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One version of the cluster's map, in the form that callers ask about. Any thread may read it. */
+final class Topology {
+    final long cluster;
+    final List<Node> nodes;
+    private final int[] nodeOfShard;
+
+    Topology(ClusterMap map) {
+        cluster = map.cluster();
+        nodeOfShard = new int
+                [1
+                        + map.shards().stream()
+                                .mapToInt(ClusterMap.ShardEntry::id)
+                                .max()
+                                .orElse(0)];
+        Map<Integer, List<Integer>> led = new HashMap<>();
+        for (var shard : map.shards()) {
+            if (shard.nodes().length == 0) continue;
+            nodeOfShard[shard.id()] = shard.nodes()[0];
+            if (shard.open())
+                led.computeIfAbsent(shard.nodes()[0], node -> new ArrayList<>()).add(shard.id());
+        }
+        nodes = map.nodes().stream()
+                .map(node -> new Node(
+                        node.id(), node.address(), node.host(), List.copyOf(led.getOrDefault(node.id(), List.of()))))
+                .toList();
+    }
+
+    int nodeOf(int shard) {
+        return shard >= 0 && shard < nodeOfShard.length ? nodeOfShard[shard] : 0;
+    }
+}

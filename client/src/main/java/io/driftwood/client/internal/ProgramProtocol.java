@@ -1,0 +1,309 @@
+package io.driftwood.client.internal;
+
+import io.driftwood.client.internal.channels.ChannelTable;
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.common.Caller;
+import io.driftwood.client.internal.common.MessageEncoder;
+import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.client.internal.lease.Lease;
+import io.driftwood.client.internal.roots.BlankPools;
+import io.driftwood.client.internal.roots.ProgramRoots;
+import io.driftwood.client.internal.roots.RootSet;
+import io.driftwood.client.internal.routing.ClusterMapCache;
+import io.driftwood.client.internal.routing.CoordinatorLocator;
+import io.driftwood.client.internal.routing.ForwardingCache;
+import io.driftwood.client.internal.routing.LeaderLocators;
+import io.driftwood.client.internal.routing.ShardSelector;
+import io.driftwood.client.internal.routing.ViaCoordinatorLink;
+import io.driftwood.client.internal.routing.ViaPeerLink;
+import io.driftwood.client.internal.routing.Where;
+import io.driftwood.client.internal.rpc.AdminClient;
+import io.driftwood.client.internal.rpc.Dispatcher;
+import io.driftwood.client.internal.rpc.Migrator;
+import io.driftwood.client.internal.rpc.Request;
+import io.driftwood.client.internal.rpc.ShardSession;
+import io.driftwood.client.internal.rpc.ShardSessions;
+import io.driftwood.platform.Actor;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.Network;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.message.AnswerMessage;
+import io.driftwood.wire.message.DetourBackMessage;
+import io.driftwood.wire.message.ExpiredMessage;
+import io.driftwood.wire.message.JoinRefusedMessage;
+import io.driftwood.wire.message.JoinedMessage;
+import io.driftwood.wire.message.MapMessage;
+import io.driftwood.wire.message.MarkAckMessage;
+import io.driftwood.wire.message.ProvisionalReplyMessage;
+import io.driftwood.wire.message.RedirectMessage;
+import io.driftwood.wire.message.RenewedMessage;
+import io.driftwood.wire.message.ReplyMessage;
+import io.driftwood.wire.message.RootUpdateAckMessage;
+import io.driftwood.wire.message.RootsMessage;
+import io.driftwood.wire.message.TermCheckReplyMessage;
+import io.driftwood.wire.message.WakeMessage;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One program, as the cluster sees it. This class only connects the parts, and hands each frame to the one that it is
+ * for. No part knows of it.
+ *
+ * <p>Every method must be called on the loop, and none from inside a callback of {@link Caller}.
+ */
+public final class ProgramProtocol implements Actor {
+    private final ProgramLoop loop;
+    private final ClusterMapCache maps;
+    private final ShardSelector selector;
+    private final ViaPeerLink viaPeer;
+    private final ViaCoordinatorLink viaCoordinator;
+    private final ShardSessions sessions;
+    private final Dispatcher dispatcher;
+    private final Migrator migrator;
+    private final AdminClient admin;
+    private final ProgramRoots roots;
+    private final BlankPools pools;
+    private final ChannelTable channels;
+    private final Lease lease;
+    private final Consumer<ClusterMap> onMap;
+
+    private final ReplyMessage reply = new ReplyMessage();
+    private final ProvisionalReplyMessage provisionalReply = new ProvisionalReplyMessage();
+    private final TermCheckReplyMessage termCheckReply = new TermCheckReplyMessage();
+
+    public ProgramProtocol(Loop platform, Network network, List<String> seeds, Consumer<ClusterMap> onMap) {
+        this.onMap = onMap;
+        loop = new ProgramLoop(platform);
+        var encoder = new MessageEncoder();
+
+        maps = new ClusterMapCache(loop, encoder, network, seeds);
+        var locators = new LeaderLocators(loop, maps);
+        var forwarding = new ForwardingCache();
+        selector = new ShardSelector(loop, maps, locators, forwarding);
+        viaPeer = new ViaPeerLink(loop, encoder, maps.routes());
+        var coordinator = new CoordinatorLocator(maps.routes(), viaPeer);
+        viaCoordinator = new ViaCoordinatorLink(loop, encoder, coordinator);
+
+        sessions = new ShardSessions(loop, encoder, locators, viaCoordinator);
+        roots = new ProgramRoots(loop, encoder, sessions);
+        dispatcher = new Dispatcher(loop, sessions, selector, forwarding, roots);
+        migrator = new Migrator(loop, dispatcher, selector, forwarding);
+        admin = new AdminClient(loop, encoder, maps);
+
+        pools = new BlankPools(loop, dispatcher, selector, roots);
+        channels = new ChannelTable(loop, dispatcher, sessions, roots);
+        lease = new Lease(loop, encoder, maps, coordinator, roots, why -> close(why, () -> {}));
+    }
+
+    /** Done when it has a lease and the cluster can take requests. A lease of 0 is the default, and -1 is "never". */
+    public void join(String name, long leaseMs, long timeoutNs, Caller<Void> caller) {
+        if (isRunning(caller)) lease.join(name, leaseMs, timeoutNs, caller);
+    }
+
+    /** 0 until it has joined. */
+    public int id() {
+        return lease.id();
+    }
+
+    /** Fails all its work, lets go of everything, and tells the directory. */
+    public void close(CallFailure why, Runnable then) {
+        long horizon = roots.report().horizonToLeave();
+        end(why);
+        lease.leave(why, horizon, then);
+    }
+
+    /** The time when the current piece of the turn began. */
+    public long now() {
+        return loop.now();
+    }
+
+    /** How long after this turn began the next is best begun. It is advice, for whoever runs the loop. */
+    public long turnSpacingNs(long lingerNs) {
+        return sessions.turnSpacingNs(lingerNs);
+    }
+
+    public void readClock() {
+        loop.readClock();
+    }
+
+    /** The references in it must be held at this instant. */
+    public void submit(Request request, long deadlineNs) {
+        dispatcher.submit(request, deadlineNs);
+    }
+
+    /** See {@link ProgramRoots#hold}. */
+    public void hold(RootSet rootSet, long ref) {
+        roots.hold(rootSet, ref);
+    }
+
+    public void holdEdges(RootSet rootSet, byte[] bytes, int imageAt) {
+        roots.holdEdges(rootSet, bytes, imageAt);
+    }
+
+    public void release(RootSet rootSet) {
+        roots.release(rootSet);
+    }
+
+    /** The request sends to a channel. Any thread may call this, before submitting it. */
+    public void keepInOrder(Request request, long channel) {
+        channels.keepInOrder(request, channel);
+    }
+
+    /** Puts a blank object from each place in the set. */
+    public void reserve(Where[] places, RootSet rootSet, long deadlineNs, Caller<long[]> caller) {
+        if (isRunning(caller)) pools.reserve(places, rootSet, deadlineNs, caller);
+    }
+
+    /** Gives the next message's image, with its references in the set, or no bytes if none came in time. */
+    public void receive(long channel, RootSet rootSet, long untilNs, long timeoutNs, Caller<byte[]> caller) {
+        if (isRunning(caller)) channels.receive(channel, rootSet, untilNs, timeoutNs, caller);
+    }
+
+    /** Gives the reference that the object has where it is now. */
+    public void locate(long home, long deadlineNs, Caller<Long> caller) {
+        dispatcher.locate(home, deadlineNs, caller);
+    }
+
+    public void migrate(long home, Where destination, long deadlineNs, Caller<Void> caller) {
+        if (isRunning(caller)) migrator.migrate(home, destination, deadlineNs, caller);
+    }
+
+    /** Asks the node at the address, or the coordinator if there is none. The program need not have joined. */
+    public void ask(@Nullable String address, String verb, byte[] arguments, long deadlineNs, Caller<byte[]> caller) {
+        if (isRunning(caller)) admin.ask(address, verb, arguments, deadlineNs, caller);
+    }
+
+    @Override
+    public void receive(Link from, Reader frame) {
+        if (isRunning()) sessions.midTurn();
+        else readClock();
+        Message type = Message.read(frame);
+        int group = frame.u16();
+        if (type == Message.EXPIRED) {
+            expired(ExpiredMessage.read(frame));
+        } else if (group == Refs.DIRECTORY || type == Message.MAP) {
+            fromDirectory(type, from, frame);
+        } else {
+            ShardSession session = sessions.find(group);
+            if (session != null && isRunning()) fromShard(type, session, from, frame);
+        }
+    }
+
+    private void fromDirectory(Message type, Link from, Reader in) {
+        switch (type) {
+            case MAP -> {
+                boolean first = maps.isEmpty();
+                ClusterMap map = MapMessage.read(in).map();
+                if (!maps.received(map)) return;
+                selector.update(map);
+                onMap.accept(map);
+                lease.mapChanged();
+                if (first) admin.redirected();
+            }
+            case REDIRECT -> {
+                if (!maps.redirected(Refs.DIRECTORY, from, RedirectMessage.read(in))) return;
+                lease.redirected();
+                admin.redirected();
+            }
+            case JOINED -> lease.joined(from, JoinedMessage.read(in));
+            case JOIN_REFUSED -> lease.refused(JoinRefusedMessage.read(in));
+            case RENEWED -> {
+                lease.heard(from);
+                maps.heardOf(from, RenewedMessage.read(in).mapVersion());
+            }
+            case ROOTS -> {
+                if (id() != 0 && isRunning()) roots.report().asked(from, RootsMessage.read(in));
+            }
+            case DETOUR_BACK -> {
+                DetourBackMessage back = DetourBackMessage.read(in);
+                if (back.program() == id()) unwrap(from, back.inner());
+            }
+            case ANSWER -> admin.answered(AnswerMessage.read(in));
+            default -> throw new MalformedException("the directory does not send " + type + " to a program");
+        }
+    }
+
+    private void unwrap(Link from, Reader in) {
+        Message type = Message.read(in);
+        int group = in.u16();
+        if (type == Message.EXPIRED) expired(ExpiredMessage.read(in));
+        else if (group != Refs.DIRECTORY) byDetour(type, sessions.find(group), in);
+        else if (type != Message.RENEWED) fromDirectory(type, viaPeer, in);
+        else {
+            // Not the lease's business: the coordinator itself is as silent as before.
+            viaPeer.heard(from);
+            maps.heardOf(from, RenewedMessage.read(in).mapVersion());
+        }
+    }
+
+    /** A redirect is left to the coordinator, which finds the leader by itself. */
+    private void byDetour(Message type, @Nullable ShardSession session, Reader in) {
+        boolean isAnswer = type == Message.REPLY || type == Message.MARK_ACK;
+        if (isAnswer && session != null && isRunning()) fromShard(type, session, viaCoordinator, in);
+    }
+
+    private void fromShard(Message type, ShardSession session, Link from, Reader in) {
+        switch (type) {
+            case REPLY -> session.replied(from, reply.read(in), in);
+            case PROVISIONAL_REPLY -> session.repliedProvisionally(from, provisionalReply.read(in), in);
+            case VOUCH -> session.termChecked(from, termCheckReply.read(in));
+            case REDIRECT -> session.redirected(from, RedirectMessage.read(in));
+            case MARK_ACK -> roots.report().acknowledged(session.shard, from, MarkAckMessage.read(in));
+            case NOTICE_ACK ->
+                roots.updates()
+                        .acknowledged(
+                                session.shard, RootUpdateAckMessage.read(in).sequence());
+            case WAKE -> channels.woken(WakeMessage.read(in).channel());
+            default -> throw new MalformedException("a shard does not send " + type + " to a program");
+        }
+    }
+
+    @Override
+    public void disconnected(Link link) {
+        if (isRunning()) sessions.disconnected(link);
+    }
+
+    @Override
+    public boolean endTurn() {
+        if (!isRunning()) return false;
+        sessions.midTurn();
+        loop.runBeforeFlush();
+        channels.beforeFlush();
+        boolean more = roots.scanSome();
+        sessions.flush();
+        return more;
+    }
+
+    private void expired(ExpiredMessage message) {
+        if (message.program() != id() || id() == 0) return;
+        CallFailure why =
+                new CallFailure(CallFailure.Kind.EXPIRED, "program " + id() + " has expired, and its handles are void");
+        end(why);
+        lease.expired(why);
+    }
+
+    private void end(CallFailure why) {
+        if (!isRunning()) return;
+        loop.end(why);
+        channels.end(why);
+        pools.end(why);
+        admin.end(why);
+        for (Request request : roots.requests()) dispatcher.fail(request, why);
+    }
+
+    private boolean isRunning() {
+        return loop.ended() == null;
+    }
+
+    private boolean isRunning(Caller<?> caller) {
+        CallFailure why = loop.ended();
+        if (why != null) caller.failed(why);
+        return why == null;
+    }
+}

@@ -1,0 +1,31 @@
+package io.driftwood.client.internal.common;
+
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.MessageBody;
+import io.driftwood.wire.message.ProgramHeader;
+
+/**
+ * Turns a message into a frame, with the program's id and key where the message calls for them.
+ */
+public final class MessageEncoder {
+    private final Writer out = new Writer(1024);
+    private final ProgramHeader header = new ProgramHeader();
+
+    /** Both are 0 until the program has joined. */
+    public void identify(int program, long key) {
+        header.set(program, key);
+    }
+
+    /** Makes a frame in the one buffer, so it must be sent before the next is made. */
+    public Writer frame(int group, MessageBody body) {
+        return frame(out, group, body);
+    }
+
+    public Writer frame(Writer buffer, int group, MessageBody body) {
+        buffer.begin(body.type(), group);
+        if (body.type().sender() == Message.Sender.PROGRAM) header.write(buffer);
+        body.write(buffer);
+        return buffer;
+    }
+}

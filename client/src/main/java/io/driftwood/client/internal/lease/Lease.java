@@ -1,0 +1,208 @@
+package io.driftwood.client.internal.lease;
+
+import static io.driftwood.client.internal.common.ProgramLoop.MS;
+
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.common.Caller;
+import io.driftwood.client.internal.common.MessageEncoder;
+import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.client.internal.roots.ProgramRoots;
+import io.driftwood.client.internal.routing.ClusterMapCache;
+import io.driftwood.client.internal.routing.CoordinatorLocator;
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Invariants;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.message.JoinMessage;
+import io.driftwood.wire.message.JoinRefusedMessage;
+import io.driftwood.wire.message.JoinedMessage;
+import io.driftwood.wire.message.LeaveMessage;
+import io.driftwood.wire.message.MessageBody;
+import io.driftwood.wire.message.RenewMessage;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The program's lease (Gray and Cheriton; rule T3): joining, renewing and leaving. Only the directory's clock decides
+ * when it has run out, and no request ever waits for it.
+ */
+public final class Lease {
+    private static final long RETRY_NS = 100 * MS;
+    private static final long RENEW_NS = 500 * MS;
+    private static final long LEAVE_NS = 3000 * MS;
+
+    private final ProgramLoop loop;
+    private final MessageEncoder encoder;
+    private final ClusterMapCache maps;
+    private final CoordinatorLocator coordinator;
+    private final ProgramRoots roots;
+    private final Consumer<CallFailure> giveUp;
+
+    private State state = State.OUTSIDE;
+    private String name = "";
+    private String obstacle = "the cluster's directory is out of reach";
+    private long leaseMs;
+    private long nonce;
+    private int id;
+
+    private long horizonLeft;
+    private @Nullable Caller<Void> joining;
+    private @Nullable Runnable leaving;
+    private long giveUpNs;
+    private long renewNs;
+
+    private int redirects;
+
+    private enum State {
+        OUTSIDE,
+        JOINING,
+        JOINED,
+        LEAVING,
+        GONE
+    }
+
+    /** @param giveUp closes the program, if it has not joined in time */
+    public Lease(
+            ProgramLoop loop,
+            MessageEncoder encoder,
+            ClusterMapCache maps,
+            CoordinatorLocator coordinator,
+            ProgramRoots roots,
+            Consumer<CallFailure> giveUp) {
+        this.loop = loop;
+        this.encoder = encoder;
+        this.maps = maps;
+        this.coordinator = coordinator;
+        this.roots = roots;
+        this.giveUp = giveUp;
+    }
+
+    public int id() {
+        return id;
+    }
+
+    public void join(String name, long leaseMs, long timeoutNs, Caller<Void> caller) {
+        Invariants.check(state == State.OUTSIDE, "T3: a program joins once");
+        this.name = name;
+        this.leaseMs = leaseMs;
+        state = State.JOINING;
+        nonce = loop.random().nextLong();
+        joining = caller;
+        giveUpNs = loop.now() + timeoutNs;
+        tick();
+    }
+
+    private void tick() {
+        if (state == State.GONE) return;
+        redirects = 0;
+        if (joining != null && loop.now() - giveUpNs >= 0) {
+            giveUp.accept(CallFailure.refused(whyNotJoined()));
+        } else if (state == State.LEAVING && loop.now() - giveUpNs >= 0) {
+            gone();
+            return;
+        }
+        if (joining != null || coordinator.unanswered() > 1) maps.refresh();
+        if (state != State.JOINED || coordinator.unanswered() > 0 || loop.now() - renewNs >= 0) speak();
+        long periodNs = state == State.JOINED && coordinator.unanswered() > 1 ? 2 * RETRY_NS : RETRY_NS;
+        loop.afterEvenIfEnded(periodNs, this::tick);
+    }
+
+    private String whyNotJoined() {
+        if (maps.isEmpty()) return "no cluster answered at " + maps + "; is it running, and has it formed?";
+        return state == State.JOINING ? obstacle : "the cluster has no open shard yet";
+    }
+
+    /** Says what the state calls for. */
+    private void speak() {
+        coordinator.tryToReach(this::speakTo, state != State.JOINING);
+    }
+
+    private void speakTo(Link node) {
+        switch (state) {
+            case JOINING -> send(node, new JoinMessage(nonce, name, leaseMs));
+            case JOINED -> {
+                renewNs = loop.now() + (leaseMs > 0 ? Math.min(RENEW_NS, leaseMs * MS / 4) : RENEW_NS);
+                send(node, new RenewMessage(roots.handles()));
+            }
+            case LEAVING -> send(node, new LeaveMessage(horizonLeft));
+            case OUTSIDE, GONE -> {}
+        }
+    }
+
+    private void send(Link node, MessageBody body) {
+        node.send(encoder.frame(Refs.DIRECTORY, body));
+    }
+
+    public void mapChanged() {
+        if (state == State.JOINING && coordinator.unanswered() == 0) speak();
+        if (state != State.JOINED || joining == null || !maps.hasOpenRootShard()) return;
+        Caller<Void> caller = joining;
+        joining = null;
+        caller.done(null);
+    }
+
+    /** A redirect has named another coordinator. */
+    public void redirected() {
+        Link next = coordinator.direct();
+        if (next != null && ++redirects <= 3) speakTo(next);
+    }
+
+    public void joined(Link from, JoinedMessage joined) {
+        if (joined.nonce() != nonce || state != State.JOINING) return;
+        roots.report().joined(joined.horizon());
+        id = joined.program();
+        encoder.identify(id, joined.key());
+        leaseMs = Math.min(joined.leaseMs(), Integer.MAX_VALUE);
+        state = State.JOINED;
+        heard(from);
+        speak();
+        mapChanged();
+    }
+
+    /** It goes on asking until its deadline: room may be made, and another copy of its JOIN may be let in. */
+    public void refused(JoinRefusedMessage refusal) {
+        if (refusal.nonce() == nonce) obstacle = refusal.reason();
+    }
+
+    /** The coordinator has answered. */
+    public void heard(Link from) {
+        if (state == State.JOINED) coordinator.heard(from);
+    }
+
+    /** Runs the task when the directory has agreed, or has been out of reach too long; then the lease will run out. */
+    public void leave(CallFailure why, long horizon, Runnable then) {
+        failJoining(why);
+        Runnable earlier = leaving;
+        leaving = earlier == null
+                ? then
+                : () -> {
+                    earlier.run();
+                    then.run();
+                };
+        if (state == State.JOINED) {
+            state = State.LEAVING;
+            horizonLeft = horizon;
+            giveUpNs = loop.now() + LEAVE_NS;
+            speak();
+        } else if (state != State.LEAVING) {
+            gone();
+        }
+    }
+
+    public void expired(CallFailure why) {
+        failJoining(why);
+        gone();
+    }
+
+    private void failJoining(CallFailure why) {
+        Caller<Void> caller = joining;
+        joining = null;
+        if (caller != null) caller.failed(why);
+    }
+
+    private void gone() {
+        state = State.GONE;
+        Runnable then = leaving;
+        leaving = null;
+        if (then != null) then.run();
+    }
+}

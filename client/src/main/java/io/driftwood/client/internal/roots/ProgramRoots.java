@@ -1,0 +1,113 @@
+package io.driftwood.client.internal.roots;
+
+import io.driftwood.client.internal.common.MessageEncoder;
+import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.client.internal.rpc.Request;
+import io.driftwood.client.internal.rpc.RequestListener;
+import io.driftwood.client.internal.rpc.ShardSessions;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What the program holds, as the layers above see it. {@link RootTable} lists it all, {@link RootReport} tells the
+ * global mark, and {@link RootUpdates} tells each shard's local collector.
+ */
+public final class ProgramRoots implements RequestListener {
+    private final RootTable table = new RootTable();
+    private final RootReport report;
+    private final RootUpdates updates;
+
+    public ProgramRoots(ProgramLoop loop, MessageEncoder encoder, ShardSessions sessions) {
+        updates = new RootUpdates(loop, encoder, table, sessions);
+        report = new RootReport(loop, encoder, table, sessions);
+    }
+
+    public RootReport report() {
+        return report;
+    }
+
+    public RootUpdates updates() {
+        return updates;
+    }
+
+    /** The reference must be held already, or be from the reply that is being read. A released set holds nothing. */
+    public void hold(RootSet rootSet, long ref) {
+        if (rootSet.released) return;
+        table.hold(rootSet, ref);
+        report.acquired(ref);
+    }
+
+    /** Holds all that an image points to. */
+    public void holdEdges(RootSet rootSet, byte[] bytes, int imageAt) {
+        for (int field = Image.refs(Bytes.i64(bytes, imageAt)) - 1; field >= 0; field--) {
+            long ref = Bytes.i64(bytes, imageAt + Image.refOffset(field));
+            if (ref != Refs.NULL) hold(rootSet, ref);
+        }
+    }
+
+    public void release(RootSet rootSet) {
+        table.release(rootSet);
+        if (rootSet.listed) updates.pollSoon();
+    }
+
+    /** Removes one reference from a set, and returns it. */
+    long take(RootSet rootSet, int at) {
+        return table.take(rootSet, at);
+    }
+
+    /** How many references the program's scopes hold. */
+    public long handles() {
+        return table.handles();
+    }
+
+    /** Does a slice of the scan, if there is one. True if more remains. */
+    public boolean scanSome() {
+        return table.step();
+    }
+
+    /** Every request that has not ended, wherever it is waiting. */
+    public List<Request> requests() {
+        List<Request> requests = new ArrayList<>();
+        for (RootHolder holder : table.holders()) if (holder instanceof HeldRequest held) requests.add(held.request);
+        return requests;
+    }
+
+    @Override
+    public Request.Hold submitted(Request request) {
+        HeldRequest held = new HeldRequest(request);
+        table.add(held);
+        return held;
+    }
+
+    @Override
+    public void exporting(long ref) {
+        updates.export(ref);
+    }
+
+    private final class HeldRequest extends RootHolder implements Request.Hold {
+        final Request request;
+
+        HeldRequest(Request request) {
+            this.request = request;
+        }
+
+        @Override
+        int size() {
+            return request.refCount();
+        }
+
+        @Override
+        long get(int index) {
+            return request.heldRef(index);
+        }
+
+        @Override
+        public void release() {
+            table.release(this);
+            updates.pollSoon();
+        }
+    }
+}

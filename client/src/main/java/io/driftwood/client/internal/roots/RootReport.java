@@ -1,0 +1,147 @@
+package io.driftwood.client.internal.roots;
+
+import io.driftwood.client.internal.common.ByShard;
+import io.driftwood.client.internal.common.MessageEncoder;
+import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.client.internal.common.RefFilter;
+import io.driftwood.client.internal.rpc.RequestFrame;
+import io.driftwood.client.internal.rpc.ShardSession;
+import io.driftwood.client.internal.rpc.ShardSessions;
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Invariants;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.message.MarkAckMessage;
+import io.driftwood.wire.message.ReportedMessage;
+import io.driftwood.wire.message.RootsMessage;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The program's root scan for a global mark (G2), and the horizon that it keeps during an outage (Q1 to Q4).
+ *
+ * <p>It marks all that it held when it was asked, and all that comes back in replies to frames that were outstanding
+ * then. Without the latter, a swap that ran before ARM could hand it the only reference to an object after it had
+ * reported. A request that was still queued is like one made later: its own references are marked, and that is enough.
+ */
+public final class RootReport implements RootTable.Scanner {
+    private final MessageEncoder encoder;
+    private final RootTable table;
+    private final ShardSessions sessions;
+    private final ByShard<ShardReport> parts = new ByShard<>();
+    private long cycle;
+    private Horizon kept = Horizon.NONE;
+    private final BitSet present = new BitSet();
+
+    /** Every mark that passes it is waited for, so dropping a repeat is safe even while the first is pending (G4). */
+    private @Nullable RefFilter marked;
+
+    /** The scan, the frames that were outstanding, and the batches of marks that are not acknowledged. */
+    private int awaited;
+
+    private boolean markingReply;
+    private @Nullable Link asker;
+
+    RootReport(ProgramLoop loop, MessageEncoder encoder, RootTable table, ShardSessions sessions) {
+        this.encoder = encoder;
+        this.table = table;
+        this.sessions = sessions;
+        sessions.listen(session -> parts.add(session.shard, new ShardReport(loop, encoder, this, session)));
+    }
+
+    long cycle() {
+        return cycle;
+    }
+
+    /** Q1: a program that joins during an outage takes its horizon before the first request. */
+    public void joined(Horizon latest) {
+        kept = latest;
+    }
+
+    public void asked(Link from, RootsMessage question) {
+        long asked = question.cycle();
+        if (asked < cycle) return;
+        asker = from;
+        if (asked > cycle) begin(asked, question.horizon(), question.shards());
+        else if (awaited == 0) answer();
+    }
+
+    private void begin(long next, Horizon horizon, int[] shards) {
+        cycle = next;
+        // Q1: only the opening cycle gives a horizon, and only once. One that has been broken stays broken.
+        if (horizon.id() == next) kept = horizon;
+        present.clear();
+        for (int shard : shards) present.set(shard & 0xFFFF);
+        marked = new RefFilter(12);
+        awaited = 1;
+        for (ShardReport part : parts.all()) {
+            part.clear();
+            ShardSession session = part.session;
+            for (RequestFrame frame : session.frames()) {
+                // Q2: frames at an absent shard are not waited for. The scan still finds the references in them.
+                frame.inReport = present.get(session.shard);
+                if (frame.inReport) awaited++;
+            }
+        }
+        table.beginScan(this);
+    }
+
+    @Override
+    public void visit(long ref) {
+        int shard = Refs.shard(ref);
+        if (present.get(shard) && marked != null && marked.add(ref))
+            partFor(shard).add(ref);
+    }
+
+    /** A program may hold an object of a shard that it has never talked to. Opening the session makes its part. */
+    private ShardReport partFor(int shard) {
+        return parts.get(sessions.get(shard).shard);
+    }
+
+    public void acknowledged(int shard, Link from, MarkAckMessage ack) {
+        parts.get(shard).acknowledged(from, ack);
+    }
+
+    @Override
+    public void finished() {
+        oneFewer();
+    }
+
+    void beginReply(int shard, RequestFrame frame) {
+        // Q3: the program is about to let go of a request to an absent shard, which may now know of new objects.
+        if (kept.lacksShard(shard)) kept = Horizon.NONE;
+        markingReply = frame.inReport;
+    }
+
+    /** The program has come to hold a reference. */
+    void acquired(long ref) {
+        if (markingReply) visit(ref);
+    }
+
+    /** The frame has been answered and its references taken, or it has been given up. */
+    void resolved(RequestFrame frame) {
+        markingReply = false;
+        if (frame.inReport) oneFewer();
+    }
+
+    void awaitOneMore() {
+        awaited++;
+    }
+
+    void oneFewer() {
+        Invariants.check(awaited > 0, "G2: a report is answered only when all its parts are done");
+        if (--awaited == 0) answer();
+    }
+
+    private void answer() {
+        marked = null;
+        if (asker != null) asker.send(encoder.frame(Refs.DIRECTORY, new ReportedMessage(cycle, kept.id())));
+    }
+
+    /** Q3, Q4: closing lets go of every request, and an unanswered write may have reached an absent shard. */
+    public long horizonToLeave() {
+        for (ShardReport part : parts.all())
+            if (part.session.hasUnansweredWrites() && kept.lacksShard(part.session.shard)) return 0;
+        return kept.id();
+    }
+}

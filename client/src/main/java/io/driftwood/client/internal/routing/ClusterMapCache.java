@@ -1,0 +1,119 @@
+package io.driftwood.client.internal.routing;
+
+import static io.driftwood.client.internal.common.ProgramLoop.MS;
+
+import io.driftwood.client.internal.common.MessageEncoder;
+import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Network;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.message.GetMapMessage;
+import io.driftwood.wire.message.RedirectMessage;
+import java.util.List;
+
+/** Keeps the cluster's map. Any node can supply it, so nothing here needs the directory to be up (R7). */
+public final class ClusterMapCache {
+    private static final long REFRESH_NS = 200 * MS;
+    private static final long FRESH_NS = 2000 * MS;
+
+    private final ProgramLoop loop;
+    private final MessageEncoder encoder;
+    private final Routes routes;
+    private final Network network;
+    private final List<String> seeds;
+
+    private long askedNs;
+    private long askedAnyNs;
+    private long confirmedNs;
+    private int turn;
+
+    public ClusterMapCache(ProgramLoop loop, MessageEncoder encoder, Network network, List<String> seeds) {
+        this.loop = loop;
+        this.encoder = encoder;
+        routes = new Routes(network);
+        this.network = network;
+        this.seeds = seeds;
+
+        askedNs = loop.now() - FRESH_NS;
+        askedAnyNs = askedNs;
+        confirmedNs = askedNs;
+        turn = loop.random().nextInt(seeds.size());
+    }
+
+    /** The map seems out of date. Asks the next seed, and a node at random, since the seeds may be long gone. */
+    public void refresh() {
+        if (loop.now() - askedAnyNs < REFRESH_NS) return;
+        askedAnyNs = loop.now();
+        ask(nextSeed());
+        List<ClusterMap.NodeEntry> nodes = routes.map().nodes();
+        if (nodes.isEmpty()) for (int i = 1; i < Math.min(seeds.size(), 3); i++) ask(nextSeed());
+        else ask(network.link(nodes.get(loop.random().nextInt(nodes.size())).address()));
+    }
+
+    /** This node has shown that it knows more. */
+    private void refreshFrom(Link node) {
+        if (loop.now() - askedNs < REFRESH_NS) return;
+        askedNs = loop.now();
+        ask(node);
+    }
+
+    /** The directory has said which version is the latest. */
+    public void heardOf(Link from, long version) {
+        if (version > routes.map().version()) refreshFrom(from);
+        else confirmedNs = loop.now();
+    }
+
+    boolean isFresh() {
+        return loop.now() - confirmedNs < FRESH_NS;
+    }
+
+    public Link nextSeed() {
+        turn = (turn + 1) % seeds.size();
+        return network.link(seeds.get(turn));
+    }
+
+    public Link link(String address) {
+        return network.link(address);
+    }
+
+    private void ask(Link node) {
+        ClusterMap map = routes.map();
+        node.send(encoder.frame(Refs.DIRECTORY, new GetMapMessage(map.cluster(), map.version())));
+    }
+
+    /** True if it is news. */
+    public boolean received(ClusterMap map) {
+        return routes.update(map);
+    }
+
+    /** Takes a member's word on who leads its group. True if that changes the guess. */
+    public boolean redirected(int group, Link from, RedirectMessage redirect) {
+        int leader = redirect.leader();
+        if (leader != 0 && routes.toNode(leader) == null) refreshFrom(from);
+        return routes.redirect(group, redirect.term(), leader);
+    }
+
+    /** The map itself, and the guess at each group's leader. */
+    public Routes routes() {
+        return routes;
+    }
+
+    /** Whether no node has given a map yet. */
+    public boolean isEmpty() {
+        return routes.map().nodes().isEmpty();
+    }
+
+    /** Whether the cluster can take requests. */
+    public boolean hasOpenRootShard() {
+        ClusterMap map = routes.map();
+        return map.shards().stream()
+                .anyMatch(shard -> shard.id() == map.rootShard() && shard.open() && shard.nodes().length > 0);
+    }
+
+    @Override
+    public String toString() {
+        return String.join(", ", seeds);
+    }
+}

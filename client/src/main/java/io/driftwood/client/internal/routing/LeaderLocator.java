@@ -1,0 +1,202 @@
+package io.driftwood.client.internal.routing;
+
+import static io.driftwood.client.internal.common.ProgramLoop.MS;
+
+import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Invariants;
+import io.driftwood.wire.RoundTrip;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.message.RedirectMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether one shard is answering, and the search for its leader when it is not (R7). It is a timeout failure detector
+ * whose patience follows the measured round trip, as TCP's does.
+ *
+ * <p>The search sends an empty READ to every member. It costs a few bytes, carries no reference and has no effect; a
+ * leader answers it, and anyone else redirects. Requests stay behind until it has been answered, so they can be refused.
+ */
+public final class LeaderLocator {
+    private static final long MIN_PATIENCE_NS = 50 * MS;
+    private static final long MAX_PATIENCE_NS = 300 * MS;
+    private static final long SEARCH_NS = 20 * MS;
+    private static final long MAX_CONGESTED_PATIENCE_NS = 2000 * MS;
+    private static final int CONGESTED_ROUND_TRIPS = 10;
+    private static final int USUAL_ROUND_TRIPS = 4;
+
+    /** With no more shards in use than this, a long round trip is not of the program's own making. */
+    private static final int FEW_SHARDS = 32;
+
+    private static final int FEW_SILENT = 8;
+
+    private final ProgramLoop loop;
+    private final ClusterMapCache maps;
+    private final LeaderLocators all;
+    private final int shard;
+    private final Pinger pinger;
+
+    private final Routes routes;
+
+    private boolean silent;
+    private boolean expecting;
+    private long quietSinceNs;
+    private long nextSearchNs;
+    private final RoundTrip roundTrip = RoundTrip.toShard();
+
+    /** Whoever talks to the shard. */
+    public interface Pinger {
+        /** Sends an empty READ. */
+        void ping(Link member);
+
+        /** From now on {@link LeaderLocator#tick} must be called, for as long as the locator needs watching. */
+        void tickSoon();
+    }
+
+    LeaderLocator(ProgramLoop loop, ClusterMapCache maps, LeaderLocators all, int shard, Pinger pinger) {
+        this.loop = loop;
+        this.maps = maps;
+        this.all = all;
+        this.shard = shard;
+        this.pinger = pinger;
+
+        routes = maps.routes();
+    }
+
+    public boolean isSilent() {
+        return silent;
+    }
+
+    /** How long it has been silent, or 0. */
+    public long silentNs() {
+        return silent ? loop.now() - quietSinceNs : 0;
+    }
+
+    public boolean needsWatching() {
+        return silent || expecting;
+    }
+
+    /** How long an answer may take before it is missed. */
+    long patienceNs() {
+        // The slowest machine is then several times slower than usual, and every program would repeat itself to it.
+        if (isCongested()) return Math.min(MAX_CONGESTED_PATIENCE_NS, CONGESTED_ROUND_TRIPS * roundTripNs());
+        long ownNs = Math.max(MIN_PATIENCE_NS, Math.min(MAX_PATIENCE_NS, 3 * roundTripNs()));
+        // Among many shards, most have few samples or none. A slow program would doubt them all, and search for each.
+        return hasManyShards() ? Math.max(ownNs, USUAL_ROUND_TRIPS * all.roundTrip.usualNs()) : ownNs;
+    }
+
+    /** Whether something sent for the given time, at the given instant, has waited long enough to go again. */
+    public boolean isLost(long sentNs, int sendings) {
+        return loop.now() - sentNs > patienceNs() << Math.min(sendings, 4);
+    }
+
+    /** How long a short frame waits after an unanswered one of its kind, so that a slow network gets fewer packets. */
+    public long spacingNs() {
+        return isCongested() ? roundTripNs() : roundTrip.excessNs() / 2;
+    }
+
+    /** Then the round trip is mostly queues of packets, and one packet at a time for each shard is quicker than several. */
+    public boolean isCongested() {
+        return roundTrip.isCongested() && hasManyShards();
+    }
+
+    private boolean hasManyShards() {
+        return all.count() > FEW_SHARDS;
+    }
+
+    public boolean isFar() {
+        return roundTrip.isFar();
+    }
+
+    public long roundTripNs() {
+        return roundTrip.usualNs();
+    }
+
+    public void measured(long sampleNs) {
+
+        roundTrip.add(sampleNs, MAX_PATIENCE_NS);
+        all.roundTrip.add(sampleNs, MAX_PATIENCE_NS);
+    }
+
+    /** The supposed leader. */
+    public @Nullable Link leader() {
+        return routes.toLeader(shard);
+    }
+
+    public int leaderNode() {
+        return routes.leader(shard);
+    }
+
+    /** The nodes that should have a member. It is the same array until the map changes. */
+    public int[] members() {
+        return routes.members(shard);
+    }
+
+    public @Nullable Link toNode(int node) {
+        return routes.toNode(node);
+    }
+
+    /** True if it changes the guess. */
+    public boolean redirected(Link from, RedirectMessage redirect) {
+        return maps.redirected(shard, from, redirect);
+    }
+
+    /** Something has been sent that calls for an answer. */
+    public void expect() {
+        if (!expecting && !silent) quietSinceNs = loop.now();
+        expecting = true;
+        pinger.tickSoon();
+    }
+
+    /** Asks the supposed leader for a sign of life, unless one is on its way. */
+    public void check() {
+        if (needsWatching()) return;
+        Link leader = leader();
+        if (leader != null) pinger.ping(leader);
+        expect();
+    }
+
+    /** The supposed leader is not there, or does not lead. */
+    public void doubt() {
+        if (silent) return;
+        if (!expecting) quietSinceNs = loop.now();
+        silent = true;
+        all.silent++;
+        nextSearchNs = loop.now() + crowdingNs();
+        pinger.tickSoon();
+    }
+
+    /** Many silent shards mean an overloaded network more often than as many failovers, and searching adds to it. */
+    private long crowdingNs() {
+        return Math.min(1000 * MS, Math.max(0, all.silent - FEW_SILENT) * 2L * MS);
+    }
+
+    /** Only a leader answers, so this node is one, or was a moment ago. */
+    public void heard(Link from, boolean stillExpecting) {
+        if (silent && from != leader())
+            for (int node : routes.members(shard))
+                if (routes.toNode(node) == from) routes.redirect(shard, routes.term(shard), node);
+        if (silent) all.silent--;
+        Invariants.check(all.silent >= 0, "each silent shard is counted once");
+        silent = false;
+        expecting = stillExpecting;
+        quietSinceNs = loop.now();
+    }
+
+    public void tick(boolean hasWork) {
+        long nowNs = loop.now();
+        if (expecting && nowNs - quietSinceNs > patienceNs()) doubt();
+        if (!silent || nowNs - nextSearchNs < 0) return;
+        // A failover takes a few hundred milliseconds. After that, look less often, and less still for nobody.
+        long silentNs = silentNs();
+        nextSearchNs = nowNs + Math.max(SEARCH_NS, Math.min(silentNs / 16, hasWork ? 100 * MS : 1000 * MS));
+        nextSearchNs += crowdingNs() + (isCongested() ? roundTripNs() : 0);
+        Link leader = leader();
+        if (leader != null) pinger.ping(leader);
+        for (int node : routes.members(shard)) {
+            Link member = routes.toNode(node);
+            if (member != null && member != leader) pinger.ping(member);
+        }
+        if (leader == null || silentNs > 500 * MS) maps.refresh();
+    }
+}

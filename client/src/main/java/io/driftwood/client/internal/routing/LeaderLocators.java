@@ -1,0 +1,39 @@
+package io.driftwood.client.internal.routing;
+
+import io.driftwood.client.internal.common.ByShard;
+import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.wire.RoundTrip;
+
+/**
+ * A {@link LeaderLocator} for each shard in use, and what they learn together: one shard's silence means less when many
+ * are silent.
+ */
+public final class LeaderLocators {
+    private final ProgramLoop loop;
+    private final ClusterMapCache maps;
+    private final ByShard<LeaderLocator> locators = new ByShard<>();
+
+    /** How many are searching for a leader. */
+    int silent;
+
+    /** Over all the shards. */
+    final RoundTrip roundTrip = RoundTrip.toShard();
+
+    public LeaderLocators(ProgramLoop loop, ClusterMapCache maps) {
+        this.loop = loop;
+        this.maps = maps;
+    }
+
+    public LeaderLocator open(int shard, LeaderLocator.Pinger pinger) {
+        return locators.add(shard, new LeaderLocator(loop, maps, this, shard, pinger));
+    }
+
+    boolean isSilent(int shard) {
+        LeaderLocator locator = locators.find(shard);
+        return locator != null && locator.isSilent();
+    }
+
+    int count() {
+        return locators.all().size();
+    }
+}

@@ -1,0 +1,26 @@
+package io.driftwood.client.internal.routing;
+
+/**
+ * Which shard a request goes to if it has no targets.
+ *
+ * @param value a shard, a node or a reference, as the kind says
+ */
+public record Where(Kind kind, long value) {
+    public static final Where ANYWHERE = new Where(Kind.ANYWHERE, 0);
+    public static final Where ROOTS = new Where(Kind.ROOTS, 0);
+
+    public enum Kind {
+        ANYWHERE,
+        ROOTS,
+        SHARD,
+        NODE,
+        /** Where the object was last seen. */
+        NEAR,
+        /** The shard that the reference itself names. */
+        HOME
+    }
+
+    public static Where shard(int shard) {
+        return new Where(Kind.SHARD, shard);
+    }
+}

@@ -1,0 +1,116 @@
+package io.driftwood.client.internal.rpc;
+
+import static io.driftwood.client.internal.common.ProgramLoop.MS;
+
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.common.Caller;
+import io.driftwood.client.internal.common.MessageEncoder;
+import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.client.internal.routing.ClusterMapCache;
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.message.AnswerMessage;
+import io.driftwood.wire.message.AskMessage;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Status and operators' commands. They need no lease and no map, and a repeat does no harm, so they are resent. */
+public final class AdminClient {
+    private static final long RESEND_NS = 300 * MS;
+    private static final int MAX_OPEN = Limit.OPEN_COMMANDS.max();
+
+    private final ProgramLoop loop;
+    private final MessageEncoder encoder;
+    private final ClusterMapCache maps;
+    private final Routes routes;
+    private final Map<Long, Question> open = new LinkedHashMap<>();
+    private long lastId;
+
+    private static final class Question {
+        final long id;
+        final @Nullable String address;
+        final String verb;
+        final byte[] arguments;
+        final Caller<byte[]> caller;
+        int sendings;
+        int redirects;
+
+        Question(long id, @Nullable String address, String verb, byte[] arguments, Caller<byte[]> caller) {
+            this.id = id;
+            this.address = address;
+            this.verb = verb;
+            this.arguments = arguments;
+            this.caller = caller;
+        }
+    }
+
+    public AdminClient(ProgramLoop loop, MessageEncoder encoder, ClusterMapCache maps) {
+        this.loop = loop;
+        this.encoder = encoder;
+        this.maps = maps;
+        routes = maps.routes();
+    }
+
+    public void ask(@Nullable String address, String verb, byte[] arguments, long deadlineNs, Caller<byte[]> caller) {
+        if (open.size() >= MAX_OPEN) {
+            caller.failed(CallFailure.refused(Limit.OPEN_COMMANDS.reached()));
+            return;
+        }
+        Question question = new Question(++lastId, address, verb, arguments, caller);
+        open.put(question.id, question);
+        repeat(question, deadlineNs);
+    }
+
+    private void repeat(Question question, long deadlineNs) {
+        if (!open.containsKey(question.id)) return;
+        long leftNs = deadlineNs - loop.now();
+        if (leftNs <= 0) {
+            open.remove(question.id);
+            String who = question.address == null ? "the cluster at " + maps : question.address;
+            question.caller.failed(CallFailure.refused(who + " did not answer '" + question.verb + "' in time"));
+            return;
+        }
+        boolean again = question.sendings++ > 0;
+        question.redirects = 0;
+        if (question.address != null) {
+            send(question, maps.link(question.address));
+        } else {
+            if (again) routes.suspect(Refs.DIRECTORY);
+            Link coordinator = routes.toLeader(Refs.DIRECTORY);
+            if (coordinator != null) send(question, coordinator);
+            if (again || coordinator == null) maps.refresh();
+            if (coordinator == null || question.sendings > 3) send(question, maps.nextSeed());
+        }
+        loop.after(Math.min(leftNs, RESEND_NS), () -> repeat(question, deadlineNs));
+    }
+
+    private void send(Question question, Link to) {
+        to.send(encoder.frame(Refs.DIRECTORY, new AskMessage(question.id, question.verb, question.arguments)));
+    }
+
+    /** There is a new guess at the coordinator. */
+    public void redirected() {
+        Link coordinator = routes.toLeader(Refs.DIRECTORY);
+        if (coordinator == null) return;
+        for (Question question : open.values())
+            if (question.address == null && ++question.redirects <= 3) send(question, coordinator);
+    }
+
+    public void answered(AnswerMessage answer) {
+        Question question = open.remove(answer.id());
+        if (question == null) return;
+        if (answer.ok()) question.caller.done(answer.bytes());
+        else question.caller.failed(CallFailure.badArgument(new String(answer.bytes(), StandardCharsets.UTF_8)));
+    }
+
+    public void end(CallFailure why) {
+        List<Question> all = List.copyOf(open.values());
+        open.clear();
+        for (Question question : all) question.caller.failed(why);
+    }
+}

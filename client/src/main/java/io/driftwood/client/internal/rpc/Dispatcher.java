@@ -1,0 +1,291 @@
+package io.driftwood.client.internal.rpc;
+
+import static io.driftwood.client.internal.common.ProgramLoop.MS;
+
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.common.CallFailure.Kind;
+import io.driftwood.client.internal.common.Caller;
+import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.client.internal.routing.ForwardingCache;
+import io.driftwood.client.internal.routing.ShardSelector;
+import io.driftwood.client.internal.rpc.Request.Use;
+import io.driftwood.wire.Invariants;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Presence;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request's life: to its shard, round again while the shard says "not here" or "not now", and to its end. Each new
+ * try follows a recorded result that had no effect, and goes in a new frame, so the request runs at most once (R5).
+ */
+public final class Dispatcher implements OutcomeHandler {
+    private static final long MAX_BACKOFF_NS = 64 * MS;
+
+    private static final long MAP_WAIT_NS = 1000 * MS;
+    private static final long BRISK_POLL_NS = 12 * MS;
+    private static final int APART = -1;
+
+    private final ProgramLoop loop;
+    private final ShardSessions sessions;
+    private final ShardSelector selector;
+    private final ForwardingCache forwarding;
+    private final RequestListener listener;
+
+    public Dispatcher(
+            ProgramLoop loop,
+            ShardSessions sessions,
+            ShardSelector selector,
+            ForwardingCache forwarding,
+            RequestListener listener) {
+        this.loop = loop;
+        this.sessions = sessions;
+        this.selector = selector;
+        this.forwarding = forwarding;
+        this.listener = listener;
+        sessions.deliverTo(this);
+    }
+
+    /** The references in it must be held at this instant. */
+    public void submit(Request request, long deadlineNs) {
+        submit(request, deadlineNs, 0);
+    }
+
+    /** Takes a request on, and sends it after a delay. */
+    void submit(Request request, long deadlineNs, long delayNs) {
+        CallFailure ended = loop.ended();
+        if (ended != null) {
+            request.onFailure(ended);
+            return;
+        }
+        request.startNs = loop.now();
+        request.deadlineNs = deadlineNs;
+        Invariants.check(request.hold == null, "R5: a request is submitted once");
+        request.hold = listener.submitted(request);
+        if (request.sequencer != null) request.sequencer.admit();
+        else if (delayNs == 0) dispatch(request);
+        else loop.after(delayNs, () -> dispatch(request));
+    }
+
+    @Override
+    public void dispatch(Request request) {
+        int shard = aim(request);
+        if (shard == APART) {
+            gather(request);
+            return;
+        }
+        if (shard == ShardSelector.NONE) shard = selector.choose(request.where);
+        if (shard == ShardSelector.NONE) {
+
+            CallFailure nowhere = selector.explain(request.where);
+            if (loop.now() - request.startNs > MAP_WAIT_NS) fail(request, nowhere);
+            else retry(request, ShardSelector.NONE, nowhere);
+            return;
+        }
+        for (int i = 0; i < request.refCount(); i++)
+            if (request.use(i) == Use.VALUE && Refs.shard(request.heldRef(i)) != shard)
+                listener.exporting(request.heldRef(i));
+        Limit limit = sessions.get(shard).offer(request);
+        if (limit != null) fail(request, CallFailure.refused("shard " + shard + ": " + limit.reached()));
+    }
+
+    /** Points each target at where it was last seen, and returns their shard: NONE without targets, or APART. */
+    private int aim(Request request) {
+        int shard = ShardSelector.NONE;
+        for (int i = 0; i < request.refCount(); i++) {
+            if (request.use(i) != Use.TARGET) continue;
+            long location = forwarding.locationOf(request.heldRef(i));
+            if (shard != ShardSelector.NONE && shard != Refs.shard(location)) return APART;
+            shard = Refs.shard(location);
+            request.aim(i, location);
+        }
+        return shard;
+    }
+
+    /** The targets seem to be on different shards. They may have migrated to one, so find out before saying so. */
+    private void gather(Request request) {
+        if (request.located) {
+            fail(request, CallFailure.badArgument("the objects that a batch works on must be on one shard"));
+            return;
+        }
+        request.located = true;
+        Set<Long> targets = new LinkedHashSet<>();
+        for (int i = 0; i < request.refCount(); i++) if (request.use(i) == Use.TARGET) targets.add(request.heldRef(i));
+        Caller<Long> all = new Caller<>() {
+            private int missing = targets.size();
+
+            @Override
+            public boolean done(@Nullable Long location) {
+                if (--missing == 0 && !request.ended) dispatch(request);
+                return true;
+            }
+
+            @Override
+            public void failed(CallFailure failure) {
+                fail(request, failure);
+            }
+
+            @Override
+            public void overdue(String why) {}
+
+            @Override
+            public boolean hasGivenUp() {
+                return request.ended;
+            }
+        };
+        for (long target : targets) locate(target, request.deadlineNs, all);
+    }
+
+    /** Follows forwarders to where the object is, leaves a hint, and gives the reference that it has there. */
+    public void locate(long home, long deadlineNs, Caller<Long> caller) {
+        ObjectProbe probe = new ObjectProbe(home, forwarding.locationOf(home)) {
+            @Override
+            void found(Presence presence, long next) {
+                if (presence == Presence.HERE || presence == Presence.MOVING) {
+                    caller.done(at);
+                } else if (presence == Presence.GONE && at == home) {
+                    caller.failed(new CallFailure(CallFailure.Kind.FREED, Refs.format(home) + " names no object"));
+                } else {
+                    if (presence == Presence.GONE) forwarding.forget(home);
+                    else forwarding.put(home, next);
+                    if (loop.now() - deadlineNs < 0) locate(home, deadlineNs, caller);
+                    else caller.failed(CallFailure.refused("the object keeps moving"));
+                }
+            }
+
+            @Override
+            protected void onFailure(CallFailure failure) {
+                caller.failed(failure);
+            }
+        };
+        submit(probe, deadlineNs);
+    }
+
+    @Override
+    public void settle(Request request, int shard, Outcome outcome, Reader in) {
+        try {
+            if (outcome == Outcome.OK) {
+                request.onReply(in);
+                end(request, true);
+            } else {
+                request.sent = false;
+                turnedDown(request, shard, outcome, in);
+            }
+        } catch (MalformedException e) {
+            fail(request, new CallFailure(Kind.BROKEN, "shard " + shard + " gave a bad reply: " + e.getMessage()));
+        }
+    }
+
+    private void turnedDown(Request request, int shard, Outcome outcome, Reader in) {
+        switch (outcome) {
+            case MOVED -> {
+                long home = request.targetAimedAt(in.i64());
+                long location = in.i64();
+                if (home != Refs.NULL) forwarding.put(home, location);
+                request.located = false;
+                redirect(request, shard);
+            }
+            case FREED -> {
+                long missing = in.i64();
+                long home = request.targetAimedAt(missing);
+                if (home == Refs.NULL || home == missing) {
+                    fail(request, new CallFailure(Kind.FREED, Refs.format(missing) + " names no object"));
+                } else {
+                    // The object moved on, and its forwarder here has been collected. The one at its home has not.
+                    forwarding.forget(home);
+                    request.located = false;
+                    redirect(request, shard);
+                }
+            }
+            case FROZEN -> retryAfterMove(request, shard, "the object is being migrated");
+            case BUSY -> {
+                String why = in.hasMore() ? ": " + in.string() : "";
+                retry(request, shard, CallFailure.refused("shard " + shard + " is busy" + why));
+            }
+            case CHANNEL_FULL -> {
+                String why = "the channel is full" + (in.hasMore() ? ", at its capacity of " + in.i64() : "");
+                retry(request, shard, new CallFailure(Kind.CHANNEL_FULL, why));
+            }
+            case HEAP_FULL -> {
+                selector.foundFull(shard);
+                String limit = in.hasMore() ? ", at its limit of " + in.i64() + " bytes" : "";
+                CallFailure full = new CallFailure(Kind.HEAP_FULL, "shard " + shard + " is full" + limit);
+                // A collection is probably under way, so give it half of the call's time.
+                if (loop.now() - request.startNs < request.deadlineNs - loop.now()) retry(request, shard, full);
+                else fail(request, full);
+            }
+            case CONFLICT -> fail(request, new CallFailure(Kind.CONFLICT, "an expectation of the batch did not hold"));
+            case NO_TICKET ->
+                fail(request, new CallFailure(Kind.NO_TICKET, "the ticket is spent, or its life has ended"));
+            case WRONG_TYPE -> fail(request, new CallFailure(Kind.WRONG_TYPE, in.string()));
+            case BAD_ARGUMENT -> fail(request, CallFailure.badArgument(in.string()));
+            case OK -> throw new AssertionError(outcome);
+        }
+    }
+
+    /** That is progress, so it does not back off. */
+    @Override
+    public void crowdedOut(Request request, int shard) {
+        request.sent = false;
+        if (request.sequencer == null && loop.now() - request.deadlineNs < 0) dispatch(request);
+        else retry(request, shard, CallFailure.refused("shard " + shard + " is busy"));
+    }
+
+    private void redirect(Request request, int shard) {
+        if (request.retries < 4 && loop.now() - request.deadlineNs < 0) {
+            request.retries++;
+            dispatch(request);
+        } else {
+            retryAfterMove(request, shard, "the object keeps moving");
+        }
+    }
+
+    /** The longest pause between looks at a move. One that has waited for a failover is over in a moment. */
+    static long pauseNs(long waitedNs, long maxNs) {
+        return Math.max(BRISK_POLL_NS, Math.min(maxNs, waitedNs / 32));
+    }
+
+    private void retryAfterMove(Request request, int shard, String why) {
+        retry(request, shard, CallFailure.refused(why), pauseNs(loop.now() - request.startNs, MAX_BACKOFF_NS));
+    }
+
+    private void retry(Request request, int shard, CallFailure ifTooLate) {
+        retry(request, shard, ifTooLate, MAX_BACKOFF_NS);
+    }
+
+    private void retry(Request request, int shard, CallFailure ifTooLate, long maxBackoffNs) {
+        long backoffNs = Math.min(maxBackoffNs, MS / 2 << Math.min(request.retries++, 16));
+        // A try that begins at the last moment would turn a plain refusal into an unknown outcome.
+        long marginNs = Math.min(200 * MS, (request.deadlineNs - request.startNs) / 4);
+        if (loop.now() + backoffNs + marginNs - request.deadlineNs >= 0) {
+            fail(request, ifTooLate);
+        } else if (request.sequencer != null) {
+            request.sequencer.retryAfter(backoffNs, ifTooLate);
+        } else {
+            ShardSession session = sessions.find(shard);
+            if (session != null) session.parked++;
+            loop.after(backoffNs, () -> {
+                if (session != null) session.parked--;
+                dispatch(request);
+            });
+        }
+    }
+
+    @Override
+    public void fail(Request request, CallFailure failure) {
+        if (request.ended) return;
+        end(request, false);
+        request.onFailure(request.sent && request.writes ? failure.afterSending() : failure);
+    }
+
+    private void end(Request request, boolean ran) {
+        request.ended = true;
+        if (request.hold != null) request.hold.release();
+        if (request.sequencer != null) request.sequencer.ended(ran);
+    }
+}

@@ -1,0 +1,108 @@
+package io.driftwood.client.internal.rpc;
+
+import static io.driftwood.client.internal.common.ProgramLoop.MS;
+
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.common.Caller;
+import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.client.internal.routing.ForwardingCache;
+import io.driftwood.client.internal.routing.ShardSelector;
+import io.driftwood.client.internal.routing.Where;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Presence;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+
+/** Starts a move, which its source then drives by itself (T4), and watches the source until it is over. */
+public final class Migrator {
+    private static final long MAX_POLL_NS = 50 * MS;
+
+    private static final long FOR_EVER_NS = Long.MAX_VALUE / 4;
+
+    private final ProgramLoop loop;
+    private final Dispatcher dispatcher;
+    private final ShardSelector selector;
+    private final ForwardingCache forwarding;
+
+    public Migrator(ProgramLoop loop, Dispatcher dispatcher, ShardSelector selector, ForwardingCache forwarding) {
+        this.loop = loop;
+        this.dispatcher = dispatcher;
+        this.selector = selector;
+        this.forwarding = forwarding;
+    }
+
+    public void migrate(long home, Where where, long deadlineNs, Caller<Void> caller) {
+        int destination = selector.choose(where);
+        if (destination == ShardSelector.NONE) caller.failed(selector.explain(where));
+        else dispatcher.submit(new Move(home, destination, caller), deadlineNs);
+    }
+
+    private final class Move extends Request {
+
+        private final long home;
+        private final int destination;
+        private final Caller<Void> caller;
+
+        Move(long home, int destination, Caller<Void> caller) {
+            super(19);
+
+            this.home = home;
+            this.destination = destination;
+            this.caller = caller;
+            op(Op.MIGRATE);
+            ref(home, Use.TARGET);
+            ref(home, Use.VALUE);
+            ops.u16(destination);
+        }
+
+        @Override
+        protected void onReply(Reader in) {
+            long source = aim(0);
+            if (Refs.shard(source) == destination) {
+                caller.done(null);
+                return;
+            }
+            loop.after(Math.max(0, deadlineNs - loop.now()), () -> {
+                if (!caller.hasGivenUp()) caller.overdue("the move to shard " + destination + " is not over yet");
+            });
+            watch(source, MS);
+        }
+
+        private void watch(long source, long delayNs) {
+            ObjectProbe probe = new ObjectProbe(home, source) {
+                @Override
+                void found(Presence presence, long next) {
+                    switch (presence) {
+                        case MOVING ->
+                            watch(source, Math.min(2 * delayNs, Dispatcher.pauseNs(loop.now() - startNs, MAX_POLL_NS)));
+                        case HERE ->
+                            caller.failed(new CallFailure(
+                                    CallFailure.Kind.HEAP_FULL, "shard " + destination + " had no room"));
+                        case FORWARDED, GONE -> {
+                            if (presence == Presence.FORWARDED) forwarding.put(home, next);
+                            caller.done(null);
+                        }
+                    }
+                }
+
+                @Override
+                protected void onFailure(CallFailure failure) {
+                    // The move has begun, so nothing that befalls this read is a refusal of it.
+                    if (failure.kind() == CallFailure.Kind.REFUSED) watch(source, MAX_POLL_NS);
+                    else caller.failed(failure.afterSending());
+                }
+            };
+            dispatcher.submit(probe, loop.now() + FOR_EVER_NS, delayNs);
+        }
+
+        @Override
+        protected void onFailure(CallFailure failure) {
+            caller.failed(failure);
+        }
+
+        @Override
+        protected void onOverdue(String why) {
+            caller.overdue(why);
+        }
+    }
+}

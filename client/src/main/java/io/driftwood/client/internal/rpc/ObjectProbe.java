@@ -1,0 +1,30 @@
+package io.driftwood.client.internal.rpc;
+
+import io.driftwood.client.internal.routing.Where;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Presence;
+import io.driftwood.wire.Reader;
+
+/** Asks what is at one of an object's locations, while holding the object. */
+abstract class ObjectProbe extends Request {
+    final long home;
+    final long at;
+
+    ObjectProbe(long home, long at) {
+        super(9);
+        this.home = home;
+        this.at = at;
+        where(new Where(Where.Kind.HOME, at));
+        op(Op.PROBE);
+        // It holds the home, though it asks about the location.
+        ref(home, Use.MENTION);
+        aim(0, at);
+    }
+
+    abstract void found(Presence presence, long next);
+
+    @Override
+    protected final void onReply(Reader in) {
+        found(Presence.read(in), in.i64());
+    }
+}

@@ -1,0 +1,21 @@
+package io.driftwood.client.internal.rpc;
+
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+
+/**
+ * Takes back each request that a {@link ShardSession} has done with.
+ */
+interface OutcomeHandler {
+    /** The shard has answered it. */
+    void settle(Request request, int shard, Outcome outcome, Reader result);
+
+    /** Others filled the reply before its turn came. */
+    void crowdedOut(Request request, int shard);
+
+    /** It has not been sent, and should find a shard. */
+    void dispatch(Request request);
+
+    void fail(Request request, CallFailure failure);
+}

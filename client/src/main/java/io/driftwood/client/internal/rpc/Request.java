@@ -1,0 +1,169 @@
+package io.driftwood.client.internal.rpc;
+
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.routing.Where;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Operations for one shard. From when it is submitted until it is resolved, it holds every reference in it, however
+ * long ago its caller gave up (T1). It ends with one call of {@link #onReply} or {@link #onFailure}.
+ */
+public abstract class Request {
+    public static final int MAX_BYTES = Limit.REQUEST_BYTES.max();
+
+    private static final Use[] USES = Use.values();
+    private static final int[] NONE = {};
+
+    public final Writer ops;
+
+    /** For each reference, its offset in {@link #ops} and its use. */
+    private int[] uses = NONE;
+
+    private int count;
+
+    /** The references themselves, once a hint has taken the place of any in {@link #ops}. */
+    private long @Nullable [] homes;
+
+    Where where = Where.ANYWHERE;
+    boolean writes;
+    long startNs;
+    long deadlineNs;
+    int retries;
+    boolean overdue;
+
+    /** It is in a frame that has not been answered. */
+    boolean sent;
+
+    /** Whether its targets have been looked up since they last seemed to be on different shards. */
+    boolean located;
+
+    boolean ended;
+
+    /** Null until it is submitted. */
+    @Nullable
+    Hold hold;
+
+    @Nullable
+    Sequencer sequencer;
+
+    /** What keeps a request's references alive. */
+    public interface Hold {
+        void release();
+    }
+
+    /** Decides when a request is dispatched, to keep it in order with others. */
+    public interface Sequencer {
+        /** It has been submitted. */
+        void admit();
+
+        /** It was turned down, and may go again after the delay. */
+        void retryAfter(long delayNs, CallFailure ifTooLate);
+
+        void ended(boolean ran);
+    }
+
+    /** What a reference is doing in a request. */
+    public enum Use {
+        /** It is worked on. It decides the shard, and a location hint may stand in for it. */
+        TARGET,
+        /** It may be stored, which on another shard than its own exports it (L2). */
+        VALUE,
+        /** It is only compared or named. */
+        MENTION
+    }
+
+    protected Request(int capacity) {
+        ops = new Writer(capacity);
+    }
+
+    /** The results of its operations. Any references in them must be held before this returns. */
+    protected abstract void onReply(Reader in);
+
+    protected abstract void onFailure(CallFailure failure);
+
+    /** It is a write that has been sent, and its deadline has passed. It will still end as usual. */
+    protected void onOverdue(String why) {}
+
+    public final void op(Op op) {
+        ops.code(op);
+        writes |= op.writes();
+    }
+
+    public final void ref(long ref, Use use) {
+        noteUse(use);
+        ops.i64(ref);
+    }
+
+    private void noteUse(Use use) {
+        if (count == uses.length)
+            uses = Arrays.copyOf(uses, count == 0 ? Math.max(2, ops.array().length / 24) : 2 * count);
+        uses[count++] = ops.length() << 2 | use.ordinal();
+    }
+
+    public final void where(Where where) {
+        this.where = where;
+    }
+
+    public final void orderBy(Sequencer sequencer) {
+        this.sequencer = sequencer;
+    }
+
+    public final long deadlineNs() {
+        return deadlineNs;
+    }
+
+    /** Whether {@link #onOverdue} has been called. */
+    protected final boolean isOverdue() {
+        return overdue;
+    }
+
+    /** How many references it holds. */
+    public final int refCount() {
+        return count;
+    }
+
+    public final long heldRef(int index) {
+        return homes == null ? aim(index) : homes[index];
+    }
+
+    final Use use(int index) {
+        return USES[uses[index] & 3];
+    }
+
+    /** What the request says in place of a target: the target itself, or a hint. */
+    final long aim(int index) {
+        return Bytes.i64(ops.array(), uses[index] >>> 2);
+    }
+
+    final void aim(int index, long location) {
+        if (location == aim(index)) return;
+        if (homes == null)
+            homes = IntStream.range(0, count).mapToLong(this::aim).toArray();
+        Bytes.putI64(ops.array(), uses[index] >>> 2, location);
+    }
+
+    /** The shard that its targets were found on, or the given one if it has none. */
+    protected final int shardOr(int otherwise) {
+        for (int i = 0; i < count; i++) if (use(i) == Use.TARGET) return Refs.shard(aim(i));
+        return otherwise;
+    }
+
+    final boolean canGoAnywhere() {
+        for (int i = 0; i < count; i++) if (use(i) == Use.TARGET) return false;
+        return where.kind() == Where.Kind.ANYWHERE;
+    }
+
+    /** The target for which the request names this location, or NULL. */
+    final long targetAimedAt(long location) {
+        for (int i = 0; i < count; i++) if (use(i) == Use.TARGET && aim(i) == location) return heldRef(i);
+        return Refs.NULL;
+    }
+}

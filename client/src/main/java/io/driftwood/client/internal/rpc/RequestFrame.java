@@ -1,0 +1,45 @@
+package io.driftwood.client.internal.rpc;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Reader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A READ or WRITE that has been sent and is not yet resolved. Its requests do not change meanwhile (R5). */
+public final class RequestFrame {
+    final long number;
+    final boolean writes;
+    final long previous;
+    final List<Request> requests;
+
+    /** Null if it is known not to be there any more. */
+    @Nullable
+    Link sentTo;
+
+    long sentNs;
+    int sendings;
+
+    /** A reply that came before that of an earlier WRITE, and waits for it. */
+    byte @Nullable [] earlyReply;
+
+    /** A reply to a READ that counts only once a follower has confirmed its leader's term (R2). */
+    @Nullable
+    Provisional provisional;
+
+    record Provisional(ClientReadQuorum.Claim claim, Reader results) {}
+
+    /** It was outstanding when the current report of roots began, and that waits for it (G2). */
+    public boolean inReport;
+
+    RequestFrame(long number, boolean writes, long previous, int capacity) {
+        this.number = number;
+        this.writes = writes;
+        this.previous = previous;
+        this.requests = new ArrayList<>(capacity);
+    }
+
+    public int size() {
+        return requests.size();
+    }
+}

@@ -1,0 +1,160 @@
+package io.driftwood.client.internal.rpc;
+
+import static io.driftwood.client.internal.common.ProgramLoop.MS;
+
+import io.driftwood.client.internal.common.ByShard;
+import io.driftwood.client.internal.common.MessageEncoder;
+import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.client.internal.routing.LeaderLocators;
+import io.driftwood.client.internal.routing.ViaCoordinatorLink;
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Invariants;
+import io.driftwood.wire.Reader;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One session for each shard in use. A turn or a tick visits only those with something to do. */
+public final class ShardSessions {
+    private static final long TICK_NS = 10 * MS;
+    private static final long LONG_TURN_NS = 30 * MS;
+
+    /** Two nodes taken for one cost only a packet. */
+    private static final int NODE_MASK = 4095;
+
+    private final ProgramLoop loop;
+    private final MessageEncoder encoder;
+    private final LeaderLocators locators;
+
+    private final ByShard<ShardSession> byShard = new ByShard<>();
+    private final List<Function<ShardSession, SessionListener>> listenerFactories = new ArrayList<>();
+    private final List<ShardSession> ready = new ArrayList<>();
+    private final List<ShardSession> watched = new ArrayList<>();
+    private final BitSet destinations = new BitSet();
+    private final Set<Link> broken = new LinkedHashSet<>();
+    private @Nullable OutcomeHandler handler;
+    private boolean ticking;
+    private boolean inTurn;
+    private long lookedNs;
+
+    final ViaCoordinatorLink viaCoordinator;
+    final BatchPacer pacer = new BatchPacer();
+
+    /** For one request's part of a reply. */
+    final Reader result = new Reader();
+
+    public ShardSessions(
+            ProgramLoop loop, MessageEncoder encoder, LeaderLocators locators, ViaCoordinatorLink viaCoordinator) {
+        this.viaCoordinator = viaCoordinator;
+        this.loop = loop;
+        this.encoder = encoder;
+        this.locators = locators;
+    }
+
+    /** Gives every session a listener. The layers above call this as they are made, before there is a session. */
+    public void listen(Function<ShardSession, SessionListener> listenerFactory) {
+        Invariants.check(byShard.all().isEmpty(), "no session misses a listener");
+        listenerFactories.add(listenerFactory);
+    }
+
+    void deliverTo(OutcomeHandler handler) {
+        this.handler = handler;
+    }
+
+    OutcomeHandler handler() {
+        return Objects.requireNonNull(handler);
+    }
+
+    /** Opens one if need be. */
+    public ShardSession get(int shard) {
+        ShardSession session = find(shard);
+        if (session != null) return session;
+        session = byShard.add(shard, new ShardSession(loop, encoder, this, locators, shard));
+        for (var factory : listenerFactories) session.addListener(factory.apply(session));
+        return session;
+    }
+
+    public @Nullable ShardSession find(int shard) {
+        return byShard.find(shard);
+    }
+
+    /** See {@link BatchPacer}. */
+    public long turnSpacingNs(long lingerNs) {
+        return pacer.spacingNs(lingerNs);
+    }
+
+    void flushSoon(ShardSession session) {
+        if (session.ready) return;
+        session.ready = true;
+        ready.add(session);
+    }
+
+    /** During a flush: whether the node is about to be sent a packet. */
+    boolean isSendingTo(int node) {
+        return destinations.get(node & NODE_MASK);
+    }
+
+    public void flush() {
+        inTurn = false;
+        if (!broken.isEmpty()) forgetBrokenLinks();
+        destinations.clear();
+        for (int i = 0; i < ready.size(); i++)
+            destinations.set(ready.get(i).locator.leaderNode() & NODE_MASK);
+        for (int i = 0; i < ready.size(); i++) {
+            ready.get(i).ready = false;
+            ready.get(i).flush();
+        }
+        ready.clear();
+    }
+
+    /** A cut can break a thousand links in one turn, so they are gathered for one pass over the sessions. */
+    public void disconnected(Link link) {
+        broken.add(link);
+    }
+
+    private void forgetBrokenLinks() {
+        // A session that is not watched has nothing in flight.
+        for (int i = 0; i < watched.size(); i++) watched.get(i).disconnected(broken);
+        broken.clear();
+    }
+
+    void watch(ShardSession session) {
+        if (session.watched) return;
+        session.watched = true;
+        watched.add(session);
+        if (!ticking) loop.after(TICK_NS, this::tick);
+        ticking = true;
+    }
+
+    /**
+     * Between the pieces of a turn, which has one for each shard that has answered or is watched. On a starved machine
+     * deadlines can't wait for its end (R6). A short turn is left to deliver the answers that it has first.
+     */
+    public void midTurn() {
+        loop.readClock();
+        if (!inTurn) lookedNs = loop.now();
+        inTurn = true;
+        if (loop.now() - lookedNs < LONG_TURN_NS) return;
+        for (int i = 0; i < watched.size(); i++) watched.get(i).checkDeadlines();
+        loop.readClock();
+        lookedNs = loop.now();
+    }
+
+    private void tick() {
+        int kept = 0;
+        for (int i = 0; i < watched.size(); i++) {
+            midTurn();
+            ShardSession session = watched.get(i);
+            session.watched = session.tick();
+            if (session.watched) watched.set(kept++, session);
+        }
+        watched.subList(kept, watched.size()).clear();
+        ticking = kept > 0;
+        if (ticking) loop.after(TICK_NS, this::tick);
+    }
+}

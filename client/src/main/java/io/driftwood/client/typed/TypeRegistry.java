@@ -1,0 +1,103 @@
+package io.driftwood.client.typed;
+
+import io.driftwood.client.Draft;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.client.View;
+import io.driftwood.client.WrongTypeException;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Utf8;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * The declarations that a heap knows, under one named root. They are one object that never changes, with a line of text
+ * for each type, and a program that declares something new replaces it by compare-and-set. A type's number is its line's.
+ */
+final class TypeRegistry {
+    static final String ROOT = "driftwood/types";
+
+    /** The few numbers below this, from 0xF000, are the collections' and the registry's own. */
+    static final int FIRST_NUMBER = Image.MAX_USER_TYPE + 1 - Limit.DECLARED_TYPES.max();
+
+    private static final int TYPE = FIRST_NUMBER - 1;
+
+    /**
+     * @param original how many fields its first declaration had, which every object of the type therefore has
+     * @param fields those of its longest declaration
+     */
+    record Entry(String name, int original, List<String> fields) {
+        static Entry parse(String line) {
+            List<String> parts = List.of(line.split(";", -1));
+            return new Entry(parts.get(0), Integer.parseInt(parts.get(1)), parts.subList(2, parts.size()));
+        }
+
+        byte[] toBytes() {
+            List<String> parts = new ArrayList<>(List.of(name, Integer.toString(original)));
+            parts.addAll(fields);
+            return Utf8.encode(String.join(";", parts), DeclarationException::new);
+        }
+
+        /** One of the two must be the other with fields added at its end. */
+        Entry reconcile(List<String> declared) {
+            for (int i = 0; i < Math.min(fields.size(), declared.size()); i++) {
+                if (!fields.get(i).equals(declared.get(i)))
+                    throw conflict("its field " + (i + 1) + " is '" + fields.get(i) + "' in the heap, but '"
+                            + declared.get(i) + "' here");
+            }
+            if (declared.size() < original)
+                throw conflict("its field '" + fields.get(declared.size()) + "' is missing");
+            return declared.size() > fields.size() ? new Entry(name, original, declared) : this;
+        }
+
+        private DeclarationException conflict(String how) {
+            return new DeclarationException(name + " conflicts with an earlier declaration: " + how
+                    + ". Fields can only be added, at the end. The heap has " + name + "(" + String.join(", ", fields)
+                    + ")");
+        }
+    }
+
+    private TypeRegistry() {}
+
+    /** Makes sure that the heap knows these layouts, and returns all that it knows. It declares all or none. */
+    static List<Entry> declare(Scope scope, Collection<RecordLayout> layouts) {
+        while (true) {
+            Ref current = scope.getRoot(ROOT);
+            List<Entry> known = current == null ? List.of() : parse(scope.read(current));
+            List<Entry> wanted = new ArrayList<>(known);
+            for (RecordLayout layout : layouts) merge(wanted, layout);
+            if (wanted.equals(known)) return known;
+            if (wanted.size() > Limit.DECLARED_TYPES.max())
+                throw new DeclarationException(Limit.DECLARED_TYPES.exceededBy(wanted.size()));
+            Ref next = scope.allocate(
+                    Draft.of(TYPE).bytes(wanted.stream().map(Entry::toBytes).toArray(byte[][]::new)));
+            if (scope.compareAndSetRoot(ROOT, current, next)) return wanted;
+        }
+    }
+
+    static List<Entry> read(Scope scope) {
+        Ref current = scope.getRoot(ROOT);
+        return current == null ? List.of() : parse(scope.read(current));
+    }
+
+    static int indexOf(List<Entry> entries, RecordLayout layout) {
+        return entries.stream().map(Entry::name).toList().indexOf(RecordLayout.nameOf(layout.type));
+    }
+
+    private static void merge(List<Entry> entries, RecordLayout layout) {
+        List<String> fields =
+                layout.slots.stream().map(RecordLayout.Slot::declaration).toList();
+        int index = indexOf(entries, layout);
+        if (index < 0) entries.add(new Entry(RecordLayout.nameOf(layout.type), fields.size(), fields));
+        else entries.set(index, entries.get(index).reconcile(fields));
+    }
+
+    private static List<Entry> parse(View registry) {
+        if (registry.type() != TYPE) throw new WrongTypeException("the root " + ROOT + " is not the registry of types");
+        List<Entry> entries = new ArrayList<>();
+        for (int i = 0; i < registry.bytesCount(); i++) entries.add(Entry.parse(registry.getString(i)));
+        return entries;
+    }
+}

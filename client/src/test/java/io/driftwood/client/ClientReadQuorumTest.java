@@ -1,0 +1,88 @@
+package io.driftwood.client;
+
+import static io.driftwood.client.Stage.frame;
+import static io.driftwood.client.Stage.id;
+import static io.driftwood.client.Stage.outcome;
+import static io.driftwood.client.Stage.result;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Writer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** R2: when a program believes a provisional reply. Node 1 leads in term 5, and names the members 22 and 33. */
+class ClientReadQuorumTest {
+    private final Stage stage = new Stage();
+    private final Scope scope = stage.heap.scope();
+    private final Ref object = stage.lend(scope, id(1, 1));
+    private CompletableFuture<Long> read;
+    private long number;
+
+    @BeforeEach
+    void haveAProvisionalReply() {
+        var first = scope.async().getLong(object, 0);
+        Stage.Sent confirmed = stage.one(Message.READ);
+        vouch(confirmed.number(), 22, 5);
+        stage.deliver(3, frame(Message.VOUCH, 1).i64(confirmed.number()).i64(33).i64(5));
+        stage.take(Message.ASK_VOUCH);
+        stage.reply(confirmed, outcome(Outcome.OK, 6));
+        assertEquals(6, result(first));
+
+        read = scope.async().getLong(object, 0);
+        number = stage.one(Message.PROVISIONAL_READ).number();
+        Writer value = outcome(Outcome.OK, 7);
+        Writer reply = frame(Message.PROVISIONAL_REPLY, 1)
+                .i64(5)
+                .longs(new long[] {22, 33})
+                .i64(number);
+        stage.deliver(1, reply.raw(value.array(), 0, value.length()));
+        assertFalse(read.isDone(), "the vouch for the first read is too early");
+    }
+
+    private void vouch(long frame, long incarnation, long term) {
+        stage.deliver(2, frame(Message.VOUCH, 1).i64(frame).i64(incarnation).i64(term));
+    }
+
+    @Test
+    void aNamedMemberInTheSameTermConfirmsIt() {
+        vouch(number, 22, 5);
+        assertEquals(7, result(read));
+    }
+
+    @Test
+    void theOtherFollowerIsAskedWhenTheFirstStandsStill() {
+        assertEquals(2, stage.one(Message.ASK_VOUCH).node());
+        stage.pass(1);
+        Stage.Sent second = stage.one(Message.ASK_VOUCH);
+        assertEquals(List.of(3, number), List.of(second.node(), second.number()));
+        stage.deliver(3, frame(Message.VOUCH, 1).i64(number).i64(33).i64(5));
+        assertEquals(7, result(read));
+    }
+
+    @Test
+    void theOtherIsNotTroubledWhenTheFirstAnswers() {
+        stage.one(Message.ASK_VOUCH);
+        vouch(number, 22, 5);
+        stage.pass(1);
+        assertEquals(List.of(), stage.take(Message.ASK_VOUCH));
+    }
+
+    @Test
+    void aLaterTermDoesNot() {
+        vouch(number, 22, 6);
+        assertFalse(read.isDone());
+    }
+
+    @Test
+    void aMemberThatTheLeaderDidNotNameDoesNotAndTheReadIsSentAgain() {
+        vouch(number, 23, 4);
+        assertFalse(read.isDone());
+        stage.pass(20);
+        assertEquals(number, stage.one(Message.READ).number());
+    }
+}

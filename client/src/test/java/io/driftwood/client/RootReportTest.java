@@ -1,0 +1,234 @@
+package io.driftwood.client;
+
+import static io.driftwood.client.Stage.failure;
+import static io.driftwood.client.Stage.frame;
+import static io.driftwood.client.Stage.id;
+import static io.driftwood.client.Stage.image;
+import static io.driftwood.client.Stage.ok;
+import static io.driftwood.client.Stage.outcome;
+import static io.driftwood.client.Stage.result;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.client.Stage.Sent;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** What the program tells the global mark: G2, G4, T1 and Q1 to Q4. */
+class RootReportTest {
+    private static final Horizon WITHOUT_THREE = new Horizon(5, new int[] {3}, new int[0]);
+
+    private final Stage stage = new Stage();
+    private final Scope scope = stage.heap.scope();
+    private final Ref a = stage.lend(scope, id(1, 1));
+
+    @Test
+    void itMarksHandsAndRequestsAndAnswersOnceTheyAreAcknowledged() {
+        Scope brief = stage.heap.scope();
+        Ref argument = stage.lend(brief, id(2, 1));
+        stage.lend(brief, id(2, 2));
+        var write = scope.async().setRef(a, 0, argument);
+        brief.close();
+        Sent outstanding = stage.one(Message.WRITE);
+        ask(1, Horizon.NONE, 1, 2, 3);
+        stage.reply(outstanding, ok());
+        assertNull(result(write));
+        stage.none(Message.REPORTED);
+        assertEquals(Set.of(a.id(), argument.id()), acknowledgeMarks());
+        assertEquals(1, stage.one(Message.REPORTED).number());
+    }
+
+    @Test
+    void itMarksWhatComesBackToARequestThatWasOutstanding() {
+        var swap = scope.async().swapRef(a, 0, null);
+        Sent outstanding = stage.one(Message.WRITE);
+        ask(1, Horizon.NONE, 1, 2, 3);
+        acknowledgeMarks();
+        stage.reply(outstanding, outcome(Outcome.OK, id(2, 4)));
+        assertTrue(swap.isDone());
+        stage.none(Message.REPORTED);
+        assertEquals(Set.of(id(2, 4)), acknowledgeMarks());
+        stage.one(Message.REPORTED);
+    }
+
+    @Test
+    void anAcknowledgementFromAnotherCycleCountsForNothing() {
+        ask(1, Horizon.NONE, 1, 2, 3);
+        Sent stale = stage.one(Message.MARK);
+        ask(2, Horizon.NONE, 1, 2, 3);
+        stage.deliver(1, frame(Message.MARK_ACK, 1).raw(stale.body(), 0, 16));
+        stage.none(Message.REPORTED);
+        acknowledgeMarks();
+        assertEquals(2, stage.one(Message.REPORTED).number());
+    }
+
+    @Test
+    void aMillionHandlesGoInSlicesAndNoneSlipsBetweenScopes() {
+        Scope oldest = stage.heap.scope();
+        Ref slippery = stage.lend(oldest, id(3, 1));
+        for (int page = 0; page < 5; page++) {
+            long[] refs = LongStream.range(200_000L * page, 200_000L * (page + 1))
+                    .map(i -> id(2, (int) i))
+                    .toArray();
+            var read = stage.heap.scope().async().read(a);
+            stage.reply(stage.one(Message.READ), ok(image(refs)));
+            assertTrue(read.isDone());
+        }
+        stage.receive(1, roots(1, Horizon.NONE, 1, 2, 3));
+        assertTrue(stage.oneTurn());
+        stage.heap.scope().keep(slippery);
+        oldest.close();
+        int turns = 1;
+        while (stage.oneTurn()) turns++;
+        assertTrue(turns > 100, turns + " turns");
+        Set<Long> marked = acknowledgeMarks();
+        assertEquals(1_000_002, marked.size());
+        assertTrue(marked.contains(slippery.id()));
+        stage.one(Message.REPORTED);
+    }
+
+    @Test
+    void aPoolIsReportedAndThenGivenUp() {
+        Scope brief = stage.heap.scope();
+        var first = brief.async().reserve(Place.onShard(2));
+        Sent refill = stage.one(Message.WRITE);
+        int count = Bytes.u16(refill.requests().get(0), 1);
+        stage.reply(
+                refill,
+                outcome(
+                        Outcome.OK,
+                        LongStream.range(0, count).map(i -> id(2, (int) i)).toArray()));
+        var second = brief.async().reserve(Place.onShard(2), Place.onShard(2));
+        stage.none(Message.WRITE);
+        assertEquals(id(2, 0), result(first).get(0).id());
+        assertEquals(id(2, 2), result(second).get(1).id());
+        brief.close();
+        ask(1, Horizon.NONE, 2);
+        assertEquals(count - 3, acknowledgeMarks().size());
+        stage.pass(1600);
+        ask(2, Horizon.NONE, 2);
+        assertEquals(Set.of(), acknowledgeMarks());
+    }
+
+    @Test
+    void aPartialReportIncludesAStuckWriteWithoutWaitingAndItsAnswerBreaksTheHorizon() {
+        Scope brief = stage.heap.scope();
+        var write = scope.async().setRef(stage.lend(scope, id(3, 1)), 0, stage.lend(brief, id(2, 1)));
+        brief.close();
+        Sent stuck = stage.one(Message.WRITE);
+        assertEquals(5, horizonAfter(5));
+        ask(6, WITHOUT_THREE, 1, 2);
+        assertEquals(Set.of(a.id(), id(2, 1)), acknowledgeMarks());
+        stage.one(Message.REPORTED);
+        stage.reply(stuck, ok());
+        assertTrue(write.isDone());
+        assertEquals(0, horizonAfter(6));
+        assertEquals(0, horizonAfter(7));
+    }
+
+    @Test
+    void givingUpAReadKeepsTheHorizonButClosingOnAWriteDoesNot() {
+        Ref far = stage.lend(scope, id(3, 1));
+        stage.down.add(3);
+        var read = scope.async().getLong(far, 0);
+        var write = scope.async().setRef(far, 0, a);
+        assertEquals(5, horizonAfter(5));
+        stage.pass(5100);
+        failure(RefusedException.class, read);
+        failure(OutcomeUnknownException.class, write);
+        assertEquals(5, horizonAfter(6));
+        var closed = stage.heap.closeAsync();
+        assertEquals(0, stage.one(Message.LEAVE).number());
+        stage.deliver(1, frame(Message.EXPIRED, 0).i32(Stage.PROGRAM));
+        assertNull(result(closed));
+    }
+
+    @Test
+    void whatItOwesASilentShardGoesByTheCoordinatorAndNewRequestsDoNot() {
+        Ref far = stage.lend(scope, id(3, 1));
+        stage.down.add(3);
+        var swap = scope.async().swapRef(far, 0, null);
+        Sent stuck = stage.one(Message.WRITE);
+        stage.pass(100);
+        var later = scope.async().setRef(far, 0, a);
+        ask(1, Horizon.NONE, 1, 2, 3);
+        acknowledgeMarks();
+        stage.none(Message.DETOUR);
+        stage.pass(420);
+        List<Sent> carried = detoured();
+        assertEquals(
+                List.of(Message.MARK, Message.WRITE),
+                carried.stream().map(Sent::type).toList());
+        assertEquals(stuck.number(), carried.get(1).number());
+
+        Writer swapped = outcome(Outcome.OK, id(3, 4));
+        stage.deliver(1, back(Message.REPLY).i64(stuck.number()).raw(swapped.array(), 0, swapped.length()));
+        assertEquals(id(3, 4), result(swap).id());
+        stage.deliver(1, back(Message.MARK_ACK).raw(carried.get(0).body(), 0, 16));
+        stage.none(Message.REPORTED);
+        stage.pass(10);
+        stage.deliver(1, back(Message.MARK_ACK).raw(detoured().get(0).body(), 0, 16));
+        stage.one(Message.REPORTED);
+        stage.pass(5000);
+        stage.none(Message.DETOUR);
+        failure(RefusedException.class, later);
+    }
+
+    private List<Sent> detoured() {
+        List<Sent> carried = new ArrayList<>();
+        for (Sent detour : stage.take(Message.DETOUR)) {
+            Reader in = detour.in();
+            Message type = Message.read(in);
+            int shard = in.u16();
+            in.skip(12);
+            carried.add(new Sent(detour.node(), type, shard, in.rest()));
+        }
+        return carried;
+    }
+
+    private static Writer back(Message type) {
+        return frame(Message.DETOUR_BACK, 0).i32(Stage.PROGRAM).code(type).u16(3);
+    }
+
+    private long horizonAfter(long cycle) {
+        ask(cycle, WITHOUT_THREE, 1, 2);
+        acknowledgeMarks();
+        return Bytes.i64(stage.one(Message.REPORTED).body(), 8);
+    }
+
+    private static Writer roots(long cycle, Horizon horizon, int... shards) {
+        Writer roots = frame(Message.ROOTS, 0).i64(cycle);
+        horizon.write(roots);
+        return roots.ints(shards);
+    }
+
+    private void ask(long cycle, Horizon horizon, int... shards) {
+        stage.turn();
+        stage.deliver(1, roots(cycle, horizon, shards));
+    }
+
+    private Set<Long> acknowledgeMarks() {
+        Set<Long> marked = new HashSet<>();
+        for (List<Sent> marks = stage.take(Message.MARK); !marks.isEmpty(); marks = stage.take(Message.MARK)) {
+            for (Sent mark : marks) {
+                Reader in = mark.in();
+                stage.deliver(
+                        mark.node(),
+                        frame(Message.MARK_ACK, mark.group()).i64(in.i64()).i64(in.i64()));
+                for (long ref : in.longs()) marked.add(ref);
+            }
+        }
+        return marked;
+    }
+}
