@@ -18,6 +18,7 @@
     <module>wire</module>
     <module>transport</module>
     <module>client</module>
+    <module>raft</module>
     <module>core</module>
     <module>server</module>
     <module>simulator</module>

@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>driftwood-core</artifactId>
-  <description>A node without its sockets, files, threads or clock: heap, shards, collector, replication, directory.</description>
+  <description>A node without its sockets, files, threads or clock: heap, shards, collector, directory.</description>
 
   <dependencies>
     <dependency>
@@ -20,9 +20,16 @@
       <artifactId>slf4j-api</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.microraft</groupId>
-      <artifactId>microraft</artifactId>
-      <version>0.9</version>
+      <groupId>io.driftwood</groupId>
+      <artifactId>driftwood-raft</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.driftwood</groupId>
+      <artifactId>driftwood-raft</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.agrona</groupId>

@@ -53,7 +53,7 @@ acknowledgements to make a member lazy, snapshots that are handles. Reading its 
 the corrections would be longer than the parts that they corrected. This was reasoning; the other way was not built.
 
 - **Appends.** It sends one at a time, bounded by count and not bytes, and keeps every entry as an object until a
-  snapshot. Any append that is true of the leader's log is safe, so `Feed` builds them from our log and MicroRaft takes
+  snapshot. Any append that is true of the leader's log is safe, so `Progress` builds them from our log and MicroRaft takes
   only the answers. It keeps about a thousand entries, without their bytes. Later, a follower's ordinary append stopped going through its
   handler, which made over half of a node's Java garbage ([stalls.md](stalls.md#third-look-follow-the-slow-probe)). Any other append still does.
 - **Timers.** Its heartbeats are in whole seconds, and it can't tell its own pause from its leader's. We drop its

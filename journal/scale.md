@@ -20,7 +20,7 @@ At 2,083 replans a second for each node, with Zipf 0.8. Unloaded, p50 was 11 ms 
 
 The last row had plans built on reserved blanks, and a heap of 5 million objects a node being marked, so it is not strictly
 comparable. One in flight doubles the median on loopback, so no fixed window suits both networks. Now a send waits after an
-unanswered one for a time that grows with the measured round trip (`Confirmations.spacingNs`, `Contact.spacingNs`). An
+unanswered one for a time that grows with the measured round trip (`ReadIndex.spacingNs`, `Contact.spacingNs`). An
 answer ends the wait, so there is no timer. At first this went by the mean round trip, which also rises on a loaded loopback
 and cost latency there; it now applies only if the least recent one is slow.
 

@@ -14,7 +14,7 @@ these machines, and 68 ns in a batch of 64. Applying took 9 µs a replan over th
 
 - `Lookahead` walks all the requests of a turn one step at a time, so that their misses overlap. In profiles on a busy
   machine, reading fell to 40% and marking to about half.
-- Two thirds of all applying is followers', which nobody waits for. It moved to a second thread (`Errand`), which owns the
+- Two thirds of all applying is followers', which nobody waits for. It moved to a second thread (`AsyncApplier`), which owns the
   state machine while it works, so there are still no locks.
 - Compaction turned out to run after every sweep. It now waits until the heap passes its peak.
 
@@ -42,7 +42,7 @@ The worst 1% was not the floor at all, but [stalls](stalls.md). And with [reads 
 55 µs, while a sync took 700 and a write waited for one and a half. With the logs in memory, p50 was 2 ms against 5.
 
 A sync that grows its file took 520 µs with four writers, and one that overwrites took 375. `fallocate` made no difference.
-Segments were reused, but not until the first checkpoints, half a minute in. `NextSegment` now fills one with zeros ahead of
+Segments were reused, but not until the first checkpoints, half a minute in. `SegmentPreallocator` now fills one with zeros ahead of
 the log, which doubles the bytes written until then. A node's mean sync fell from about 700 µs to 400.
 
 ## Telling small gains from noise

@@ -1,8 +1,8 @@
 package io.driftwood.directory;
 
 import io.driftwood.directory.NodeReport.Member;
-import io.driftwood.replication.MemberStatus;
-import io.driftwood.replication.MemberStatus.Role;
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.MemberStatus.Role;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;

@@ -1,8 +1,8 @@
 package io.driftwood.directory;
 
 import io.driftwood.collector.Fence;
-import io.driftwood.replication.Group;
-import io.driftwood.replication.StateMachine;
+import io.driftwood.raft.Group;
+import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import io.driftwood.collector.Fence;
 import io.driftwood.cycle.Coordinator;
 import io.driftwood.cycle.Registry;
 import io.driftwood.platform.Link;
-import io.driftwood.replication.Group;
+import io.driftwood.raft.Group;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;

@@ -114,7 +114,7 @@ final class MapEditor {
         census.weighSilence(edited);
         Plan plan = new Plan(ledger.map(), edited, census.frozen(), isCalm(now));
         planning = true;
-        loop.aside(plan, () -> carryOut(plan, batch));
+        loop.offload(plan, () -> carryOut(plan, batch));
     }
 
     void stop() {

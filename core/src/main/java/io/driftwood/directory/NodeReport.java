@@ -1,6 +1,6 @@
 package io.driftwood.directory;
 
-import io.driftwood.replication.MemberStatus;
+import io.driftwood.raft.MemberStatus;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ProcessStats;
 import io.driftwood.wire.Reader;

@@ -1,6 +1,6 @@
 package io.driftwood.directory;
 
-import io.driftwood.replication.Group;
+import io.driftwood.raft.Group;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
 

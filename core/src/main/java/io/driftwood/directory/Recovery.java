@@ -3,8 +3,8 @@ package io.driftwood.directory;
 import io.driftwood.directory.Layout.Site;
 import io.driftwood.directory.NodeReport.Member;
 import io.driftwood.directory.Observations.Liveness;
-import io.driftwood.replication.MemberStatus;
-import io.driftwood.replication.Placement;
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Limit;
@@ -91,7 +91,7 @@ public final class Recovery {
         if (census.leaderNode(group) != 0) return "has a leader, so it needs no recovery.";
         if (isComingBack(group, census, survivors))
             return "has all the nodes that it needs, and is recovering by itself.";
-        if (group.epoch() >= Placement.MAX_EPOCH)
+        if (group.epoch() >= GroupPlacement.MAX_EPOCH)
             return "cannot be forced again: " + Limit.FORCED_RECOVERIES.reached() + ".";
         if (nodes.length < 2) return "needs at least two nodes that are up. Start another.";
         return null;

@@ -43,7 +43,7 @@ final class StatusDesk {
         waiting.clear();
         Outlook outlook = outlooks.get();
         Writer status = new Writer();
-        loop.aside(() -> outlook.status().write(status), () -> {
+        loop.offload(() -> outlook.status().write(status), () -> {
             for (Ask ask : asks) ask.answer(out -> out.raw(status.array(), 0, status.length()));
             loop.schedule(outlook.map().nodes().size() / 64 * REST_NS_PER_64_NODES, this::writeNext);
         });

@@ -1,8 +1,8 @@
 package io.driftwood.node;
 
 import io.driftwood.directory.Charter;
-import io.driftwood.replication.Identity;
-import io.driftwood.replication.Placement;
+import io.driftwood.raft.config.GroupPlacement;
+import io.driftwood.raft.config.Identity;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.Reader;
@@ -72,7 +72,7 @@ final class Formation {
 
     /** Where the directory starts, or null if a cluster may not form (yet). */
     @Nullable
-    Placement directory() {
+    GroupPlacement directory() {
         if (id() == 0 || seeds.size() < LEAST_SEEDS || !seeds.stream().allMatch(this::agrees)) return null;
         List<Identity> founders = new ArrayList<>();
         for (int node : founders()) founders.add(new Identity(node, seed(node).incarnation));
@@ -80,7 +80,7 @@ final class Formation {
         // name different incarnations, and so count different majorities. The others name just one founder, too few to
         // start on, which tells replication that their empty disks are new and not lost.
         boolean founds = id() == 1 && seeds.stream().map(unformed::get).allMatch(Seed::blank);
-        return Placement.of(founders(), 0, founds ? founders : founders.subList(0, 1));
+        return GroupPlacement.of(founders(), 0, founds ? founders : founders.subList(0, 1));
     }
 
     /** The first seed may have been elected once already, and lost its disk with its first entries still in flight. */

@@ -11,12 +11,12 @@ import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.Seat;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
-import io.driftwood.replication.Group;
-import io.driftwood.replication.Identity;
-import io.driftwood.replication.MemberStatus;
-import io.driftwood.replication.Placement;
-import io.driftwood.replication.Replication;
-import io.driftwood.replication.StateMachine;
+import io.driftwood.raft.Group;
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.Replication;
+import io.driftwood.raft.StateMachine;
+import io.driftwood.raft.config.GroupPlacement;
+import io.driftwood.raft.config.Identity;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardContext;
 import io.driftwood.shard.Witness;
@@ -103,15 +103,15 @@ final class Members {
             int id = member.group();
             // Given up before it opened. A higher id than the map has seen only means that this map is old.
             if (id != Refs.DIRECTORY && id <= map.highestShard() && map.shard(id) == null)
-                replication.place(id, new Placement(List.of(), member.epoch(), List.of()));
+                replication.place(id, new GroupPlacement(List.of(), member.epoch(), List.of()));
         }
     }
 
-    private static Placement placement(ShardEntry group) {
+    private static GroupPlacement placement(ShardEntry group) {
         List<Identity> founders = new ArrayList<>();
         for (int i = 0; i < group.founders().length; i++)
             founders.add(new Identity(group.nodes()[i], group.founders()[i]));
-        return Placement.of(group.nodes(), group.epoch(), founders);
+        return GroupPlacement.of(group.nodes(), group.epoch(), founders);
     }
 
     List<NodeReport.Member> report() {

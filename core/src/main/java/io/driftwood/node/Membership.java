@@ -5,10 +5,10 @@ import io.driftwood.directory.Leadership;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.Note;
 import io.driftwood.platform.Link;
-import io.driftwood.replication.Group;
-import io.driftwood.replication.MemberStatus;
-import io.driftwood.replication.Placement;
-import io.driftwood.replication.Replication;
+import io.driftwood.raft.Group;
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.Replication;
+import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.shard.Witness;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.Message;
@@ -228,7 +228,7 @@ final class Membership {
     private void unformed(Formation.Seed seed) {
         if (!self.charter().isNone()) return;
         self.formation.heard(seed);
-        Placement directory = self.formation.directory();
+        GroupPlacement directory = self.formation.directory();
         if (directory == null) return;
         self.takeSeedsId();
         takeSeat();

@@ -13,8 +13,8 @@ import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
-import io.driftwood.replication.Group;
-import io.driftwood.replication.MemberStatus;
+import io.driftwood.raft.Group;
+import io.driftwood.raft.MemberStatus;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.Witness;
 import io.driftwood.storage.Disk;
@@ -130,7 +130,8 @@ public final class Node implements Actor {
             case ASK_VOUCH -> {
                 Members members = membership.members();
                 if (members != null)
-                    members.replication.vouch(group, termCheck.read(body).number(), from);
+                    members.replication.answerTermCheck(
+                            group, termCheck.read(body).number(), from);
             }
             case JOIN -> {
                 if (leadership != null) leadership.join(from, JoinMessage.read(body));
@@ -234,7 +235,7 @@ public final class Node implements Actor {
     public void stopGracefully(Runnable done) {
         stopping = true;
         Members members = membership.members();
-        if (members != null) members.replication.handOver();
+        if (members != null) members.replication.transferLeaderships();
         awaitHandOver(HAND_OVER_TICKS, done);
     }
 

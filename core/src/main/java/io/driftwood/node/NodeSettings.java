@@ -2,7 +2,7 @@ package io.driftwood.node;
 
 import io.driftwood.collector.CollectorSettings;
 import io.driftwood.directory.DirectorySettings;
-import io.driftwood.replication.ReplicationSettings;
+import io.driftwood.raft.ReplicationSettings;
 import io.driftwood.storage.StorageSettings;
 import java.util.Comparator;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.platform.MemoryBudget.Use;
-import io.driftwood.replication.Group;
+import io.driftwood.raft.Group;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;

@@ -3,7 +3,7 @@ package io.driftwood.shard;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
-import io.driftwood.replication.Group;
+import io.driftwood.raft.Group;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ReadMessage;

@@ -6,7 +6,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.platform.MemoryBudget.Use;
-import io.driftwood.replication.Group;
+import io.driftwood.raft.Group;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
@@ -95,7 +95,7 @@ final class Service {
                 readMessage.read(peekAt(body));
                 Interpreter.checkFraming(peek);
                 Guest guest = guest(program, from);
-                boolean isProvisional = type == Message.PROVISIONAL_READ && group.vouchers().length > 0;
+                boolean isProvisional = type == Message.PROVISIONAL_READ && group.quorumPeers().length > 0;
                 if (guest.readsWaiting < Message.MAX_WRITES_IN_FLIGHT
                         && reads.add(program, from, body, isProvisional, priority(guest.readsWaiting, body)))
                     guest.readsWaiting++;
@@ -140,7 +140,7 @@ final class Service {
         }
         long number = readMessage.read(body).number();
         if (isProvisional)
-            provisionalReply.set(group.term(), group.vouchers(), number).frame(out, shard);
+            provisionalReply.set(group.term(), group.quorumPeers(), number).frame(out, shard);
         else reply.set(number).frame(out, shard);
         requests +=
                 interpreter.run(body, false, out, number, collector.loansTo(program), Integer.MAX_VALUE, Outcome.BUSY);

@@ -4,8 +4,8 @@ import io.driftwood.collector.Loans;
 import io.driftwood.collector.Participant;
 import io.driftwood.heap.Bitmap;
 import io.driftwood.platform.Link;
-import io.driftwood.replication.Group;
-import io.driftwood.replication.StateMachine;
+import io.driftwood.raft.Group;
+import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
@@ -74,7 +74,7 @@ public final class Shard implements StateMachine {
     }
 
     @Override
-    public boolean appliesAside() {
+    public boolean allowsOffload() {
         return true;
     }
 

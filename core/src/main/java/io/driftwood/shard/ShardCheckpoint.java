@@ -2,7 +2,7 @@ package io.driftwood.shard;
 
 import io.driftwood.heap.Pieces;
 import io.driftwood.heap.Snapshot;
-import io.driftwood.replication.StateMachine;
+import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Coded;
 import io.driftwood.wire.Codes;
 import io.driftwood.wire.Reader;

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.directory.Words;
 import io.driftwood.platform.Link.Role;
-import io.driftwood.replication.MemberStatus;
+import io.driftwood.raft.MemberStatus;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
 import io.driftwood.wire.Reader;

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
-import io.driftwood.replication.ReplicationSettings;
+import io.driftwood.raft.ReplicationSettings;
 import io.driftwood.shard.Witness;
 import io.driftwood.storage.MemoryDisk;
 import io.driftwood.storage.StorageSettings;

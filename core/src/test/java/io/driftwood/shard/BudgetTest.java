@@ -11,7 +11,7 @@ import io.driftwood.collector.Fence;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.MemoryBudget.Usage;
 import io.driftwood.platform.MemoryBudget.Use;
-import io.driftwood.replication.StateMachine;
+import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;

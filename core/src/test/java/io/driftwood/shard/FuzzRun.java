@@ -9,7 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.collector.Answer;
 import io.driftwood.collector.Command;
 import io.driftwood.collector.Phase;
-import io.driftwood.replication.StateMachine;
+import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.replication.StateMachine;
+import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Op;

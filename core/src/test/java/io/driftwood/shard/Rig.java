@@ -9,7 +9,7 @@ import io.driftwood.collector.Fence;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
-import io.driftwood.replication.Group;
+import io.driftwood.raft.Group;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Horizon;
 import io.driftwood.wire.Image;
@@ -317,7 +317,7 @@ final class Rig implements AutoCloseable {
         }
 
         @Override
-        public long[] vouchers() {
+        public long[] quorumPeers() {
             return new long[0];
         }
 

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.collector.CollectorSettings;
 import io.driftwood.collector.Command;
-import io.driftwood.replication.StateMachine;
+import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Horizon;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Op;

@@ -35,7 +35,7 @@ final class ProcessMeter implements Host {
             isReading = true;
             residentAtNs = System.nanoTime();
             // Too seldom ever to be compiled, and so too slow for the loop.
-            loop.aside(() -> residentBytes = readResidentBytes(), () -> isReading = false);
+            loop.offload(() -> residentBytes = readResidentBytes(), () -> isReading = false);
         }
         Traffic traffic = loop.traffic();
         return new ProcessStats(

@@ -37,14 +37,14 @@ class ArchitectureTest {
             Map.entry("client", "transport"),
             Map.entry("heap", ""),
             Map.entry("storage", ""),
-            Map.entry("replication", "storage"),
+            Map.entry("raft", "storage"),
             Map.entry("collector", "heap"),
-            Map.entry("shard", "heap collector replication"),
+            Map.entry("shard", "heap collector raft"),
             Map.entry("cycle", "collector"),
-            Map.entry("directory", "collector cycle replication"),
-            Map.entry("node", "collector cycle directory replication shard storage"),
+            Map.entry("directory", "collector cycle raft"),
+            Map.entry("node", "collector cycle directory raft shard storage"),
             Map.entry("server", "directory node shard storage transport"),
-            Map.entry("simulator", "client collector cycle directory heap node replication shard storage"),
+            Map.entry("simulator", "client collector cycle directory heap node raft shard storage"),
             Map.entry("freight", "client"),
             Map.entry("torture", "client freight"),
             Map.entry("admin", "client server transport"),
@@ -53,12 +53,12 @@ class ArchitectureTest {
             Map.entry("build", ""));
 
     private static final Pattern PROTOCOL = Pattern.compile("io\\.driftwood\\."
-            + "(wire|platform|heap|storage|replication|collector|shard|cycle|directory|node|client\\.internal)\\..*");
+            + "(wire|platform|heap|storage|raft|collector|shard|cycle|directory|node|client\\.internal)\\..*");
 
     private static final int MAX_CYCLE_CLASSES = 5;
 
     /** The areas that still have a larger cycle of classes. Nothing may be added. */
-    private static final Set<String> STILL_TANGLED = Set.of("raft", "replication", "storage", "transport");
+    private static final Set<String> STILL_TANGLED = Set.of("raft", "raft", "storage", "transport");
 
     /** The simple names that are still shared. Nothing may be added. */
     private static final Set<String> STILL_SHARED = Set.of(

@@ -171,7 +171,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     }
 
     @Override
-    public void aside(Runnable work, Runnable then) {
+    public void offload(Runnable work, Runnable then) {
         offloadThread.submit(() -> {
             try {
                 work.run();

@@ -27,7 +27,7 @@ public interface Loop {
      * Runs the work on another thread, if this loop has one, and afterwards {@code then} on the loop. Until then the loop
      * must leave alone what the work touches. Of this interface the work may use only {@link #nanoTime}.
      */
-    default void aside(Runnable work, Runnable then) {
+    default void offload(Runnable work, Runnable then) {
         work.run();
         schedule(0, then);
     }

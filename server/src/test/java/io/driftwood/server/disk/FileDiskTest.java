@@ -142,7 +142,7 @@ class FileDiskTest implements Loop {
         Files.createDirectory(directory.resolve("taken"));
         try (FileDisk disk = FileDisk.open(directory, tasks::add)) {
             List<String> failures = new ArrayList<>();
-            disk.write(Disk.Lane.LOG, "taken", 0, disk.allocate(4096), true, failures::add);
+            disk.write(Disk.IoQueue.LOG, "taken", 0, disk.allocate(4096), true, failures::add);
             runUntil(() -> !failures.isEmpty(), () -> {});
             assertNotNull(failures.getFirst());
         }

@@ -1,7 +1,7 @@
 package io.driftwood.simulator.check;
 
 import io.driftwood.node.Node;
-import io.driftwood.replication.MemberStatus;
+import io.driftwood.raft.MemberStatus;
 import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.simulator.world.World;
 import io.driftwood.storage.GroupLog;

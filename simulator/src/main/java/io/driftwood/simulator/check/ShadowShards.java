@@ -3,7 +3,7 @@ package io.driftwood.simulator.check;
 import io.driftwood.collector.CollectorSettings;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
-import io.driftwood.replication.Group;
+import io.driftwood.raft.Group;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardContext;
 import io.driftwood.shard.Witness;
@@ -199,7 +199,7 @@ public final class ShadowShards implements AutoCloseable {
         }
 
         @Override
-        public long[] vouchers() {
+        public long[] quorumPeers() {
             return new long[0];
         }
 

@@ -4,7 +4,7 @@ import io.driftwood.collector.Fence;
 import io.driftwood.directory.Directory;
 import io.driftwood.node.Node;
 import io.driftwood.platform.Link;
-import io.driftwood.replication.MemberStatus;
+import io.driftwood.raft.MemberStatus;
 import io.driftwood.simulator.check.CopyWatch;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.world.SeededRandom;

@@ -2,8 +2,8 @@ package io.driftwood.simulator.cluster;
 
 import io.driftwood.node.Node;
 import io.driftwood.node.NodeSettings;
-import io.driftwood.replication.Group;
-import io.driftwood.replication.MemberStatus;
+import io.driftwood.raft.Group;
+import io.driftwood.raft.MemberStatus;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.Witness;
 import io.driftwood.simulator.check.CopyWatch;

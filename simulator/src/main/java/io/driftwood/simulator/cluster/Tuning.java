@@ -6,7 +6,7 @@ import static io.driftwood.simulator.world.World.US;
 import io.driftwood.collector.CollectorSettings;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.LeaseRange;
-import io.driftwood.replication.ReplicationSettings;
+import io.driftwood.raft.ReplicationSettings;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.storage.StorageSettings;
 

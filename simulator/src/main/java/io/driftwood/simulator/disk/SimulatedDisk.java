@@ -138,7 +138,7 @@ public final class SimulatedDisk {
 
         Mount(Loop loop) {
             this.loop = loop;
-            for (int i = 0; i < Lane.values().length; i++) lanes.add(new ArrayDeque<>());
+            for (int i = 0; i < IoQueue.values().length; i++) lanes.add(new ArrayDeque<>());
         }
 
         @Override
@@ -187,11 +187,12 @@ public final class SimulatedDisk {
                 into.putLong(random.nextInt(into.limit() - 7), random.nextLong());
                 return name + ": Too many open files";
             };
-            submit(Lane.READ, new Operation(() -> {}, end, completion));
+            submit(IoQueue.READ, new Operation(() -> {}, end, completion));
         }
 
         @Override
-        public void write(Lane lane, String name, long offset, ByteBuffer from, boolean sync, Completion completion) {
+        public void write(
+                IoQueue lane, String name, long offset, ByteBuffer from, boolean sync, Completion completion) {
             checkAligned(offset, from.limit());
             var write = new Write(name, Math.toIntExact(offset), from, sync);
             submit(lane, new Operation(write::begin, write::end, completion));
@@ -205,10 +206,10 @@ public final class SimulatedDisk {
                 else if (files.containsKey(name)) existing(name).shrink(Math.toIntExact(bytes));
                 return null;
             };
-            submit(Lane.BULK, new Operation(() -> {}, end, completion));
+            submit(IoQueue.BULK, new Operation(() -> {}, end, completion));
         }
 
-        private void submit(Lane lane, Operation operation) {
+        private void submit(IoQueue lane, Operation operation) {
             ArrayDeque<Operation> queue = lanes.get(lane.ordinal());
             queue.addLast(operation);
             if (queue.size() == 1) begin(queue);

@@ -62,7 +62,7 @@ public final class SimulatedProcess implements Loop, Network {
 
     /** The loop hears of it after a while, now and then a long one, so that elections and copies meet an errand. */
     @Override
-    public void aside(Runnable work, Runnable then) {
+    public void offload(Runnable work, Runnable then) {
         work.run();
         schedule(luck.nextLong(luck.nextInt(50) == 0 ? 50_000_000 : 500_000), then);
     }

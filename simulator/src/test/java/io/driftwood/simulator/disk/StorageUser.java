@@ -14,7 +14,7 @@ import io.driftwood.storage.CheckpointReader;
 import io.driftwood.storage.CheckpointWriter;
 import io.driftwood.storage.EntryCallback;
 import io.driftwood.storage.GroupLog;
-import io.driftwood.storage.LogEntry;
+import io.driftwood.storage.RecoveredEntry;
 import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageSettings;
 import io.driftwood.storage.StoredCheckpoint;
@@ -35,7 +35,7 @@ import java.util.random.RandomGenerator;
 final class StorageUser {
     private static final StorageSettings TINY = new StorageSettings(2048, 2, 8192, 256);
 
-    private record Kept(long state, long checkpoint, long checkpointIndex, List<LogEntry> entries) {
+    private record Kept(long state, long checkpoint, long checkpointIndex, List<RecoveredEntry> entries) {
         static final Kept EMPTY = new Kept(0, 0, 0, List.of());
     }
 
@@ -136,7 +136,7 @@ final class StorageUser {
         return requireNonNull(groups.get(id));
     }
 
-    private void setEntries(int id, List<LogEntry> entries) {
+    private void setEntries(int id, List<RecoveredEntry> entries) {
         Kept kept = kept(id);
         groups.put(id, new Kept(kept.state, kept.checkpoint, kept.checkpointIndex, List.copyOf(entries)));
     }
@@ -146,8 +146,8 @@ final class StorageUser {
         long index = log.lastIndex() + 1;
         int kind = random.nextInt(256);
         long handle = log.append(index, serial, kind, bytes, 0, bytes.length);
-        List<LogEntry> entries = new ArrayList<>(kept.entries);
-        entries.add(new LogEntry(index, serial, kind, handle, bytes.length));
+        List<RecoveredEntry> entries = new ArrayList<>(kept.entries);
+        entries.add(new RecoveredEntry(index, serial, kind, handle, bytes.length));
         setEntries(log.id(), entries);
     }
 
@@ -170,7 +170,7 @@ final class StorageUser {
             return;
         }
         Kept kept = kept(log.id());
-        List<LogEntry> after = List.of();
+        List<RecoveredEntry> after = List.of();
         if (made.index() >= kept.checkpointIndex && made.index() <= log.lastIndex()) {
             log.adopt(made);
             log.release(Long.MAX_VALUE);
@@ -219,7 +219,7 @@ final class StorageUser {
         assertEquals(storage.position(), storage.durable());
         readsWaiting = 0;
         for (GroupLog log : storage.groups()) {
-            for (LogEntry entry : kept(log.id()).entries) read(log, entry, true);
+            for (RecoveredEntry entry : kept(log.id()).entries) read(log, entry, true);
             StoredCheckpoint checkpoint = log.checkpoint();
             if (checkpoint != null) checkChunks(checkpoint);
         }
@@ -239,7 +239,7 @@ final class StorageUser {
         }
     }
 
-    private void read(GroupLog log, LogEntry entry, boolean awaited) {
+    private void read(GroupLog log, RecoveredEntry entry, boolean awaited) {
         if (awaited) readsWaiting++;
         log.read(entry.handle(), entry.length(), new EntryCallback() {
             @Override

@@ -11,7 +11,7 @@ import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
-import io.driftwood.replication.ReplicationSettings;
+import io.driftwood.raft.ReplicationSettings;
 import io.driftwood.shard.Witness;
 import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.storage.StorageSettings;

@@ -1,4 +1,0 @@
-package io.driftwood.storage;
-
-/** An entry that recovery found. Its {@code length} bytes stay on disk, for {@link GroupLog#read}. */
-public record LogEntry(long index, long term, int kind, long handle, int length) {}

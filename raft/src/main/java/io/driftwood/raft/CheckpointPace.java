@@ -1,0 +1,39 @@
+package io.driftwood.raft;
+
+import io.driftwood.storage.Storage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How fast a node writes checkpoints: half as fast as it writes its log, or at a least rate. One is due when the log
+ * has grown by three times the state, so they keep up under any load, and take no more of the loop and disk than that.
+ */
+final class CheckpointPace {
+    private final Storage storage;
+    private final Throttle least;
+    private long paidBytes;
+    private @Nullable Checkpointer large;
+
+    CheckpointPace(TurnClock pacer, Storage storage, long leastBytesPerSecond) {
+        this.storage = storage;
+        least = new Throttle(pacer, leastBytesPerSecond);
+    }
+
+    boolean allows() {
+        return paidBytes < storage.writtenBytes() || least.allows();
+    }
+
+    void spend(int bytes) {
+        // What was logged while no checkpoint was being written is no reason to rush now.
+        paidBytes = Math.clamp(paidBytes, storage.writtenBytes() - (256 << 10), storage.writtenBytes()) + 2L * bytes;
+        least.spend(bytes);
+    }
+
+    boolean claim(Checkpointer checkpointer) {
+        if (large == null) large = checkpointer;
+        return large == checkpointer;
+    }
+
+    void release(Checkpointer checkpointer) {
+        if (large == checkpointer) large = null;
+    }
+}

@@ -1,0 +1,179 @@
+package io.driftwood.raft;
+
+import io.driftwood.storage.CheckpointWriter;
+import io.driftwood.storage.EntryCallback;
+import io.driftwood.storage.StoredCheckpoint;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one member's log bounded: writes checkpoints between turns, and lets go of the entries that they cover. */
+final class Checkpointer {
+    /** Every roster since the checkpoint is repeated in the state record. */
+    private static final int MAX_ROSTERS = 16;
+
+    /** With this much copied on write and waiting in memory, a checkpoint goes twice as fast; and so on. */
+    private static final int HURRY_BYTES = 8 << 20;
+
+    private static final int MAX_REPEAT_BYTES = 32 << 20;
+
+    private final RaftContext context;
+    private final RaftLog log;
+    private @Nullable CheckpointWriter writer;
+    private StateMachine.@Nullable Checkpoint source;
+    private @Nullable Repeat repeating;
+    private final long firstAtNs;
+    private boolean hasBegunOne;
+    private boolean wasRehearsal;
+    private long retryAtNs;
+
+    /** From 1 to 1.25, so that the members of a group do not all slow down at once. */
+    private double spread;
+
+    Checkpointer(RaftContext context, RaftLog log) {
+        this.context = context;
+        this.log = log;
+        firstAtNs = context.nowNs() + context.settings().steadyNs() / 2;
+        spread = context.random().nextDouble(1, 1.25);
+    }
+
+    /** How much log is worth a checkpoint of this machine. */
+    long thresholdBytes(@Nullable StateMachine machine) {
+        return Math.max(context.settings().checkpointLogBytes(), machine == null ? 0 : 3 * machine.sizeBytes());
+    }
+
+    /**
+     * Starts a checkpoint if one is due, and trims the log.
+     *
+     * @param maxEntries this member's share of the node's memory for indexes of logs
+     * @param squeezed the node's log is too long, and this group holds its oldest part
+     * @param wantedIndex a follower that is answering still needs the entries after this one
+     */
+    void review(StateMachine machine, long appliedIndex, int maxEntries, boolean squeezed, long wantedIndex) {
+        long thresholdBytes = thresholdBytes(machine);
+        long from = log.checkpointIndex();
+        boolean isLarge = machine.sizeBytes() > context.settings().checkpointLogBytes();
+        // Code that has never run stalls the loop for ten milliseconds. So the first checkpoint is a rehearsal, while
+        // it is cheap and the JVM is warming up anyway. The next is early too, and has writes to copy.
+        boolean isRehearsal = !hasBegunOne && !isLarge && context.nowNs() - firstAtNs >= 0;
+        boolean due = log.bytes(from, appliedIndex) > thresholdBytes * spread
+                || isRehearsal
+                || ((from == 0 || wasRehearsal)
+                        && log.bytes(from, appliedIndex) > context.settings().checkpointLogBytes())
+                || appliedIndex - from > maxEntries
+                || log.rostersSinceCheckpoint() > MAX_ROSTERS
+                || (squeezed && log.baseIndex() == from);
+        // Large ones take turns: each is then over sooner, and has less to copy on write.
+        if (due
+                && writer == null
+                && appliedIndex > from
+                && context.nowNs() >= retryAtNs
+                && (!isLarge || context.checkpoints().claim(this))) {
+            writer = log.beginCheckpoint(log.cutAt(appliedIndex));
+            source = machine.beginCheckpoint();
+            hasBegunOne = true;
+            wasRehearsal = isRehearsal;
+            spread = context.random().nextDouble(1, 1.25);
+        }
+        if (squeezed && appliedIndex == from && log.baseIndex() == from) repeatUncommitted();
+        // Some log is kept behind the checkpoint, so that a member that was away briefly needs no whole copy.
+        long spare = squeezed ? from : keeping(thresholdBytes / 2, maxEntries / 2);
+        long forFollowers = Math.max(wantedIndex, keeping(3 * thresholdBytes, 2 * maxEntries));
+        log.release(Math.min(from, Math.min(spare, forFollowers)));
+    }
+
+    /**
+     * A group with no majority can't commit its last few entries, so no checkpoint covers them. Left where they are,
+     * they would keep all that the node's other groups have logged since, until the disk was full.
+     */
+    private void repeatUncommitted() {
+        if (repeating != null
+                || log.lastIndex() == log.baseIndex()
+                || !context.storage().hasRoom()) return;
+        if (log.bytes(log.baseIndex(), log.lastIndex()) > MAX_REPEAT_BYTES) return;
+        repeating = new Repeat();
+        for (long index = log.baseIndex() + 1; index <= log.lastIndex(); index++) log.read(index, repeating);
+    }
+
+    private final class Repeat implements EntryCallback {
+        private final long from = log.baseIndex();
+        private final long to = log.lastIndex();
+        private final int lastTerm = log.lastTerm();
+        private final List<byte[]> contents = new ArrayList<>();
+
+        @Override
+        public void read(Reader entry) {
+            contents.add(entry.rest());
+            if (repeating != this || contents.size() < to - from) return;
+            repeating = null;
+            if (log.checkpointIndex() == from && log.lastIndex() == to && log.lastTerm() == lastTerm)
+                log.repeat(contents);
+        }
+
+        @Override
+        public void damaged(String why) {
+            trimmed();
+        }
+
+        @Override
+        public void trimmed() {
+            if (repeating == this) repeating = null;
+        }
+    }
+
+    /** The lowest base that leaves the log within both limits. */
+    private long keeping(long bytes, int entries) {
+        long high = log.lastIndex();
+        long low = Math.max(log.baseIndex(), high - entries);
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (log.bytes(middle, log.lastIndex()) > bytes) low = middle + 1;
+            else high = middle;
+        }
+        return low;
+    }
+
+    /** Writes a chunk if it may, and says whether it did. */
+    boolean advance() {
+        if (writer == null || source == null) return false;
+        if (writer.failure() != null) {
+            abandon();
+            finished(null);
+            return false;
+        }
+        if (!writer.hasRoom()) return false;
+        if (!context.checkpoints().allows()) return false;
+        Writer chunk = context.chunk().truncate(0);
+        boolean more = source.writeChunk(chunk, context.settings().chunkBytes());
+        writer.write(chunk.array(), 0, chunk.length());
+        context.checkpoints().spend(chunk.length() >> Math.min(30, source.backlogBytes() / HURRY_BYTES));
+        if (!more) {
+            source = null;
+            writer.finish(this::finished);
+        }
+        return more;
+    }
+
+    private void finished(@Nullable StoredCheckpoint checkpoint) {
+        writer = null;
+        context.checkpoints().release(this);
+        if (checkpoint != null) log.adopt(checkpoint);
+        else retryAtNs = context.nowNs() + 3 * context.settings().electionNs();
+    }
+
+    private void abandon() {
+        if (source != null) source.abandon();
+        close();
+    }
+
+    /** It leaves the machine alone, which may be away on an errand. Closing the machine ends its side of a checkpoint. */
+    void close() {
+        if (writer != null) writer.abandon();
+        context.checkpoints().release(this);
+        source = null;
+        writer = null;
+        repeating = null;
+    }
+}

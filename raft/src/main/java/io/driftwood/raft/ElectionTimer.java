@@ -1,0 +1,92 @@
+package io.driftwood.raft;
+
+import io.driftwood.raft.config.Identity;
+import org.jspecify.annotations.Nullable;
+
+/** When a follower gives up on its leader, and when it stands. Only speed depends on this, never safety. */
+final class ElectionTimer {
+    private final Member member;
+    private final RaftContext context;
+    private final long electionNs;
+    private @Nullable Identity leader;
+    private long heardNs;
+    private @Nullable Identity broken;
+    private long brokenNs;
+    private long standAtNs;
+    private int campaigns;
+    private int elections;
+
+    ElectionTimer(Member member) {
+        this.member = member;
+        context = member.context();
+        electionNs = context.settings().electionNs();
+        giveUp();
+    }
+
+    @Nullable
+    Identity leader() {
+        return leader;
+    }
+
+    void heard(Identity from) {
+        leader = from;
+        // The last frames of a process that has died may come after the news of it, and win it only a moment.
+        boolean posthumous = from.equals(broken) && context.nowNs() - brokenNs < electionNs / 10;
+        heardNs = context.nowNs() - (posthumous ? electionNs * 9 / 10 : 0);
+        campaigns = 0;
+        elections = 0;
+    }
+
+    /** Whether it would vote for another. That comes before it would stand itself, so the first to stand can win. */
+    boolean doubtsLeader() {
+        return leader == null || context.pacer().silenceNs(heardNs) > electionNs * 2 / 3;
+    }
+
+    /** The connection to the leader has broken, which usually means that its process has died. */
+    void disconnected() {
+        broken = leader;
+        brokenNs = context.nowNs();
+        giveUp();
+    }
+
+    /** The leader is gone. The voters stand one after another, so that they seldom split the vote. */
+    private void giveUp() {
+        int rank = 0;
+        for (Identity voter : member.log().roster().voters()) {
+            if (voter.equals(member.identity())) break;
+            if (!voter.equals(leader)) rank++;
+        }
+        leader = null;
+        standIn(rank * electionNs / 15 + electionNs / 100);
+    }
+
+    /** Someone is a candidate. Each election that has failed gives the next one longer, in case disks are slow. */
+    void electionBegan() {
+        leader = null;
+        standIn(jittered(electionNs / 3 << Math.min(elections++, 4)));
+    }
+
+    void voted() {
+        if (leader == null) standAtNs = Math.max(standAtNs, context.nowNs() + jittered(electionNs / 3));
+    }
+
+    /** A pre-vote disturbs nobody, so it is soon tried again. */
+    void campaigned() {
+        standIn(jittered(Math.min(++campaigns, 10) * electionNs / 10));
+    }
+
+    private void standIn(long delayNs) {
+        boolean fit = member.isWillingToLead() && !member.replica().isLoading();
+        standAtNs = context.nowNs() + delayNs + (fit ? 0 : 2 * electionNs);
+    }
+
+    private long jittered(long delayNs) {
+        return delayNs + context.random().nextLong(delayNs);
+    }
+
+    boolean isDue() {
+        TurnClock pacer = context.pacer();
+        if (leader != null && pacer.reached(context.nowNs() - pacer.silenceNs(heardNs) + electionNs)) giveUp();
+        return leader == null && pacer.reached(standAtNs);
+    }
+}

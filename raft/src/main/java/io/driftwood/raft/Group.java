@@ -1,0 +1,46 @@
+package io.driftwood.raft;
+
+/** A replicated log, as its {@link StateMachine} sees it. Consensus stays behind this interface. */
+public interface Group {
+    int MAX_ENTRY_BYTES = 4 << 20;
+
+    int id();
+
+    /** True from {@link StateMachine#startLeading} until {@link StateMachine#stopLeading}. */
+    boolean isLeading();
+
+    /** Higher for every new leader, across restarts and forced recoveries too. */
+    long term();
+
+    /** The node that this member takes for the leader, or 0. */
+    int leaderNode();
+
+    /** How many times an operator has forced this group on, at the risk of losing its latest entries. At most 15. */
+    int epoch();
+
+    /**
+     * Whether {@link #propose} would accept an entry now. It would not while enough are on their way already, so a
+     * caller that waits makes larger batches.
+     */
+    boolean canPropose();
+
+    /** The same for an entry that can grow no larger, and so gains nothing by waiting. */
+    default boolean canProposeFull() {
+        return canPropose();
+    }
+
+    /**
+     * Copies an entry into the log (R1). It is applied later, never within this call: in the order proposed, and
+     * before {@link StateMachine#stopLeading} or else perhaps never. Call only if {@link #canPropose}.
+     */
+    void propose(byte[] entry, int length);
+
+    /**
+     * Runs the task once a majority has confirmed this leader in a round begun after this call (R2). Tasks run in
+     * order, never within this call, and are dropped if leadership is lost first.
+     */
+    void confirm(Runnable task);
+
+    /** The incarnations of the voters of which any one makes a majority with this leader (R2). Do not change it. */
+    long[] quorumPeers();
+}

@@ -1,0 +1,58 @@
+package io.driftwood.raft;
+
+import io.driftwood.wire.Coded;
+import io.driftwood.wire.Codes;
+import io.driftwood.wire.Reader;
+import java.util.List;
+
+/**
+ * One member's view of its group.
+ *
+ * @param leader a node, or 0
+ * @param members the nodes of its latest roster, learners included
+ * @param caughtUp it votes, follows a live leader (or leads), and has applied nearly all that is committed
+ * @param settled it leads, its voters are exactly the placement's nodes, and all are caught up
+ * @param waitingFor while the group cannot elect a leader: the nodes that a level-up needs and has not heard from
+ * @param problem why it is not working, in words, or empty
+ * @param loss what the latest forced recovery may have lost, in words, or empty
+ */
+public record MemberStatus(
+        int group,
+        Role role,
+        long term,
+        int epoch,
+        int leader,
+        List<Integer> members,
+        List<Integer> voters,
+        long lastIndex,
+        long appliedIndex,
+        boolean caughtUp,
+        boolean settled,
+        List<Integer> waitingFor,
+        String problem,
+        String loss) {
+    public enum Role implements Coded {
+        /** It has restarted, or is new, and neither votes nor acknowledges (R4). */
+        RECOVERING(0),
+        LEARNER(1),
+        FOLLOWER(2),
+        LEADER(3);
+
+        private static final Codes<Role> CODES = Codes.of(Role.class);
+
+        private final int code;
+
+        Role(int code) {
+            this.code = code;
+        }
+
+        public static Role read(Reader in) {
+            return CODES.read(in);
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
+    }
+}

@@ -1,0 +1,250 @@
+package io.driftwood.raft;
+
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.raft.config.GroupPlacement;
+import io.driftwood.raft.config.Identity;
+import io.driftwood.storage.GroupLog;
+import io.driftwood.storage.Storage;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.TermCheckReplyMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** All of one node's members. It is used on the node's loop. See docs/replication.md. */
+public final class Replication {
+    /** How many entries the node's logs may have between checkpoints, at 16 bytes of heap each. */
+    private static final int MAX_ENTRIES = 1 << 19;
+
+    private static final long WORK_NS = 500_000;
+
+    private final RaftContext context;
+    private final Function<Group, StateMachine> newMachine;
+    private final Int2ObjectHashMap<GroupPlacement> placements = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Member> byGroup = new Int2ObjectHashMap<>();
+    private final List<Member> members = new ArrayList<>();
+
+    /** Groups in which the process's own identity has been used and given up. A founder founds only once (R4). */
+    private final IntHashSet spent = new IntHashSet();
+
+    private final Writer vouch = new Writer();
+    private final TermCheckReplyMessage termCheckReply = new TermCheckReplyMessage();
+    private List<StateMachine> machines = List.of();
+    private int worker;
+    private boolean handingOver;
+
+    /**
+     * Brings back a member, frozen, for each group in the storage.
+     *
+     * @param self this node, and this process's incarnation
+     * @param links the link to a node, or null if its address is not known yet
+     */
+    public Replication(
+            Identity self,
+            Loop loop,
+            IntFunction<@Nullable Link> links,
+            Storage storage,
+            Function<Group, StateMachine> machines,
+            ReplicationSettings settings) {
+        TurnClock pacer = new TurnClock(loop, settings.heartbeatNs());
+        context = new RaftContext(
+                self,
+                settings,
+                loop,
+                loop.random(),
+                pacer,
+                new RaftSender(links),
+                storage,
+                new EntryCache(settings.tailBytes()),
+                new Throttle(pacer, settings.copyBytesPerSecond()),
+                new CheckpointPace(pacer, storage, settings.copyBytesPerSecond() / 3),
+                new Writer());
+        newMachine = machines;
+        for (GroupLog stored : storage.groups()) add(stored.id());
+    }
+
+    private Member add(int group) {
+        Identity identity = spent.contains(group) ? context.newIdentity() : context.process();
+        Member member = new Member(group, context, identity, newMachine);
+        byGroup.put(group, member);
+        members.add(member);
+        if (handingOver) member.handOver();
+        GroupPlacement placement = placements.get(group);
+        if (placement != null) member.place(placement);
+        return member;
+    }
+
+    private void remove(Member member) {
+        if (!member.log().isEmpty()) member.note("is no longer a member, and deletes its copy");
+        if (!member.isFrozen() || member.term() != 0 || !member.identity().equals(context.process()))
+            spent.add(member.id());
+        member.close();
+        GroupPlacement placement = placements.get(member.id());
+        member.log().delete(placement != null && placement.nodes().isEmpty());
+        byGroup.remove(member.id());
+        members.remove(member);
+    }
+
+    /** Says where a group should be, whether or not that is here. A placement of an older epoch is ignored. */
+    public void place(int group, GroupPlacement placement) {
+        GroupPlacement known = placements.get(group);
+        if (known != null && (placement.epoch() < known.epoch() || placement.equals(known))) return;
+        context.pacer().look();
+        placements.put(group, placement);
+        Member member = byGroup.get(group);
+        if (member == null) {
+            if (placement.nodes().contains(context.node())) add(group);
+        } else if (placement.nodes().isEmpty()) {
+            member.removed();
+        } else {
+            member.place(placement);
+        }
+    }
+
+    /** Has a member that has just founded its group stand only in later terms than this, which may have had a leader. */
+    public void skipTo(int group, long term) {
+        Member member = byGroup.get(group);
+        if (member != null) member.skipTo(term);
+    }
+
+    /** The latest placement that was given, or one of a higher epoch that another member has passed on. */
+    public @Nullable GroupPlacement placement(int group) {
+        return placements.get(group);
+    }
+
+    /** Takes the body of a REPLICATION frame. */
+    public void receive(int group, Reader body) {
+        context.pacer().look();
+        RaftHeader header = RaftHeader.read(body);
+        if (header.from().node() == context.node()) return;
+        if (header.signal() == RaftMessageType.RECOVERY_QUERY || header.signal() == RaftMessageType.RECOVERY_REPORT) {
+            // A forced recovery of the directory has no directory to announce it.
+            GroupPlacement theirs = RecoveryReport.readPlacement(body);
+            GroupPlacement known = placements.get(group);
+            if (theirs != null && theirs.epoch() > (known == null ? 0 : known.epoch())) place(group, theirs);
+        }
+        Member member = byGroup.get(group);
+        if (member == null) {
+            GroupPlacement placement = placements.get(group);
+            if (!header.signal().needsAnswer()
+                    || (placement != null && placement.nodes().isEmpty())) return;
+            member = add(group);
+        }
+        if (!member.isRemoved()) member.receive(header, body);
+    }
+
+    /** R2: tells a program what a probe would tell the leader. An identity's term never falls, so no disk is needed. */
+    public void answerTermCheck(int group, long number, Link program) {
+        Member member = byGroup.get(group);
+        if (member == null || member.isRemoved() || member.isFrozen() || !member.isVoter()) return;
+        program.send(termCheckReply
+                .set(number, member.identity().incarnation(), member.term())
+                .frame(vouch, group));
+    }
+
+    /** If the link is to a leader, its followers need not wait out its silence. */
+    public void disconnected(Link link) {
+        context.pacer().look();
+        for (Member member : members) member.disconnected(link);
+    }
+
+    /** Sends what the turn has made due, and does a slice of background work. True asks for another turn at once. */
+    public boolean endTurn() {
+        context.pacer().beginTurn();
+        boolean more = false;
+        for (int i = members.size() - 1; i >= 0; i--) if (members.get(i).isRemoved()) remove(members.get(i));
+        for (int i = 0; i < members.size(); i++) more |= members.get(i).speak();
+        context.storage().flush(); // Followers apply while the disk works.
+        if (context.pacer().isTick()) reviewLogs();
+        more |= work();
+        context.pacer().endTurn();
+        return more;
+    }
+
+    /** Gives the members a slice each, in rotation, until the turn has been long enough. */
+    private boolean work() {
+        TurnClock pacer = context.pacer();
+        pacer.look();
+        long endNs = pacer.nowNs() + WORK_NS;
+        boolean more = false;
+        for (int left = members.size(); left > 0; left--) {
+            if (pacer.nowNs() > endNs) return true;
+            worker = (worker + 1) % members.size();
+            more |= members.get(worker).work();
+            pacer.look();
+        }
+        return more;
+    }
+
+    private void reviewLogs() {
+        // Busy groups checkpoint by themselves within this. Beyond it, an idle one is holding old segments.
+        long expectedBytes = 2 * context.settings().checkpointLogBytes();
+        for (Member member : members)
+            expectedBytes += member.replica()
+                    .checkpointer()
+                    .thresholdBytes(member.replica().machine());
+        boolean isLong = context.storage().logBytes() > 2 * expectedBytes;
+        for (Member member : members) member.reviewLog(MAX_ENTRIES / members.size(), isLong);
+    }
+
+    public @Nullable Group group(int group) {
+        return byGroup.get(group);
+    }
+
+    /** The group's state machine here, if one is loaded. A copy from another member replaces it with a new one. */
+    public @Nullable StateMachine machine(int group) {
+        Member member = byGroup.get(group);
+        return member == null ? null : member.replica().machine();
+    }
+
+    /** The loaded state machines. It allocates only when they have changed. */
+    public List<StateMachine> machines() {
+        int count = 0;
+        boolean same = true;
+        for (int i = 0; i < members.size(); i++) {
+            StateMachine machine = members.get(i).replica().machine();
+            if (machine != null) same &= count < machines.size() && machines.get(count++) == machine;
+        }
+        if (!same || count != machines.size()) {
+            machines = members.stream()
+                    .map(member -> member.replica().machine())
+                    .filter(Objects::nonNull)
+                    .toList();
+        }
+        return machines;
+    }
+
+    /** The members that have data or should have, leaving out any that exist only to answer a question. */
+    public List<MemberStatus> status() {
+        return members.stream().filter(Member::matters).map(Member::status).toList();
+    }
+
+    public @Nullable MemberStatus status(int group) {
+        Member member = byGroup.get(group);
+        return member == null || !member.matters() ? null : member.status();
+    }
+
+    /** Before a graceful stop: gives each leadership to a voter that can take it, and avoids new ones. */
+    public void transferLeaderships() {
+        handingOver = true;
+        members.forEach(Member::handOver);
+    }
+
+    public boolean leadsAny() {
+        return members.stream().anyMatch(Member::isElected);
+    }
+
+    /** Closes the state machines. Nothing may be called afterwards. */
+    public void close() {
+        members.forEach(Member::close);
+        members.clear();
+        byGroup.clear();
+    }
+}

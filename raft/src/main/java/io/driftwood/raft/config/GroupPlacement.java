@@ -1,0 +1,37 @@
+package io.driftwood.raft.config;
+
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Where a group should be. It is a wish, which the group's leader makes true, and it may be out of date.
+ *
+ * @param nodes those that should have a member, at least two; the first should lead. None abandons the group, and
+ *     deletes its data.
+ * @param epoch raised by an operator to force the group on from the best log that survives
+ * @param founders the only identities that may start the group empty. Name them until the group is first used, and
+ *     never afterwards: while they are named, an empty disk is not taken for a lost one.
+ */
+public record GroupPlacement(List<Integer> nodes, int epoch, List<Identity> founders) {
+    public static final int MAX_EPOCH = Limit.FORCED_RECOVERIES.max();
+
+    public GroupPlacement {
+        nodes = List.copyOf(nodes);
+        founders = List.copyOf(founders);
+    }
+
+    public static GroupPlacement of(int[] nodes, int epoch, List<Identity> founders) {
+        return new GroupPlacement(Arrays.stream(nodes).boxed().toList(), epoch, founders);
+    }
+
+    public void write(Writer out) {
+        out.list(nodes, (node, to) -> to.i32(node)).u8(epoch).list(founders, Identity::write);
+    }
+
+    public static GroupPlacement read(Reader in) {
+        return new GroupPlacement(in.list(Reader::i32), in.u8(), in.list(Identity::read));
+    }
+}

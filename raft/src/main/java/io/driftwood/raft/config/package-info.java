@@ -1,0 +1,2 @@
+/** Who the members of a group are, and where they should be. */
+package io.driftwood.raft.config;

@@ -1,0 +1,34 @@
+package io.driftwood.storage;
+
+import io.driftwood.platform.Loop;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+
+/** What the writers and readers of a node's checkpoints share: the disk, spare files and spare pages. */
+final class CheckpointStore {
+    private static final int SPARE_FILES = 64;
+    private static final int SPARE_PAGES = 128;
+
+    final Disk disk;
+    final Loop loop;
+    final DiskHealth health;
+    final FilePool files;
+    final int pageBytes;
+    private final ArrayDeque<ByteBuffer> pages = new ArrayDeque<>();
+
+    CheckpointStore(Disk disk, Loop loop, DiskHealth health, int pageBytes, Quarantine quarantine) {
+        this.disk = disk;
+        this.loop = loop;
+        this.health = health;
+        this.pageBytes = pageBytes;
+        files = new FilePool(disk, loop, "checkpoint-", SPARE_FILES, quarantine);
+    }
+
+    ByteBuffer takePage() {
+        return pages.isEmpty() ? disk.allocate(pageBytes) : pages.removeLast().clear();
+    }
+
+    void giveBack(ByteBuffer page) {
+        if (pages.size() < SPARE_PAGES) pages.addLast(page);
+    }
+}

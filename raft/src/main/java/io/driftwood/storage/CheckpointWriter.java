@@ -1,0 +1,136 @@
+package io.driftwood.storage;
+
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Invariants;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a checkpoint chunk by chunk, whether it is made here or received. End it with {@link #finish} or {@link
+ * #abandon}. Every completed write causes a turn, so a caller that found no room need only look again each turn.
+ */
+public final class CheckpointWriter {
+    private static final int PAGES_IN_FLIGHT = 4;
+
+    private final CheckpointStore store;
+    private final int group;
+    private final String name;
+    private final long salt;
+    private final long index;
+    private final long term;
+    private final byte[] metadata;
+    private final FileFormat format = new FileFormat();
+    private final byte[] header = new byte[CheckpointFile.CHUNK_HEADER_BYTES];
+    private ByteBuffer page;
+    private long pageOffset;
+    private int pageFilled = FileFormat.STAMP_BYTES;
+    private int chunks;
+    private int pagesInFlight;
+    private boolean ended;
+    private boolean abandoned;
+    private boolean settled;
+    private @Nullable String failure;
+    private Consumer<@Nullable StoredCheckpoint> whenFinished = _ -> {};
+
+    CheckpointWriter(CheckpointStore store, int group, long index, long term, byte[] metadata) {
+        this.store = store;
+        this.group = group;
+        this.index = index;
+        this.term = term;
+        this.metadata = metadata;
+        name = store.files.take(group);
+        salt = store.loop.random().nextLong();
+        page = store.takePage();
+        format.putStamp(page);
+    }
+
+    /** Whether the disk keeps up. One chunk more is always taken, whatever its size. */
+    public boolean hasRoom() {
+        return pagesInFlight < PAGES_IN_FLIGHT;
+    }
+
+    /** Why this checkpoint can no longer succeed, or null. Chunks written after a failure are dropped. */
+    public @Nullable String failure() {
+        return failure;
+    }
+
+    /** Copies the next chunk. */
+    public void write(byte[] chunk, int offset, int length) {
+        Invariants.check(!ended && length <= CheckpointFile.MAX_CHUNK_BYTES, "a chunk fits an open checkpoint");
+        if (failure != null) return;
+        Bytes.putI32(header, 0, length);
+        Bytes.putI32(header, 4, format.checksum(chunk, offset, length, salt + chunks++));
+        put(header, 0, header.length);
+        put(chunk, offset, length);
+    }
+
+    private void put(byte[] bytes, int offset, int length) {
+        for (int done = 0; done < length; ) {
+            if (pageFilled == store.pageBytes) {
+                writePage(false);
+                page = store.takePage();
+                pageOffset += pageFilled;
+                pageFilled = 0;
+            }
+            int count = Math.min(length - done, store.pageBytes - pageFilled);
+            page.put(pageFilled, bytes, offset + done, count);
+            pageFilled += count;
+            done += count;
+        }
+    }
+
+    /**
+     * Makes the file durable and then calls back, never within this call: with a checkpoint to adopt, reset to or
+     * discard, or with null after a {@link #failure}.
+     */
+    public void finish(Consumer<@Nullable StoredCheckpoint> callback) {
+        Invariants.check(!ended, "a checkpoint is finished once");
+        ended = true;
+        whenFinished = callback;
+        writePage(true);
+    }
+
+    /** Gives up, even after {@link #finish}, whose callback then never comes. After that callback it does nothing. */
+    public void abandon() {
+        if (settled || abandoned) return;
+        if (!ended) store.giveBack(page);
+        ended = true;
+        abandoned = true;
+        settle();
+    }
+
+    private void writePage(boolean sync) {
+        ByteBuffer written = page;
+        int padded = FileFormat.roundUp(pageFilled, store.disk.blockBytes());
+        FileFormat.zero(written, pageFilled, padded);
+        pagesInFlight++;
+        store.disk.write(Disk.IoQueue.BULK, name, pageOffset, written.limit(padded), sync, (@Nullable String why) -> {
+            pagesInFlight--;
+            store.giveBack(written);
+            if (why != null) {
+                failure = why;
+                store.health.report(DiskHealth.Part.CHECKPOINTS, why);
+            }
+            settle();
+        });
+    }
+
+    private void settle() {
+        if (!ended || pagesInFlight > 0) return;
+        settled = true;
+        if (failure != null) {
+            store.files.remove(name); // the log needs the space more
+            if (!abandoned) whenFinished.accept(null);
+        } else if (abandoned) {
+            store.files.giveBack(name, group);
+        } else {
+            long bytes = pageOffset + pageFilled;
+            store.health.report(DiskHealth.Part.CHECKPOINTS, null);
+            // The file may have held a far larger checkpoint before.
+            store.disk.shrink(name, 2 * (pageOffset + store.pageBytes), _ -> {});
+            var file = new CheckpointFile(name, salt, bytes, chunks, index, term, metadata);
+            whenFinished.accept(new StoredCheckpoint(store, group, file));
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package io.driftwood.storage;
+
+import static io.driftwood.storage.CheckpointFile.CHUNK_HEADER_BYTES;
+
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Reader;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the pages of a checkpoint's file, fed in order, into checked chunks. */
+final class ChunkDecoder {
+    private final CheckpointFile file;
+    private final FileFormat format = new FileFormat();
+    private final Reader reader = new Reader();
+    private final byte[] header = new byte[CHUNK_HEADER_BYTES];
+    private byte[] chunk = {};
+    private ByteBuffer page = ByteBuffer.allocate(0);
+    private int pageAt;
+    private int headerFilled;
+    private int chunkFilled;
+    private int chunksDone;
+    private long fedBytes;
+    private @Nullable String damage;
+
+    ChunkDecoder(CheckpointFile file) {
+        this.file = file;
+    }
+
+    /** Call first, and whenever {@link #next} has returned null. The page is in use until it does so again. */
+    void feed(ByteBuffer next) {
+        page = next;
+        pageAt = fedBytes == 0 ? FileFormat.STAMP_BYTES : 0;
+        if (fedBytes == 0 ? !format.hasStamp(next, file.name()) : fedBytes >= file.bytes()) fail();
+        fedBytes += next.limit();
+    }
+
+    /** The next chunk, lent until the next call; or null if it needs another page, is done or has failed. */
+    @Nullable
+    Reader next() {
+        if (isDone() || damage != null) return null;
+        headerFilled += take(header, headerFilled, CHUNK_HEADER_BYTES);
+        if (headerFilled < CHUNK_HEADER_BYTES) return null;
+        int length = Bytes.i32(header, 0);
+        if (length < 0 || length > Math.min(file.bytes(), CheckpointFile.MAX_CHUNK_BYTES)) return fail();
+        if (chunk.length < length) chunk = new byte[length + length / 4];
+        chunkFilled += take(chunk, chunkFilled, length);
+        if (chunkFilled < length) return null;
+        if (Bytes.i32(header, 4) != format.checksum(chunk, 0, length, file.salt() + chunksDone)) return fail();
+        headerFilled = 0;
+        chunkFilled = 0;
+        chunksDone++;
+        return reader.wrap(chunk, 0, length);
+    }
+
+    private int take(byte[] into, int from, int to) {
+        int count = Math.min(to - from, page.limit() - pageAt);
+        page.get(pageAt, into, from, count);
+        pageAt += count;
+        return count;
+    }
+
+    private @Nullable Reader fail() {
+        damage = file.name() + " is corrupt at chunk " + chunksDone;
+        return null;
+    }
+
+    boolean isDone() {
+        return chunksDone == file.chunks() && damage == null;
+    }
+
+    @Nullable
+    String damage() {
+        return damage;
+    }
+}

@@ -1,0 +1,58 @@
+package io.driftwood.storage;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A flat directory of files that belongs to one node. Whatever it holds when it is handed over is durable.
+ *
+ * <p>Buffers come from {@link #allocate}. An operation covers a buffer from 0 to its limit, and owns it until it
+ * completes. Offsets and limits are multiples of {@link #blockBytes}.
+ */
+public interface Disk {
+    /** Operations in one lane run in order. Lanes don't wait for each other. */
+    enum IoQueue {
+        LOG,
+        BULK,
+        READ
+    }
+
+    /** Called on the node's loop, never within the call that started the operation. */
+    interface Completion {
+        /** @param failure null, or why it failed, in words for an operator */
+        void completed(@Nullable String failure);
+    }
+
+    /** A power of two, at least 64. A crash can damage only blocks that were written and not yet synced. */
+    int blockBytes();
+
+    /** A little-endian buffer, for a whole number of blocks. */
+    ByteBuffer allocate(int bytes);
+
+    /** The names of the files, sorted. All of them, or it throws. It blocks, so it is for recovery only. */
+    List<String> list();
+
+    /** Blocks, so it is for recovery only. */
+    long size(String file);
+
+    /**
+     * Like {@link #read}, but blocks, so it is for recovery only.
+     *
+     * @throws StorageException if the file can't be read
+     */
+    void readNow(String file, long offset, ByteBuffer into);
+
+    /** Fills the buffer, in the lane for reads. Past the end of the file there are zeros; to stop short of it is a failure. */
+    void read(String file, long offset, ByteBuffer into, Completion completion);
+
+    /**
+     * Writes the buffer, making the file if need be. With {@code sync}, success means that the file and all that was
+     * written to it are durable. After a failure nothing is known of any write since the last successful sync, and a
+     * later sync does not vouch for them.
+     */
+    void write(IoQueue lane, String file, long offset, ByteBuffer from, boolean sync, Completion completion);
+
+    /** Gives back a file's space beyond a length, or with 0 removes it, in the bulk lane. It may not happen. */
+    void shrink(String file, long bytes, Completion completion);
+}

@@ -1,0 +1,60 @@
+package io.driftwood.storage;
+
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Remembers which reads and which kinds of write are failing, and says so once and not at every retry. */
+final class DiskHealth {
+    private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+
+    /** How long a read or a write of the log that has failed waits before it is tried again. */
+    static final long RETRY_NS = 100_000_000;
+
+    enum Part {
+        LOG,
+        RECORDS,
+        CHECKPOINTS
+    }
+
+    private final EnumMap<Part, String> failures = new EnumMap<>(Part.class);
+
+    /** By reader, oldest first. */
+    private final Map<Object, String> readFailures = new LinkedHashMap<>();
+
+    /** With null, the reader has succeeded, or no longer needs to. */
+    void reportRead(Object reader, @Nullable String failure) {
+        if (failure != null) {
+            if (readFailures.isEmpty()) LOG.error("The node's disk can't be read, and it keeps trying: {}", failure);
+            readFailures.put(reader, failure);
+        } else if (!readFailures.isEmpty() && readFailures.remove(reader) != null && readFailures.isEmpty()) {
+            LOG.info("No read of the node's disk is failing any more");
+        }
+    }
+
+    @Nullable
+    String readFailure() {
+        return readFailures.isEmpty() ? null : readFailures.values().iterator().next();
+    }
+
+    void report(Part part, @Nullable String failure) {
+        if (failure == null) {
+            if (failures.remove(part) != null) LOG.info("The node's {} can be written again", words(part));
+        } else if (failures.put(part, failure) == null) {
+            LOG.error("The node's {} can't be written: {}", words(part), failure);
+        }
+    }
+
+    private static String words(Part part) {
+        return part.name().toLowerCase(Locale.ROOT);
+    }
+
+    @Nullable
+    String failure(Part part) {
+        return failures.get(part);
+    }
+}

@@ -1,0 +1,188 @@
+package io.driftwood.storage;
+
+import io.driftwood.storage.LogFormat.BatchHeader;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Reader;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays the log at start-up. A group comes back as it was after some batch, no earlier than the last durable one, or
+ * else is reported lost. There is one exception, which no disk could reveal and R4 covers: damage to the very last
+ * batch, or the loss of whole newest segments, looks like a crash just before they were written.
+ */
+final class LogRecovery {
+    /**
+     * @param unreadable why the newest part of the log can't be replayed, so that any group may have been in it; or null
+     * @param segments the ones replayed, oldest first
+     * @param end the position after the last sound batch, or 0
+     */
+    record Result(
+            SortedMap<Integer, RecoveredGroup> groups,
+            SortedMap<Integer, String> lost,
+            @Nullable String unreadable,
+            List<Segment> segments,
+            long end,
+            long highestSequence) {}
+
+    /** A group as replayed so far. Its entries are consecutive, and end at {@code lastIndex} if there are any. */
+    static final class RecoveredGroup {
+        final ArrayDeque<RecoveredEntry> entries = new ArrayDeque<>();
+        final List<RecoveredEntry> repeated = new ArrayList<>();
+        GroupMetadata summary;
+        long lastIndex;
+
+        RecoveredGroup(GroupMetadata summary) {
+            this.summary = summary;
+        }
+
+        void apply(GroupMetadata next) {
+            summary = next;
+            lastIndex = next.lastIndex();
+            while (!entries.isEmpty() && entries.getLast().index() > lastIndex) entries.removeLast();
+            while (!entries.isEmpty() && entries.getFirst().index() <= next.checkpointIndex()) entries.removeFirst();
+            if (!entries.isEmpty() && entries.getLast().index() != lastIndex) entries.clear();
+        }
+
+        void apply(RecoveredEntry entry) {
+            if (entry.index() != lastIndex + 1) throw new MalformedException("an entry is out of order");
+            entries.addLast(entry);
+            lastIndex++;
+        }
+
+        void repeat(RecoveredEntry entry) {
+            if (entry.index() == summary.checkpointIndex() + 1) repeated.clear();
+            repeated.add(entry);
+            if (entry.index() != lastIndex) return;
+            entries.clear();
+            entries.addAll(repeated);
+        }
+    }
+
+    private final Disk disk;
+    private final int pageBytes;
+    private final SegmentScanner scanner;
+    private final Quarantine quarantine;
+    private final TreeMap<Long, Segment> segments = new TreeMap<>();
+    private final TreeMap<Integer, RecoveredGroup> groups = new TreeMap<>();
+    private final TreeMap<Integer, String> lost = new TreeMap<>();
+    private String gap = "a segment of the log is missing or corrupt";
+
+    private LogRecovery(Disk disk, int pageBytes, Quarantine quarantine) {
+        this.quarantine = quarantine;
+        this.disk = disk;
+        this.pageBytes = pageBytes;
+        scanner = new SegmentScanner(disk, pageBytes);
+    }
+
+    /** It also fills in the quarantine, as the log last had it. */
+    static Result of(Disk disk, List<String> segmentFiles, int pageBytes, Quarantine quarantine) {
+        try {
+            return new LogRecovery(disk, pageBytes, quarantine).run(segmentFiles);
+        } catch (MalformedException e) {
+            throw new StorageException("the log passes its checksums but makes no sense: " + e.getMessage(), e);
+        }
+    }
+
+    private Result run(List<String> segmentFiles) {
+        for (String file : segmentFiles) {
+            BatchHeader header = scanner.identify(file);
+            if (header != null) segments.put(header.segment().sequence(), header.segment());
+        }
+        long highestSequence = segments.isEmpty() ? 0 : segments.lastKey();
+        while (!segments.isEmpty() && wasNeverBegun(segments.lastEntry().getValue())) segments.pollLastEntry();
+        if (segments.isEmpty())
+            return new Result(groups, lost, "no segment of the log was found", List.of(), 0, highestSequence);
+
+        List<Segment> chain = chainTo(segments.lastEntry().getValue());
+        for (int i = 0; i + 1 < chain.size(); i++) {
+            replayOlder(chain.get(i), Segment.offsetOf(chain.get(i + 1).previousEnd()));
+        }
+        Segment newest = chain.getLast();
+        int end = scanner.replay(newest, Integer.MAX_VALUE, this::apply);
+        if (scanner.continuesAfter(newest, end)) {
+            // Any group may have had records in the batch that can't be read.
+            for (int group : groups.keySet()) lost.put(group, corruptAt(newest, end));
+            groups.clear();
+            return new Result(groups, lost, corruptAt(newest, end), chain, 0, highestSequence);
+        }
+        groups.forEach((group, found) -> {
+            String damage = damage(found);
+            if (damage != null) lost.put(group, damage);
+        });
+        groups.keySet().removeAll(lost.keySet());
+        return new Result(groups, lost, null, chain, newest.position(end), highestSequence);
+    }
+
+    private boolean wasNeverBegun(Segment segment) {
+        return scanner.replay(segment, 1, (_, _, _) -> {}) == 0 && !scanner.continuesAfter(segment, 0);
+    }
+
+    private List<Segment> chainTo(Segment newest) {
+        List<Segment> chain = new ArrayList<>();
+        for (Segment each = newest; each != null; ) {
+            chain.add(each);
+            long previous = Segment.sequenceOf(each.previousEnd());
+            each = previous >= newest.oldest() && previous < each.sequence() ? segments.get(previous) : null;
+        }
+        return chain.reversed();
+    }
+
+    private void replayOlder(Segment segment, int expectedEnd) {
+        int end = scanner.replay(segment, expectedEnd, this::apply);
+        if (end == expectedEnd) return;
+        // The unread part may have truncated any entry seen so far. S3 restores all else at the next segment.
+        gap = corruptAt(segment, end);
+        groups.clear();
+    }
+
+    private static String corruptAt(Segment segment, int offset) {
+        return segment.file() + " is corrupt after byte " + offset;
+    }
+
+    private void apply(ByteBuffer buffer, int at, long position) {
+        int group = LogFormat.group(buffer, at);
+        switch (LogFormat.type(buffer, at)) {
+            case LogFormat.ENTRY, LogFormat.REPEAT -> {
+                RecoveredGroup found = groups.get(group);
+                if (found == null) throw new MalformedException("an entry belongs to no group");
+                RecoveredEntry entry = LogFormat.entry(buffer, at, position);
+                if (LogFormat.type(buffer, at) == LogFormat.ENTRY) found.apply(entry);
+                else found.repeat(entry);
+            }
+            case LogFormat.SUMMARY -> {
+                GroupMetadata summary = GroupMetadata.decode(payload(buffer, at));
+                groups.computeIfAbsent(group, _ -> new RecoveredGroup(summary)).apply(summary);
+            }
+            case LogFormat.DROP -> groups.remove(group);
+            case LogFormat.QUARANTINE -> quarantine.decode(payload(buffer, at));
+            default -> throw new MalformedException("a record is of no known type");
+        }
+    }
+
+    private static Reader payload(ByteBuffer buffer, int at) {
+        byte[] payload = new byte[LogFormat.payloadBytes(buffer, at)];
+        buffer.get(at + LogFormat.RECORD_HEADER_BYTES, payload);
+        return Reader.of(payload);
+    }
+
+    private @Nullable String damage(RecoveredGroup found) {
+        if (found.entries.size() != found.lastIndex - found.summary.checkpointIndex()) return gap;
+        CheckpointFile file = found.summary.checkpoint();
+        if (file == null) return null;
+        if (!disk.list().contains(file.name())) return file.name() + " is missing";
+        var decoder = new ChunkDecoder(file);
+        ByteBuffer page = disk.allocate(pageBytes);
+        for (long offset = 0; !decoder.isDone() && decoder.damage() == null; offset += pageBytes) {
+            disk.readNow(file.name(), offset, page.clear());
+            decoder.feed(page);
+            while (decoder.next() != null) {}
+        }
+        return decoder.damage();
+    }
+}

@@ -1,0 +1,116 @@
+package io.driftwood.storage;
+
+import io.driftwood.platform.Loop;
+import io.driftwood.wire.Invariants;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Small values that outlive a corrupt log. Each is kept in two files, written one after the other, so that neither a
+ * crash nor one bad block loses it.
+ *
+ * <pre>stamp | checksum of the rest i32 | generation i64 | length i32 | value</pre>
+ */
+final class NamedRecords {
+    private static final String PREFIX = "record-";
+    private static final int HEADER_BYTES = 28;
+    private static final int MAX_VALUE_BYTES = 8 << 20;
+    private static final long RETRY_NS = 500_000_000;
+
+    private final Disk disk;
+    private final Loop loop;
+    private final DiskHealth health;
+    private final FileFormat format = new FileFormat();
+    private final TreeMap<String, Slot> slots = new TreeMap<>();
+
+    NamedRecords(Disk disk, Loop loop, DiskHealth health) {
+        this.disk = disk;
+        this.loop = loop;
+        this.health = health;
+        for (String file : disk.list()) {
+            if (!file.startsWith(PREFIX) || !(file.endsWith(".0") || file.endsWith(".1"))) continue;
+            String name = file.substring(PREFIX.length(), file.length() - 2);
+            slots.computeIfAbsent(name, Slot::new).load(file.endsWith(".0") ? 0 : 1);
+        }
+    }
+
+    byte @Nullable [] get(String name) {
+        Slot slot = slots.get(name);
+        return slot == null ? null : slot.value;
+    }
+
+    void put(String name, byte[] value, Runnable whenDurable) {
+        Invariants.check(value.length <= MAX_VALUE_BYTES, "a named record is small");
+        Slot slot = slots.computeIfAbsent(name, Slot::new);
+        slot.value = value;
+        slot.waiting.add(whenDurable);
+        if (!slot.writing) slot.writeLatest();
+    }
+
+    private final class Slot {
+        final String name;
+        final List<Runnable> waiting = new ArrayList<>();
+        ByteBuffer buffer = disk.allocate(disk.blockBytes());
+        byte @Nullable [] value;
+        long generation;
+        /** Written first, because the other copy may be the only sound one. */
+        int worseCopy;
+
+        boolean writing;
+
+        Slot(String name) {
+            this.name = name;
+        }
+
+        String file(int copy) {
+            return PREFIX + name + "." + copy;
+        }
+
+        void size(int bytes) {
+            int padded = FileFormat.roundUp(bytes, disk.blockBytes());
+            if (buffer.capacity() < padded) buffer = disk.allocate(Math.max(padded, 2 * buffer.capacity()));
+            buffer.limit(padded);
+        }
+
+        void load(int copy) {
+            size(Math.clamp(disk.size(file(copy)), HEADER_BYTES, HEADER_BYTES + MAX_VALUE_BYTES));
+            disk.readNow(file(copy), 0, buffer);
+            int length = buffer.getInt(24);
+            if (!format.hasStamp(buffer, file(copy)) || length < 0 || length > buffer.limit() - HEADER_BYTES) return;
+            if (buffer.getInt(12) != format.checksum(buffer, 16, 12 + length, 0)) return;
+            if (buffer.getLong(16) <= generation) return;
+            generation = buffer.getLong(16);
+            value = new byte[length];
+            buffer.get(HEADER_BYTES, value);
+            worseCopy = 1 - copy;
+        }
+
+        void writeLatest() {
+            byte[] latest = value;
+            writing = !waiting.isEmpty();
+            if (!writing || latest == null) return;
+            List<Runnable> served = List.copyOf(waiting);
+            waiting.clear();
+            size(HEADER_BYTES + latest.length);
+            format.putStamp(buffer);
+            buffer.putLong(16, ++generation).putInt(24, latest.length).put(HEADER_BYTES, latest);
+            buffer.putInt(12, format.checksum(buffer, 16, 12 + latest.length, 0));
+            Runnable afterBoth = () -> {
+                writeLatest();
+                served.forEach(Runnable::run);
+            };
+            write(worseCopy, () -> write(1 - worseCopy, afterBoth));
+        }
+
+        void write(int copy, Runnable then) {
+            disk.write(Disk.IoQueue.BULK, file(copy), 0, buffer, true, (@Nullable String failure) -> {
+                health.report(DiskHealth.Part.RECORDS, failure);
+                if (failure == null) then.run();
+                else loop.schedule(RETRY_NS, () -> write(copy, then));
+            });
+        }
+    }
+}

@@ -1,0 +1,229 @@
+package io.driftwood.storage;
+
+import static io.driftwood.storage.LogFormat.RECORD_HEADER_BYTES;
+
+import io.driftwood.platform.Loop;
+import io.driftwood.wire.Invariants;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Appends records to segments, and commits all that gathered during one write with the next (S1). */
+final class SharedLog {
+    private static final int SPARE_BATCHES = 12;
+
+    private record Waiter(long position, long order, Runnable task) implements Comparable<Waiter> {
+        @Override
+        public int compareTo(Waiter other) {
+            return position != other.position
+                    ? Long.compare(position, other.position)
+                    : Long.compare(order, other.order);
+        }
+    }
+
+    private final Disk disk;
+    private final Loop loop;
+    private final StorageSettings settings;
+    private final FilePool files;
+    private final SegmentPreallocator next;
+    private final DiskHealth health;
+    private final LogFormat format = new LogFormat();
+    private final TreeMap<Long, Segment> segments = new TreeMap<>();
+    private final ArrayDeque<WriteBuffer> pending = new ArrayDeque<>();
+    private final ArrayDeque<WriteBuffer> spareBatches = new ArrayDeque<>();
+    private final PriorityQueue<Waiter> waiters = new PriorityQueue<>();
+    private final Disk.Completion onWritten = this::written;
+
+    private Segment head;
+    /** The last pending batch, while it takes more records. */
+    private @Nullable WriteBuffer open;
+    /** Where in the head the batch after the sealed ones begins. */
+    private int nextOffset;
+
+    /** How much of the head its opening summaries take. */
+    private int openingBytes;
+
+    private long position;
+    private long durable;
+    private long pendingBytes;
+    private long waiterCount;
+    private long syncs;
+    private long writtenBytes;
+    private boolean writing;
+
+    /** Goes on in a new segment, so that a torn tail is never written over. */
+    SharedLog(
+            Disk disk,
+            Loop loop,
+            StorageSettings settings,
+            FilePool files,
+            DiskHealth health,
+            LogRecovery.Result found) {
+        this.disk = disk;
+        this.loop = loop;
+        this.settings = settings;
+        this.files = files;
+        this.health = health;
+        next = new SegmentPreallocator(disk, files, settings);
+        for (Segment segment : found.segments()) segments.put(segment.sequence(), segment);
+        position = found.end();
+        durable = found.end();
+        head = beginSegment(found.highestSequence() + 1, found.end());
+    }
+
+    private Segment beginSegment(long sequence, long previousEnd) {
+        long oldest = segments.isEmpty() ? sequence : segments.firstKey();
+        var segment =
+                new Segment(files.take(FilePool.ANYONE), sequence, loop.random().nextLong(), previousEnd, oldest);
+        segments.put(sequence, segment);
+        nextOffset = 0;
+        position = openBatch(segment).end();
+        return segment;
+    }
+
+    /** Ends a full batch or segment. True if a segment began, which must get its summaries next (S3). */
+    boolean advance() {
+        if (open != null && open.length >= WriteBuffer.FULL_BYTES) seal(open);
+        // Were the summaries alone to fill a segment, each record would begin another, and cost all of them again.
+        if (Segment.offsetOf(position) < Math.max(settings.segmentBytes(), 2 * openingBytes)) return false;
+        endSegment();
+        return true;
+    }
+
+    /** Begins another, which must get its summaries next (S3). */
+    void endSegment() {
+        if (open != null) seal(open);
+        head = beginSegment(head.sequence() + 1, position);
+    }
+
+    List<String> filesFrom(long sequence) {
+        return segments.tailMap(sequence).values().stream().map(Segment::file).toList();
+    }
+
+    /** The new segment has its summaries. */
+    void opened() {
+        openingBytes = Segment.offsetOf(position);
+    }
+
+    /** Returns the record's position. Records added with no {@link #advance} or flush between them are atomic. */
+    long add(int type, int kind, int group, long index, long term, byte[] payload, int offset, int length) {
+        Invariants.check(length <= LogFormat.MAX_PAYLOAD_BYTES, "a record fits the log");
+        WriteBuffer batch = open != null ? open : openBatch(head);
+        int at = batch.reserve(RECORD_HEADER_BYTES + length);
+        LogFormat.putRecordHeader(batch.buffer, at, type, kind, group, index, term);
+        batch.buffer.put(at + RECORD_HEADER_BYTES, payload, offset, length);
+        format.sealRecord(batch.buffer, at, length, LogFormat.salt(head, batch.offset + at));
+        pendingBytes += RECORD_HEADER_BYTES + length;
+        position = batch.end();
+        return head.position(batch.offset + at);
+    }
+
+    private WriteBuffer openBatch(Segment segment) {
+        WriteBuffer batch = spareBatches.isEmpty() ? new WriteBuffer(disk, segment) : spareBatches.removeLast();
+        batch.begin(segment, nextOffset);
+        pending.addLast(batch);
+        pendingBytes += batch.length;
+        open = batch;
+        return batch;
+    }
+
+    private void seal(WriteBuffer batch) {
+        format.putBatchHeader(batch.buffer, batch.segment, batch.offset, batch.length);
+        FileFormat.zero(batch.buffer, batch.length, batch.paddedLength());
+        nextOffset = batch.offset + batch.paddedLength();
+        open = null;
+    }
+
+    void flush() {
+        if (!writing && !pending.isEmpty()) writeFirst();
+        if (writing) next.keepAheadOf(Segment.offsetOf(position));
+    }
+
+    private void writeFirst() {
+        WriteBuffer batch = pending.getFirst();
+        if (batch == open) seal(batch);
+        writing = true;
+        batch.buffer.limit(batch.paddedLength());
+        disk.write(Disk.IoQueue.LOG, batch.segment.file(), batch.offset, batch.buffer, true, onWritten);
+    }
+
+    private void written(@Nullable String failure) {
+        health.report(DiskHealth.Part.LOG, failure);
+        if (failure != null) {
+            // S1: after a failed sync the kernel may call the pages clean, so syncing again would prove nothing.
+            loop.schedule(DiskHealth.RETRY_NS, this::writeFirst);
+            return;
+        }
+        WriteBuffer batch = pending.removeFirst();
+        durable = batch.end();
+        pendingBytes -= batch.length;
+        writtenBytes += batch.paddedLength();
+        syncs++;
+        if (spareBatches.size() < SPARE_BATCHES) spareBatches.addLast(batch);
+        writing = false;
+        runWaiters();
+    }
+
+    void whenDurable(long upTo, Runnable task) {
+        waiters.add(new Waiter(upTo, waiterCount++, task));
+        if (upTo <= durable) loop.schedule(0, this::runWaiters);
+    }
+
+    private void runWaiters() {
+        while (!waiters.isEmpty() && waiters.element().position() <= durable) {
+            waiters.remove().task().run();
+        }
+    }
+
+    /** Gives up the segments before a sequence number, once all that has been added so far is durable (S5). */
+    void trimBefore(long sequence) {
+        if (segments.firstKey() >= sequence) return;
+        whenDurable(position, () -> {
+            var needless = segments.headMap(sequence);
+            for (Segment segment : List.copyOf(needless.values())) files.giveBack(segment.file(), FilePool.ANYONE);
+            needless.clear();
+        });
+    }
+
+    @Nullable
+    Segment segment(long sequence) {
+        return segments.get(sequence);
+    }
+
+    /** The batch in memory that holds a position which is not durable yet. */
+    WriteBuffer pendingBatch(long at) {
+        for (WriteBuffer batch : pending) if (batch.holds(at)) return batch;
+        throw new AssertionError("a handle names a record of this log");
+    }
+
+    long headSequence() {
+        return head.sequence();
+    }
+
+    long position() {
+        return position;
+    }
+
+    long durable() {
+        return durable;
+    }
+
+    long pendingBytes() {
+        return pendingBytes;
+    }
+
+    long syncs() {
+        return syncs;
+    }
+
+    long writtenBytes() {
+        return writtenBytes;
+    }
+
+    /** An upper bound: a segment that a restart ended counts as full. */
+    long bytesFrom(long sequence) {
+        return (head.sequence() - sequence) * settings.segmentBytes() + Segment.offsetOf(position);
+    }
+}

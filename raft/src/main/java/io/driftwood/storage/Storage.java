@@ -1,0 +1,271 @@
+package io.driftwood.storage;
+
+import io.driftwood.platform.Loop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All that one node keeps on its disk. It is used on the node's loop, and only {@link #open} blocks. */
+public final class Storage {
+    private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+
+    private final StorageSettings settings;
+    private final DiskHealth health = new DiskHealth();
+    private final TreeMap<Integer, GroupLog> groups = new TreeMap<>();
+    private final SortedMap<Integer, String> lost;
+    private final Quarantine quarantine = new Quarantine();
+    private final FilePool segmentFiles;
+    private final NamedRecords records;
+    private final CheckpointStore checkpoints;
+    private final IntHashSet releasing = new IntHashSet();
+    private final SharedLog log;
+    private final LogReader reader;
+
+    /**
+     * Recovers what the disk holds, and checks every entry and checkpoint that is still needed. What it finds is
+     * durable already. Nothing is written before the first {@link #flush}.
+     *
+     * @throws StorageException if the disk can't be read or is in another version's format. Nothing on it has changed
+     */
+    public static Storage open(Disk disk, Loop loop, StorageSettings settings) {
+        var storage = new Storage(disk, loop, settings);
+        storage.summarise();
+        storage.quarantine.groups().forEach(storage::announce);
+        storage.trim();
+        return storage;
+    }
+
+    private Storage(Disk disk, Loop loop, StorageSettings settings) {
+        this.settings = settings;
+        records = new NamedRecords(disk, loop, health);
+        checkpoints = new CheckpointStore(disk, loop, health, settings.pageBytes(), quarantine);
+        segmentFiles = new FilePool(disk, loop, "log-", settings.spareSegments(), quarantine);
+        List<String> unusedSegments = new ArrayList<>(segmentFiles.existing());
+        List<String> unusedCheckpoints = new ArrayList<>(checkpoints.files.existing());
+
+        LogRecovery.Result found = LogRecovery.of(disk, unusedSegments, settings.pageBytes(), quarantine);
+        lost = Collections.unmodifiableSortedMap(found.lost());
+        // S7. A damaged log may not say which files are whose, so all are kept.
+        List<String> all = Stream.concat(unusedSegments.stream(), unusedCheckpoints.stream())
+                .toList();
+        lost.forEach((group, why) -> quarantine.add(group, why, all));
+        if (found.unreadable() != null && !all.isEmpty())
+            quarantine.add(Quarantine.UNKNOWN_GROUPS, found.unreadable(), all);
+        for (Segment segment : found.segments()) unusedSegments.remove(segment.file());
+        unusedSegments.forEach(file -> segmentFiles.giveBack(file, FilePool.ANYONE));
+        log = new SharedLog(disk, loop, settings, segmentFiles, health, found);
+        reader = new LogReader(disk, loop, log, health, settings.pageBytes());
+        found.groups().forEach((id, group) -> {
+            groups.computeIfAbsent(id, _ -> new GroupLog(this, id)).recover(group, checkpoints);
+            CheckpointFile file = group.summary.checkpoint();
+            if (file != null) unusedCheckpoints.remove(file.name());
+        });
+        unusedCheckpoints.forEach(file -> checkpoints.files.giveBack(file, FilePool.ANYONE));
+        for (int id : quarantine.groups()) {
+            if (id != Quarantine.UNKNOWN_GROUPS) groups.putIfAbsent(id, new GroupLog(this, id));
+        }
+    }
+
+    /** The groups stored here, by id. */
+    public List<GroupLog> groups() {
+        return List.copyOf(groups.values());
+    }
+
+    /** Groups that {@link #open} found damaged, with why. They start empty, and their files are in quarantine. */
+    public SortedMap<Integer, String> lost() {
+        return lost;
+    }
+
+    public Quarantine quarantine() {
+        return quarantine;
+    }
+
+    /** Ends the head segment, so that the files hold the copy just as it is now, and nothing later. */
+    void quarantine(GroupLog group, String why) {
+        List<String> files = new ArrayList<>(log.filesFrom(group.oldestSequence()));
+        StoredCheckpoint checkpoint = group.checkpoint();
+        if (checkpoint != null) files.add(checkpoint.file().name());
+        quarantine.add(group.id(), why, files);
+        log.endSegment();
+        openSegment();
+        announce(group.id());
+    }
+
+    private void announce(int group) {
+        Quarantine.Kept kept = Objects.requireNonNull(quarantine.of(group));
+        String whose =
+                group == Quarantine.UNKNOWN_GROUPS ? "Whatever this node held" : "This node's copy of group " + group;
+        LOG.error(
+                "{} is set aside, and must come from the other members: {}. Until it has, these files are kept: {}",
+                whose,
+                kept.why(),
+                kept.files());
+    }
+
+    /** Gives up what is in quarantine for a group, once all that is in the log now, its replacement included, is durable. */
+    public void releaseQuarantine(int group) {
+        if (quarantine.of(group) == null || !releasing.add(group)) return;
+        Quarantine.Kept kept = quarantine.of(group);
+        whenDurable(position(), () -> {
+            releasing.remove(group);
+            // Another copy may have been set aside meanwhile, and that one has no replacement yet.
+            if (quarantine.of(group) != kept) return;
+            LOG.info(
+                    "The files that were kept of {} are no longer needed",
+                    group < 0 ? "the damaged log" : "group " + group);
+            advance();
+            quarantine.remove(group);
+            noteQuarantine();
+            segmentFiles.reclaim();
+            checkpoints.files.reclaim();
+        });
+    }
+
+    /** A group's log, which starts empty if it isn't stored here yet. */
+    public GroupLog group(int id) {
+        GroupLog group = groups.get(id);
+        if (group == null) {
+            advance();
+            group = new GroupLog(this, id);
+            groups.put(id, group);
+            group.summarise();
+        }
+        return group;
+    }
+
+    /** Starts writing what has gathered, unless a write is under way. Call it last in every turn. */
+    public void flush() {
+        log.flush();
+    }
+
+    /** The end of all changes to groups so far. Positions only rise, but are not byte counts. */
+    public long position() {
+        return log.position();
+    }
+
+    /** Every change up to this position has been synced. */
+    public long durable() {
+        return log.durable();
+    }
+
+    /** Runs the task once a position is durable: in order of position, and never within this call. */
+    public void whenDurable(long position, Runnable task) {
+        log.whenDurable(position, task);
+    }
+
+    /** False while the disk is behind or failing. Appends are never refused, so whoever makes them must ask. */
+    public boolean hasRoom() {
+        return log.pendingBytes() < settings.pendingBytes() && health.failure(DiskHealth.Part.LOG) == null;
+    }
+
+    /**
+     * Why the log or the records can't be written, or null. Both try again by themselves, so this passes with its cause.
+     * A checkpoint's failure is told only to its writer: no other may ever follow, to show that the disk is well again.
+     */
+    public @Nullable String writeTrouble() {
+        String ofLog = health.failure(DiskHealth.Part.LOG);
+        return ofLog != null ? ofLog : health.failure(DiskHealth.Part.RECORDS);
+    }
+
+    /** Why a read is failing, or null. It is tried again for as long as it is wanted (S6). */
+    public @Nullable String readTrouble() {
+        return health.readFailure();
+    }
+
+    /** What is wrong with the disk, as the rest of a sentence that begins with the node's name; or null. */
+    public @Nullable String trouble() {
+        String writing = writeTrouble();
+        String reading = readTrouble();
+        if (writing != null) return "acknowledges nothing, because it can't write: " + writing;
+        return reading == null ? null : "can't read its disk, and keeps trying: " + reading;
+    }
+
+    /** About how much of the log can't be trimmed yet. */
+    public long logBytes() {
+        GroupLog oldest = oldestGroup();
+        return log.bytesFrom(oldest == null ? log.headSequence() : oldest.oldestSequence());
+    }
+
+    /** The group that holds up trimming until it checkpoints and releases; null if only the newest segment is needed. */
+    public @Nullable GroupLog oldestGroup() {
+        GroupLog oldest = null;
+        long sequence = log.headSequence();
+        for (GroupLog group : groups.values()) {
+            if (group.oldestSequence() >= sequence) continue;
+            oldest = group;
+            sequence = group.oldestSequence();
+        }
+        return oldest;
+    }
+
+    /** Syncs of the log since start-up. */
+    public long syncs() {
+        return log.syncs();
+    }
+
+    /** Bytes written to the log since start-up, padding included. */
+    public long writtenBytes() {
+        return log.writtenBytes();
+    }
+
+    /** The latest value put under a name, or null. */
+    public byte @Nullable [] record(String name) {
+        return records.get(name);
+    }
+
+    /** Replaces a small value atomically. The name becomes part of a file's name. */
+    public void putRecord(String name, byte[] value, Runnable whenDurable) {
+        records.put(name, value, whenDurable);
+    }
+
+    void advance() {
+        if (log.advance()) openSegment();
+    }
+
+    private void openSegment() {
+        summarise();
+        log.opened();
+        trim();
+    }
+
+    /** S3. */
+    private void summarise() {
+        groups.values().forEach(GroupLog::summarise);
+        if (!quarantine.isEmpty()) noteQuarantine();
+    }
+
+    private void noteQuarantine() {
+        byte[] bytes = quarantine.encode();
+        log.add(LogFormat.QUARANTINE, 0, 0, 0, 0, bytes, 0, bytes.length);
+    }
+
+    void trim() {
+        GroupLog oldest = oldestGroup();
+        log.trimBefore(oldest == null ? log.headSequence() : oldest.oldestSequence());
+    }
+
+    void forget(int id) {
+        groups.remove(id);
+        trim();
+    }
+
+    SharedLog log() {
+        return log;
+    }
+
+    LogReader reader() {
+        return reader;
+    }
+
+    CheckpointStore checkpoints() {
+        return checkpoints;
+    }
+}

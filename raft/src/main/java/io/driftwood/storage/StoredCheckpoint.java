@@ -1,0 +1,66 @@
+package io.driftwood.storage;
+
+import io.driftwood.wire.Invariants;
+
+/** A durable checkpoint. Its file is kept while its owner (its writer's caller, then its group) or a reader needs it. */
+public final class StoredCheckpoint {
+    private final CheckpointStore store;
+    private final int group;
+    private final CheckpointFile file;
+    private int users = 1;
+    private boolean claimed;
+
+    StoredCheckpoint(CheckpointStore store, int group, CheckpointFile file) {
+        this.store = store;
+        this.group = group;
+        this.file = file;
+    }
+
+    /** The last entry that it includes. */
+    public long index() {
+        return file.index();
+    }
+
+    public long term() {
+        return file.term();
+    }
+
+    public byte[] metadata() {
+        return file.metadata();
+    }
+
+    public long bytes() {
+        return file.bytes();
+    }
+
+    public int chunks() {
+        return file.chunks();
+    }
+
+    /** Starts reading from the first chunk. The reader goes on working after a newer checkpoint replaces this one. */
+    public CheckpointReader read() {
+        Invariants.check(users > 0, "a checkpoint is read before it is replaced or discarded");
+        users++;
+        return new CheckpointReader(store, this);
+    }
+
+    /** Gives up a checkpoint that no group has taken. It does nothing to one that a group has. */
+    public void discard() {
+        if (claimed) return;
+        claimed = true;
+        release();
+    }
+
+    CheckpointFile file() {
+        return file;
+    }
+
+    void claim() {
+        Invariants.check(!claimed, "a checkpoint is made current once, and not after it was discarded");
+        claimed = true;
+    }
+
+    void release() {
+        if (--users == 0) store.files.giveBack(file.name(), group);
+    }
+}

@@ -1,0 +1,148 @@
+package io.driftwood.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.raft.config.GroupPlacement;
+import io.driftwood.raft.config.Identity;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A few nodes with one group, on one thread and a made-up clock. */
+final class Cluster {
+    static final int GROUP = 1;
+
+    private record Event(long atNs, long order, Runnable task) {}
+
+    final SplittableRandom random;
+    final ReplicationSettings settings;
+    final History history = new History();
+    final List<TestNode> nodes = new ArrayList<>();
+
+    /** Pairs of (from, to) that can't be reached. */
+    final Set<List<Integer>> cuts = new HashSet<>();
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::atNs).thenComparingLong(Event::order));
+    private long order;
+    long nowNs;
+    long frames;
+    long bytes;
+    double loss;
+    long jitterNs = 1;
+    boolean writing = true;
+    GroupPlacement placement;
+
+    Cluster(long seed, int size, int members, ReplicationSettings settings) {
+        random = new SplittableRandom(seed);
+        this.settings = settings;
+        for (int id = 1; id <= size; id++) nodes.add(new TestNode(this, id));
+        List<Identity> founders =
+                nodes.stream().limit(members).map(TestNode::process).toList();
+        placement = new GroupPlacement(Configuration.nodes(founders), 0, founders);
+        place(placement);
+        settle();
+        place(new GroupPlacement(placement.nodes(), 0, List.of()));
+        work();
+    }
+
+    /** Every few milliseconds, whoever thinks that it leads writes and reads. */
+    private void work() {
+        if (writing) for (TestNode node : nodes) node.work();
+        after(MILLISECONDS.toNanos(1 + random.nextInt(8)), this::work);
+    }
+
+    TestNode node(int id) {
+        return nodes.get(id - 1);
+    }
+
+    void place(GroupPlacement next) {
+        placement = next;
+        for (TestNode node : nodes) node.place(next);
+    }
+
+    void place(int epoch, int... on) {
+        place(GroupPlacement.of(on, epoch, List.of()));
+    }
+
+    void isolate(int id) {
+        for (int other = 1; other <= nodes.size(); other++)
+            cuts.addAll(List.of(List.of(id, other), List.of(other, id)));
+    }
+
+    void after(long delayNs, Runnable task) {
+        events.add(new Event(nowNs + delayNs, order++, task));
+    }
+
+    void send(int from, int to, byte[] frame) {
+        frames++;
+        bytes += frame.length;
+        if (cuts.contains(List.of(from, to))) return;
+        for (int copies = random.nextDouble() < loss ? 2 * random.nextInt(2) : 1; copies > 0; copies--) {
+            after(
+                    100_000 + random.nextLong(jitterNs),
+                    () -> node(to).deliver(replication -> {
+                        Reader body = Reader.of(Arrays.copyOf(frame, frame.length));
+                        assertTrue(Message.read(body) == Message.REPLICATION);
+                        replication.receive(body.u16(), body);
+                    }));
+        }
+    }
+
+    /** Runs until the condition holds, looking every millisecond, and returns how many that took, or -1. */
+    long runUntil(long limitMs, BooleanSupplier condition) {
+        for (long ms = 0; ms <= limitMs; ms++) {
+            if (condition.getAsBoolean()) return ms;
+            long endNs = nowNs + MILLISECONDS.toNanos(1);
+            while (!events.isEmpty() && events.element().atNs <= endNs) {
+                Event event = events.remove();
+                nowNs = event.atNs;
+                event.task.run();
+            }
+            nowNs = endNs;
+        }
+        return -1;
+    }
+
+    void run(long ms) {
+        runUntil(ms - 1, () -> false);
+    }
+
+    long await(String what, BooleanSupplier condition) {
+        long ms = runUntil(60_000, condition);
+        assertTrue(
+                ms >= 0,
+                () -> "no " + what + ": " + nodes.stream().map(TestNode::status).toList());
+        return ms;
+    }
+
+    /** Waits until something more is acknowledged, and returns how many milliseconds that took. */
+    long awaitWrite() {
+        long before = history.acknowledged;
+        return await("write", () -> history.acknowledged > before);
+    }
+
+    boolean isSettled() {
+        return nodes.stream().map(TestNode::status).anyMatch(status -> status != null && status.settled())
+                && placement.nodes().stream().map(id -> node(id).status()).allMatch(s -> s != null && s.caughtUp());
+    }
+
+    void settle() {
+        await("settling", this::isSettled);
+    }
+
+    @Nullable
+    TestNode leader() {
+        return nodes.stream().filter(TestNode::isLeading).findFirst().orElse(null);
+    }
+}

@@ -1,0 +1,125 @@
+package io.driftwood.raft;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The one sequence of entries that every member must apply, and state machines that check themselves against it. */
+final class History {
+    /** By epoch and count. */
+    private final Map<Long, Long> digests = new HashMap<>();
+
+    /** A forced recovery must keep the first epoch's entries up to here. */
+    private long kept;
+
+    private long leadingTerm;
+    long acknowledged;
+    long reads;
+    int restores;
+    int openMachines;
+
+    /** After a forced recovery, what came later may be lost. */
+    void rewindTo(long count) {
+        kept = count;
+        acknowledged = Math.min(acknowledged, count);
+    }
+
+    final class Machine implements StateMachine {
+        private static final int CHUNKS = 12;
+
+        private final Group group;
+        private long digest;
+        private int restored;
+        private boolean leading;
+        long count;
+
+        Machine(Group group) {
+            this.group = group;
+            openMachines++;
+        }
+
+        void read() {
+            long required = acknowledged;
+            group.confirm(() -> {
+                assertTrue(leading && count >= required, "R2: a confirmed read sees every acknowledged write");
+                reads++;
+            });
+        }
+
+        @Override
+        public void apply(Reader entry) {
+            assertTrue(restored == 0 || restored == CHUNKS, "nothing is applied to half a checkpoint");
+            while (entry.hasMore()) digest = 31 * digest + entry.u8();
+            // By the term, since a new member may apply what an epoch kept before it has that epoch's roster.
+            long epoch = ++count <= kept ? 0 : Terms.epoch(group.term());
+            long first = digests.computeIfAbsent(epoch << 32 | count, _ -> digest);
+            assertEquals(
+                    first,
+                    digest,
+                    () -> "R1: all members apply the same entries, but not " + ((Member) group).status());
+            if (leading) acknowledged = Math.max(acknowledged, count);
+        }
+
+        @Override
+        public void startLeading() {
+            assertTrue(group.isLeading() && !leading);
+            // A leader that was paused may start after its successor, and is then stopped by R2.
+            assertTrue(group.term() != leadingTerm, "a term has one leader");
+            assertTrue(group.term() < leadingTerm || count >= acknowledged, "R1: a new leader has every write");
+            leadingTerm = Math.max(leadingTerm, group.term());
+            leading = true;
+        }
+
+        @Override
+        public void stopLeading() {
+            assertTrue(leading && !group.isLeading());
+            leading = false;
+        }
+
+        @Override
+        public Checkpoint beginCheckpoint() {
+            long[] state = {count, digest};
+            return new Checkpoint() {
+                private int written;
+
+                @Override
+                public boolean writeChunk(Writer out, int targetBytes) {
+                    out.i32(written).longs(state).reserve(300);
+                    return ++written < CHUNKS;
+                }
+
+                @Override
+                public int backlogBytes() {
+                    return 0;
+                }
+
+                @Override
+                public void abandon() {}
+            };
+        }
+
+        @Override
+        public void restore(Reader chunk) {
+            assertEquals(restored++, chunk.i32());
+            long[] state = chunk.longs();
+            count = state[0];
+            digest = state[1];
+            if (restored == CHUNKS) restores++;
+        }
+
+        @Override
+        public long sizeBytes() {
+            return 4000;
+        }
+
+        @Override
+        public void close() {
+            assertTrue(!leading, "it stops leading before it is closed");
+            openMachines--;
+        }
+    }
+}

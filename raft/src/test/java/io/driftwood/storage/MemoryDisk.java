@@ -1,0 +1,98 @@
+package io.driftwood.storage;
+
+import io.driftwood.platform.Loop;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** A well-behaved disk for unit tests: each operation takes effect whole, after a fixed delay. */
+public final class MemoryDisk implements Disk {
+    private static final long LATENCY_NS = 200_000;
+    private static final byte[] EMPTY = {};
+
+    private final Loop loop;
+    private final TreeMap<String, byte[]> files = new TreeMap<>();
+    int reads;
+
+    /** Whether reads in the background fail, as when the process has no descriptor to spare. */
+    public boolean unreadable;
+
+    public MemoryDisk(Loop loop) {
+        this.loop = loop;
+    }
+
+    /** What a process on another loop would find after a crash now. */
+    public MemoryDisk copy(Loop newLoop) {
+        var copy = new MemoryDisk(newLoop);
+        files.forEach((name, bytes) -> copy.files.put(name, bytes.clone()));
+        return copy;
+    }
+
+    /** The files themselves, to damage. */
+    public SortedMap<String, byte[]> files() {
+        return files;
+    }
+
+    @Override
+    public int blockBytes() {
+        return 64;
+    }
+
+    @Override
+    public ByteBuffer allocate(int bytes) {
+        return ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    @Override
+    public List<String> list() {
+        return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public long size(String file) {
+        return files.getOrDefault(file, EMPTY).length;
+    }
+
+    @Override
+    public void readNow(String file, long offset, ByteBuffer into) {
+        byte[] bytes = files.getOrDefault(file, EMPTY);
+        int from = (int) Math.min(offset, bytes.length);
+        into.put(0, Arrays.copyOfRange(bytes, from, from + into.limit()));
+    }
+
+    @Override
+    public void read(String file, long offset, ByteBuffer into, Completion completion) {
+        reads++;
+        if (unreadable) loop.schedule(LATENCY_NS, () -> completion.completed(file + ": Too many open files"));
+        else later(completion, () -> readNow(file, offset, into));
+    }
+
+    @Override
+    public void write(IoQueue lane, String file, long offset, ByteBuffer from, boolean sync, Completion completion) {
+        later(completion, () -> {
+            byte[] bytes = files.getOrDefault(file, EMPTY);
+            if (bytes.length < offset + from.limit()) bytes = Arrays.copyOf(bytes, (int) offset + from.limit());
+            from.get(0, bytes, (int) offset, from.limit());
+            files.put(file, bytes);
+        });
+    }
+
+    @Override
+    public void shrink(String file, long bytes, Completion completion) {
+        later(completion, () -> {
+            if (bytes == 0) files.remove(file);
+            else files.computeIfPresent(file, (_, old) -> Arrays.copyOf(old, (int) Math.min(bytes, old.length)));
+        });
+    }
+
+    /** Relies on the loop running timers that are due together in the order they were set. */
+    private void later(Completion completion, Runnable effect) {
+        loop.schedule(LATENCY_NS, () -> {
+            effect.run();
+            completion.completed(null);
+        });
+    }
+}
