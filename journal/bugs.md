@@ -209,7 +209,7 @@ same run, it ended the stall.
 No cycle completed while the load lasted. Found by the simulator, in one seed of 60,000, with a tiny bound on `owed`.
 Nothing left `owed` before the cycle's end, so the bound was a limit on the remote references that one shard could cut in a
 whole cycle. For a while the simulator's check was relaxed to allow that. Now a leader sends `owed` early and has the log
-drop what is acknowledged (G9, `OwedTest`), and the check is strict again.
+drop what is acknowledged (G9, `RemoteSatbQueueTest`), and the check is strict again.
 
 ## A segment's opening summaries could fill it
 
@@ -259,7 +259,7 @@ object, and an election took two terms. See [failover.md](failover.md).
 
 Found by the simulator's `program-half-cut` (seed 23303 at 93baec8). The coordinator sent detours to a former leader until
 its next poll, so one cycle took 2.8 s; and the rest after a cycle was five to twenty times its length, waiting included.
-The coordinator now learns from redirects, and a wait for reports earns little rest (`PacerTest`).
+The coordinator now learns from redirects, and a wait for reports earns little rest (`CyclePacerTest`).
 
 ## Old garbage kept new garbage for the whole of an outage
 

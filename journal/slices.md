@@ -17,7 +17,7 @@ thread's own CPU time, since other work shared the cores. Three nodes had two co
 | becoming leader | 7.4 | 2.4 | It copied the live bitmap as `exported`, and began the mark. | `unexported` starts empty. What is left is a new JVM's first time. |
 | applying ARM or TRACE | 9.4 | 0.7 | Up to seven passes over bitmaps; and streams, first used when a program left. | Roots are taken a word at a time, in slices. Q2's old objects are worked out then, not copied. |
 | beginning a local collection | 5.7 | 0.7 | A dozen passes, and every loan. | The same. A loan that ends before its turn is shaded first. |
-| looking for local garbage | 4.2 | 1.2 | One loop over all the words that had none. | `Stretches` |
+| looking for local garbage | 4.2 | 1.2 | One loop over all the words that had none. | `SweepBatcher` |
 | applying FREE | 10.5 | 0.5 | 4,096 objects, each with several cache misses. | 256 in a record, and eight records in flight. |
 | marking | 3.9 | 1.8 | Cold code, and a lambda first used at the first resend. | It looks at the clock every 512 objects and references, and stops after 0.3 ms. |
 | applying SWEEP | 1.6 | 1.5 | Up to 2,052 objects. | Nothing: shorter ones would come more to a turn. |

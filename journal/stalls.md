@@ -48,7 +48,7 @@ perf record -k mono -C 0-7 -g -e cpu-clock/period=500000/ -e sched:sched_switch 
 
 | stall | cause | what was done |
 |---|---|---|
-| 7 and 22 ms | Any array of over 256 KB makes ZGC commit a page of 16 MB, on the loop or under a lock that it needs. Ours were the log's index, bitmaps and a checkpoint's head. | `LongQueue`, `Bitmap` and `Pieces` hold them in chunks (`151aaae`). |
+| 7 and 22 ms | Any array of over 256 KB makes ZGC commit a page of 16 MB, on the loop or under a lock that it needs. Ours were the log's index, bitmaps and a checkpoint's head. | `LongQueue`, `Bitmap` and `ChunkedBuffer` hold them in chunks (`151aaae`). |
 | 3-5 ms after a pause | The loop waited at ZGC's lock behind `ZDirector`, which had been woken, and was queued on the other core until the next tick. | The JVM's brief threads share the loop's core. |
 | 1 ms around each pause | The JVM's notifications, which we had asked for to measure pauses. | `Safepoints` reads two counters after each turn. |
 | 3-6 ms | The loop committed a small page as the heap grew. Found by [torture](torture.md). | The heap starts at 144 MB, touched (`27a0008`). An idle node takes 264 MB for it. |

@@ -12,7 +12,7 @@ so compare only within a row.
 At 100,000 replans a second the loop was saturated, and the profile was cache misses: a lone miss costs about 400 ns on
 these machines, and 68 ns in a batch of 64. Applying took 9 µs a replan over the three copies, reading 5 and marking 5.
 
-- `Lookahead` walks all the requests of a turn one step at a time, so that their misses overlap. In profiles on a busy
+- `Prefetcher` walks all the requests of a turn one step at a time, so that their misses overlap. In profiles on a busy
   machine, reading fell to 40% and marking to about half.
 - Two thirds of all applying is followers', which nobody waits for. It moved to a second thread (`AsyncApplier`), which owns the
   state machine while it works, so there are still no locks.

@@ -1,6 +1,6 @@
 package io.driftwood.directory;
 
-import io.driftwood.collector.Fence;
+import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Reader;
@@ -20,7 +20,7 @@ public final class Directory implements StateMachine {
     }
 
     /** Who has joined and who has expired, as this member has applied it. */
-    public Fence programs() {
+    public ExpiredPrograms programs() {
         return ledger.programs.fence();
     }
 

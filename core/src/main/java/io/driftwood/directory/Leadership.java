@@ -1,8 +1,8 @@
 package io.driftwood.directory;
 
-import io.driftwood.collector.Fence;
-import io.driftwood.cycle.Coordinator;
-import io.driftwood.cycle.Registry;
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.gc.coordinator.DirectoryView;
+import io.driftwood.gc.coordinator.GcCoordinator;
 import io.driftwood.platform.Link;
 import io.driftwood.raft.Group;
 import io.driftwood.wire.ClusterMap;
@@ -41,7 +41,7 @@ public final class Leadership {
     private final EarlyExpiry earlyExpiry;
     private final Commands commands;
     private final StatusDesk desk;
-    private @Nullable Coordinator cycles;
+    private @Nullable GcCoordinator cycles;
     private long lastCompleted;
     private long completedAtNs;
     private int unfinished;
@@ -118,7 +118,7 @@ public final class Leadership {
         cycles = seat.startCycles(new CycleRegistry());
     }
 
-    private Coordinator coordinator() {
+    private GcCoordinator coordinator() {
         return Objects.requireNonNull(cycles);
     }
 
@@ -187,7 +187,7 @@ public final class Leadership {
     }
 
     /** What the collector's coordinator may know and do. */
-    private final class CycleRegistry implements Registry {
+    private final class CycleRegistry implements DirectoryView {
         @Override
         public int[] openShards() {
             return ledger.map().shards().stream()
@@ -206,7 +206,7 @@ public final class Leadership {
         }
 
         @Override
-        public Fence programs() {
+        public ExpiredPrograms programs() {
             return ledger.programs.fence();
         }
 

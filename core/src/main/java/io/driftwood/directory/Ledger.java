@@ -1,6 +1,6 @@
 package io.driftwood.directory;
 
-import io.driftwood.cycle.Registry;
+import io.driftwood.gc.coordinator.DirectoryView;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Horizon;
 import io.driftwood.wire.Invariants;
@@ -55,7 +55,7 @@ final class Ledger {
             }
             case Change.BeginCycle(Horizon next) -> {
                 cycles = cycles.begin(cycles.begun() + 1);
-                horizon = next.id() == Registry.NEW_HORIZON
+                horizon = next.id() == DirectoryView.NEW_HORIZON
                         ? new Horizon(cycles.begun(), next.absentShards(), next.absentPrograms())
                         : next;
             }

@@ -1,6 +1,6 @@
 package io.driftwood.directory;
 
-import io.driftwood.collector.Fence;
+import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
@@ -35,7 +35,7 @@ final class Programs {
     private final ArrayDeque<Entry> departed = new ArrayDeque<>();
     private final Map<Long, Entry> byNonce = new HashMap<>();
     private int highest;
-    private @Nullable Fence fence;
+    private @Nullable ExpiredPrograms fence;
 
     void join(long nonce, String name, LeaseRange lease) {
         if (byNonce.containsKey(nonce) || live.size() >= MAX_LIVE || highest == Integer.MAX_VALUE) return;
@@ -81,9 +81,10 @@ final class Programs {
         return byNonce.get(nonce);
     }
 
-    Fence fence() {
+    ExpiredPrograms fence() {
         if (fence == null)
-            fence = new Fence(highest, live.keySet().stream().mapToInt(id -> id).toArray());
+            fence = new ExpiredPrograms(
+                    highest, live.keySet().stream().mapToInt(id -> id).toArray());
         return fence;
     }
 

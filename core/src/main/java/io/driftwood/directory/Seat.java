@@ -1,7 +1,7 @@
 package io.driftwood.directory;
 
-import io.driftwood.cycle.Coordinator;
-import io.driftwood.cycle.Registry;
+import io.driftwood.gc.coordinator.DirectoryView;
+import io.driftwood.gc.coordinator.GcCoordinator;
 import io.driftwood.platform.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -28,5 +28,5 @@ public interface Seat {
 
     long keyOf(int program);
 
-    Coordinator startCycles(Registry registry);
+    GcCoordinator startCycles(DirectoryView registry);
 }

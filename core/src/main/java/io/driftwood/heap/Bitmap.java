@@ -99,7 +99,7 @@ public final class Bitmap {
     }
 
     /** Equal sets give equal bytes, however they grew. Later changes do not show in them. */
-    public void write(Pieces pieces) {
+    public void write(ChunkedBuffer pieces) {
         int used = usedWords();
         pieces.next().i32(used);
         for (int at = 0; at < used; at += CHUNK_WORDS) {
@@ -125,7 +125,7 @@ public final class Bitmap {
         int used = in.count(8);
         for (int at = 0; at < used; at += CHUNK_WORDS) {
             int count = Math.min(CHUNK_WORDS, used - at);
-            Pieces.longs(in.array(), in.skip(8 * count), count).get(toChange(at + count - 1), 0, count);
+            ChunkedBuffer.longs(in.array(), in.skip(8 * count), count).get(toChange(at + count - 1), 0, count);
         }
     }
 }

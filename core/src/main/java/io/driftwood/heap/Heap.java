@@ -32,7 +32,7 @@ public final class Heap {
     private long allocated;
     private long layoutVersion;
     private long extraBytes;
-    private @Nullable Snapshot snapshot;
+    private @Nullable HeapSnapshot snapshot;
 
     /** The next slot that compaction will look at, or -1 when there is none under way. */
     private int compactionCursor = -1;
@@ -375,13 +375,13 @@ public final class Heap {
     }
 
     /** Starts a snapshot of every slot as it is now, in place of any other. */
-    public Snapshot beginSnapshot() {
+    public HeapSnapshot beginSnapshot() {
         if (snapshot != null) snapshot.abandon();
-        snapshot = new Snapshot(this);
+        snapshot = new HeapSnapshot(this);
         return snapshot;
     }
 
-    void end(Snapshot ended) {
+    void end(HeapSnapshot ended) {
         if (snapshot == ended) snapshot = null;
     }
 

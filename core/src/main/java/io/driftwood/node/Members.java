@@ -1,14 +1,14 @@
 package io.driftwood.node;
 
-import io.driftwood.cycle.Coordinator;
-import io.driftwood.cycle.Registry;
-import io.driftwood.cycle.Relay;
 import io.driftwood.directory.Charter;
 import io.driftwood.directory.Directory;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.Leadership;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.Seat;
+import io.driftwood.gc.coordinator.BroadcastTree;
+import io.driftwood.gc.coordinator.DirectoryView;
+import io.driftwood.gc.coordinator.GcCoordinator;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.raft.Group;
@@ -19,7 +19,7 @@ import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardContext;
-import io.driftwood.shard.Witness;
+import io.driftwood.shard.ShardObserver;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
@@ -32,19 +32,19 @@ import org.jspecify.annotations.Nullable;
 /** The members that a node holds, and the placing of them as the map says. It exists once the node has an id. */
 final class Members {
     final Replication replication;
-    final Relay relay;
+    final BroadcastTree relay;
     private final Self self;
     private ClusterMap placed = ClusterMap.EMPTY;
 
     /** @param announce tells every node of the latest map, given this node's term as the coordinator */
-    Members(Self self, Witness witness, MemoryBudget budget, LongConsumer announce) {
+    Members(Self self, ShardObserver witness, MemoryBudget budget, LongConsumer announce) {
         this.self = self;
         NodeSettings settings = self.settings;
         ShardContext context = new ShardContext(self.loop, self.routes, settings.collector(), witness, budget);
         Seat seat = new OwnSeat(announce);
-        relay = new Relay(self.id(), self.loop, self.routes, settings.collector(), id -> {
+        relay = new BroadcastTree(self.id(), self.loop, self.routes, settings.collector(), id -> {
             Shard shard = shard(id);
-            return shard == null ? null : shard.participant();
+            return shard == null ? null : shard.gcCommandHandler();
         });
         replication = new Replication(
                 new Identity(self.id(), self.incarnation),
@@ -203,8 +203,8 @@ final class Members {
         }
 
         @Override
-        public Coordinator startCycles(Registry registry) {
-            return new Coordinator(registry, relay, self.loop, self.settings.collector());
+        public GcCoordinator startCycles(DirectoryView registry) {
+            return new GcCoordinator(registry, relay, self.loop, self.settings.collector());
         }
     }
 }

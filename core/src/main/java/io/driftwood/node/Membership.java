@@ -9,7 +9,7 @@ import io.driftwood.raft.Group;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.Replication;
 import io.driftwood.raft.config.GroupPlacement;
-import io.driftwood.shard.Witness;
+import io.driftwood.shard.ShardObserver;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.Message;
 import io.driftwood.wire.Reader;
@@ -35,7 +35,7 @@ final class Membership {
     final Survey survey;
     private final Self self;
     private final Host host;
-    private final Witness witness;
+    private final ShardObserver witness;
     private final long startedAtNs;
     private @Nullable Members members;
     private @Nullable String refusal;
@@ -46,7 +46,7 @@ final class Membership {
     private long passedOnTerm;
     private long passedOnVersion;
 
-    Membership(Self self, Host host, Witness witness) {
+    Membership(Self self, Host host, ShardObserver witness) {
         this.self = self;
         this.host = host;
         this.witness = witness;

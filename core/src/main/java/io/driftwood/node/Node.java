@@ -16,7 +16,7 @@ import io.driftwood.platform.Network;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.shard.Shard;
-import io.driftwood.shard.Witness;
+import io.driftwood.shard.ShardObserver;
 import io.driftwood.storage.Disk;
 import io.driftwood.storage.Quarantine;
 import io.driftwood.storage.Storage;
@@ -62,7 +62,7 @@ public final class Node implements Actor {
      * @throws io.driftwood.storage.StorageException if the disk can't be read
      * @throws IllegalArgumentException if the disk belongs to a node at another address
      */
-    public Node(NodeSettings settings, Loop loop, Network network, Disk disk, Host host, Witness witness) {
+    public Node(NodeSettings settings, Loop loop, Network network, Disk disk, Host host, ShardObserver witness) {
         self = new Self(settings, loop, network, Storage.open(disk, loop, settings.storage()));
         membership = new Membership(self, host, witness);
         detours = new Detours(self, membership, this::fromProgram);

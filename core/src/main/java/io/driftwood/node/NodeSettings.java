@@ -1,7 +1,7 @@
 package io.driftwood.node;
 
-import io.driftwood.collector.CollectorSettings;
 import io.driftwood.directory.DirectorySettings;
+import io.driftwood.gc.CollectorSettings;
 import io.driftwood.raft.ReplicationSettings;
 import io.driftwood.storage.StorageSettings;
 import java.util.Comparator;

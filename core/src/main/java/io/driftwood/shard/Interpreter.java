@@ -1,6 +1,6 @@
 package io.driftwood.shard;
 
-import io.driftwood.collector.Loans;
+import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.HeapAccessException;
 import io.driftwood.wire.Image;
@@ -78,10 +78,10 @@ final class Interpreter {
             boolean mayWrite,
             Writer reply,
             long number,
-            @Nullable Loans loans,
+            @Nullable ClientRootSet clientRoots,
             int roomBytes,
             Outcome ifNoRoom) {
-        results.beginFrame(reply, number, loans, roomBytes, ifNoRoom);
+        results.beginFrame(reply, number, clientRoots, roomBytes, ifNoRoom);
         int budgetEnd = reply.length() + FRAME_BUDGET_BYTES;
         int count = 0;
         for (; frame.hasMore(); count++) {
@@ -89,13 +89,13 @@ final class Interpreter {
             results.beginRequest();
             try {
                 results.checkRoomToRun();
-                if (reply.length() > budgetEnd) throw new Failure(Outcome.BUSY);
+                if (reply.length() > budgetEnd) throw new RequestFailure(Outcome.BUSY);
                 runRequest(mayWrite);
                 results.endRequest();
-            } catch (Failure failure) {
+            } catch (RequestFailure failure) {
                 budgetEnd -= fail(failure);
             } catch (MalformedException e) {
-                budgetEnd -= fail(new Failure("malformed request: " + e.getMessage()));
+                budgetEnd -= fail(new RequestFailure("malformed request: " + e.getMessage()));
             } catch (HeapAccessException bug) {
                 budgetEnd -= fail(survive(bug));
             }
@@ -113,13 +113,13 @@ final class Interpreter {
      * H3. The request is in the log, so to stop here would stop every member, and again at each restart. No other
      * exception is caught: one that only the leader met would fail the request there, and let it run on the followers.
      */
-    private Failure survive(HeapAccessException bug) {
+    private RequestFailure survive(HeapAccessException bug) {
         if (!hasLoggedBug) LOG.error("shard {} refused a request that met a bug; please report it", heap.shard(), bug);
         hasLoggedBug = true;
-        return new Failure("internal error: " + bug.getMessage());
+        return new RequestFailure("internal error: " + bug.getMessage());
     }
 
-    private int fail(Failure failure) {
+    private int fail(RequestFailure failure) {
         mutator.rollBack();
         return results.fail(failure);
     }
@@ -137,7 +137,7 @@ final class Interpreter {
             Op op = Op.read(in);
             if (!op.writes()) read(op);
             else if (mayWrite) write(op, first);
-            else throw new Failure(op + " was sent as a read");
+            else throw new RequestFailure(op + " was sent as a read");
             results.checkSize();
         }
         operands.end();
@@ -207,15 +207,16 @@ final class Interpreter {
         long ref = operands.target(in);
         int slot = mutator.writable(ref);
         int type = heap.type(slot);
-        if (type == Image.BLANK) throw new Failure(Refs.format(ref) + " is reserved, and has not been filled");
-        if (type > Image.MAX_USER_TYPE) throw new Failure(Refs.format(ref) + " is a channel");
+        if (type == Image.BLANK) throw new RequestFailure(Refs.format(ref) + " is reserved, and has not been filled");
+        if (type > Image.MAX_USER_TYPE) throw new RequestFailure(Refs.format(ref) + " is a channel");
         return slot;
     }
 
     private int field(int slot, int count, String kind) {
         int field = in.i32();
         if (field >= 0 && field < count) return field;
-        throw new Failure(Refs.format(heap.refAt(slot)) + " has no " + kind + " field " + field + ": it has " + count);
+        throw new RequestFailure(
+                Refs.format(heap.refAt(slot)) + " has no " + kind + " field " + field + ": it has " + count);
     }
 
     private int refField(int slot) {
@@ -250,14 +251,14 @@ final class Interpreter {
     }
 
     private static void expect(boolean holds) {
-        if (!holds) throw new Failure(Outcome.CONFLICT);
+        if (!holds) throw new RequestFailure(Outcome.CONFLICT);
     }
 
     private void expectType(int slot, int expected) {
         int type = heap.type(slot);
         if (type == expected) return;
         String found = type == Image.BLANK ? "reserved and not yet filled" : "of type " + type;
-        throw new Failure(
+        throw new RequestFailure(
                 Outcome.WRONG_TYPE,
                 "expected type " + expected + ", but " + Refs.format(heap.refAt(slot)) + " is " + found);
     }
@@ -270,7 +271,7 @@ final class Interpreter {
 
     private void follow(int visit, int field) {
         if (visit >= visitCount)
-            throw new Failure("the request follows an edge from visit " + visit + ", which it has not made");
+            throw new RequestFailure("the request follows an edge from visit " + visit + ", which it has not made");
         int from = visits[visit];
         boolean hasField = from != ABSENT && field >= 0 && field < visibleRefs(from);
         readIfHere(hasField ? heap.getRef(from, field) : Refs.NULL);
@@ -294,13 +295,13 @@ final class Interpreter {
     }
 
     private void reserve(int count) {
-        if (count > MAX_RESERVE) throw new Failure(Limit.RESERVED_OBJECTS.exceededBy(count));
+        if (count > MAX_RESERVE) throw new RequestFailure(Limit.RESERVED_OBJECTS.exceededBy(count));
         for (int i = 0; i < count; i++) results.ref(mutator.create());
     }
 
     private void grow(int slot, int refs, int longs, int blobs) {
         String excess = Image.tooManyFields(refs, longs, blobs);
-        if (excess != null) throw new Failure(excess);
+        if (excess != null) throw new RequestFailure(excess);
         long old = heap.header(slot);
         long header = Image.header(
                 Image.type(old),
@@ -346,8 +347,8 @@ final class Interpreter {
 
     private String rootName() {
         byte[] name = in.bytes();
-        if (name.length == 0) throw new Failure("a root's name cannot be empty");
-        if (name.length > Pins.MAX_NAME_BYTES) throw new Failure(Limit.ROOT_NAME_BYTES.exceededBy(name.length));
+        if (name.length == 0) throw new RequestFailure("a root's name cannot be empty");
+        if (name.length > Pins.MAX_NAME_BYTES) throw new RequestFailure(Limit.ROOT_NAME_BYTES.exceededBy(name.length));
         return Utf8.decode(name);
     }
 
@@ -359,17 +360,17 @@ final class Interpreter {
         results.ref(old);
         if (!matches || ref == old) return;
         if (old == Refs.NULL && pins.rootCount() == Pins.MAX_ROOTS)
-            throw new Failure(Limit.ROOTS.reached() + "; keep more in a map");
-        state.collector.unpinned(old);
+            throw new RequestFailure(Limit.ROOTS.reached() + "; keep more in a map");
+        state.collector.barrier().onUnpin(old);
         pins.setRoot(name, ref);
         mutator.onRollback(() -> pins.setRoot(name, old));
     }
 
     private void issueTicket(long ref, long number, long lifeMs) {
         mutator.existing(ref);
-        if (lifeMs <= 0) throw new Failure("a ticket's life must be positive");
-        if (state.pins.ticket(number) != null) throw new Failure("that ticket exists already");
-        if (state.pins.ticketCount() == Pins.MAX_TICKETS) throw Failure.busy(Limit.TICKETS);
+        if (lifeMs <= 0) throw new RequestFailure("a ticket's life must be positive");
+        if (state.pins.ticket(number) != null) throw new RequestFailure("that ticket exists already");
+        if (state.pins.ticketCount() == Pins.MAX_TICKETS) throw RequestFailure.busy(Limit.TICKETS);
         var ticket = new Pins.Ticket(number, ref, state.clockMs + Math.min(lifeMs, Long.MAX_VALUE / 2));
         state.pins.add(ticket);
         mutator.onRollback(() -> state.pins.remove(ticket));
@@ -377,23 +378,23 @@ final class Interpreter {
 
     private void redeemTicket(long number) {
         Pins.Ticket ticket = state.pins.ticket(number);
-        if (ticket == null) throw new Failure(Outcome.NO_TICKET);
+        if (ticket == null) throw new RequestFailure(Outcome.NO_TICKET);
         state.unpin(ticket);
         mutator.onRollback(() -> state.pins.add(ticket));
         results.ref(ticket.ref());
     }
 
     private void migrate(boolean first, int slot, long home, int destination) {
-        if (!first || in.hasMore()) throw new Failure("a migration must be alone in its request");
+        if (!first || in.hasMore()) throw new RequestFailure("a migration must be alone in its request");
         if (destination == heap.shard()) return;
-        if (destination == Refs.DIRECTORY) throw new Failure("there is no shard " + destination);
-        if (destination > Refs.MAX_SHARD) throw new Failure(Limit.SHARD_NUMBER.exceededBy(destination));
+        if (destination == Refs.DIRECTORY) throw new RequestFailure("there is no shard " + destination);
+        if (destination > Refs.MAX_SHARD) throw new RequestFailure(Limit.SHARD_NUMBER.exceededBy(destination));
         // Each step is repeated until it is answered, so a move that named no shard would never end.
-        if (!state.peers.get(destination) || !state.peers.get(Refs.shard(home))) throw new Failure(Outcome.BUSY);
+        if (!state.peers.get(destination) || !state.peers.get(Refs.shard(home))) throw new RequestFailure(Outcome.BUSY);
         // T4. If the next move began before the last had shortened the way from home, its own compare-and-set there
         // could come first and fail, and then so would every later one: the chain of forwarders would grow for ever.
-        if (state.arrivals.isArriving(heap.refAt(slot))) throw new Failure(Outcome.FROZEN);
-        state.departures.start(slot, home, destination);
-        mutator.onRollback(state.departures::cancelLatest);
+        if (state.incoming.isArriving(heap.refAt(slot))) throw new RequestFailure(Outcome.FROZEN);
+        state.outgoing.start(slot, home, destination);
+        mutator.onRollback(state.outgoing::cancelLatest);
     }
 }

@@ -1,6 +1,6 @@
 package io.driftwood.shard;
 
-import io.driftwood.collector.Collector;
+import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.UndoLog;
 import io.driftwood.wire.Bytes;
@@ -21,7 +21,7 @@ final class Mutator {
     private static final int WORK_BYTES_PER_UNDO = 16;
 
     private final Heap heap;
-    private final Collector collector;
+    private final ShardCollector collector;
     private final UndoLog undo;
     private long limitBytes;
 
@@ -33,7 +33,7 @@ final class Mutator {
     /** What this request has cost beyond its own bytes and its results: all that it rewrote or took back. */
     private int workBytes;
 
-    Mutator(Heap heap, Collector collector) {
+    Mutator(Heap heap, ShardCollector collector) {
         this.heap = heap;
         this.collector = collector;
         this.undo = new UndoLog(heap);
@@ -48,8 +48,8 @@ final class Mutator {
         int slot = existing(ref);
         int type = heap.type(slot);
         if (isReadable(type)) return slot;
-        if (type == Image.FORWARDER) throw new Failure(Outcome.MOVED, ref, heap.getRef(slot, 0));
-        throw new Failure(Refs.format(ref) + " is part of a channel");
+        if (type == Image.FORWARDER) throw new RequestFailure(Outcome.MOVED, ref, heap.getRef(slot, 0));
+        throw new RequestFailure(Refs.format(ref) + " is part of a channel");
     }
 
     static boolean isReadable(int type) {
@@ -64,20 +64,20 @@ final class Mutator {
     /** T4: a frozen object can still be read, because its copy is known to nobody until it is a forwarder. */
     int writable(long ref) {
         int slot = readable(ref);
-        if (heap.isFrozen(slot)) throw new Failure(Outcome.FROZEN);
+        if (heap.isFrozen(slot)) throw new RequestFailure(Outcome.FROZEN);
         return slot;
     }
 
-    Failure missing(long ref) {
+    RequestFailure missing(long ref) {
         return heap.isLocal(ref)
-                ? new Failure(Outcome.FREED, ref)
-                : new Failure(Refs.format(ref) + " is not an object of shard " + heap.shard());
+                ? new RequestFailure(Outcome.FREED, ref)
+                : new RequestFailure(Refs.format(ref) + " is not an object of shard " + heap.shard());
     }
 
     long create() {
-        if (!heap.hasRoomToCreate(limitBytes)) throw new Failure(Outcome.HEAP_FULL, limitBytes);
+        if (!heap.hasRoomToCreate(limitBytes)) throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
         long ref = undo.create();
-        collector.born(Refs.slot(ref));
+        collector.onAllocate(Refs.slot(ref));
         return ref;
     }
 
@@ -87,12 +87,12 @@ final class Mutator {
      */
     void fill(int slot, byte[] image, int at, int size) {
         if (heap.type(slot) != Image.BLANK)
-            throw new Failure(Refs.format(heap.refAt(slot)) + " has been filled already");
+            throw new RequestFailure(Refs.format(heap.refAt(slot)) + " has been filled already");
         replace(slot, image, at, size);
     }
 
     private void replace(int slot, byte[] image, int at, int size) {
-        if (!heap.hasRoomToReplace(slot, size, limitBytes)) throw new Failure(Outcome.HEAP_FULL, limitBytes);
+        if (!heap.hasRoomToReplace(slot, size, limitBytes)) throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
         undo.replace(slot, image, at, size);
     }
 
@@ -116,7 +116,7 @@ final class Mutator {
         long old = heap.getRef(slot, field);
         if (old == ref) return;
         // A name, in an image that has just come in, stands for nothing that the barrier could keep.
-        if (!Refs.isName(old)) collector.removed(slot, old);
+        if (!Refs.isName(old)) collector.barrier().onDelete(slot, old);
         undo.setRef(slot, field, ref);
     }
 
@@ -150,7 +150,7 @@ final class Mutator {
 
     /** Returns the object's image. Its next one is to be written to {@link #scratch}. */
     private byte[] beginRewrite(int slot) {
-        if (workBytes > MAX_REWRITTEN_BYTES) throw new Failure(Limit.REWRITTEN_BYTES.exceededBy(workBytes));
+        if (workBytes > MAX_REWRITTEN_BYTES) throw new RequestFailure(Limit.REWRITTEN_BYTES.exceededBy(workBytes));
         heap.copyImage(slot, before.truncate(0));
         scratch.truncate(0);
         return before.array();
@@ -159,7 +159,7 @@ final class Mutator {
     private void endRewrite(int slot) {
         int size = scratch.length();
         workBytes += Math.max(size, before.length());
-        if (size > Image.MAX_BYTES) throw new Failure(Limit.OBJECT_BYTES.exceededBy(size));
+        if (size > Image.MAX_BYTES) throw new RequestFailure(Limit.OBJECT_BYTES.exceededBy(size));
         replace(slot, scratch.array(), 0, size);
     }
 

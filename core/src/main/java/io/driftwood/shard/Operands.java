@@ -35,7 +35,7 @@ final class Operands {
     }
 
     void end() {
-        if (made > allocated) throw new Failure("the request names an object that it does not create");
+        if (made > allocated) throw new RequestFailure("the request names an object that it does not create");
     }
 
     /** The blank object for the next ALLOCATE or OPEN_CHANNEL to fill. */
@@ -44,7 +44,7 @@ final class Operands {
     }
 
     private long make(int index) {
-        if (index >= MAX_NAMES) throw new Failure(Limit.NEW_OBJECTS.exceededBy(index + 1L));
+        if (index >= MAX_NAMES) throw new RequestFailure(Limit.NEW_OBJECTS.exceededBy(index + 1L));
         if (index >= named.length) named = Arrays.copyOf(named, 2 * index);
         while (made <= index) {
             named[made] = mutator.create();
@@ -62,12 +62,13 @@ final class Operands {
     /** An object that this request has created, and that no other program can hold yet. */
     long own(Reader in) {
         long ref = in.i64();
-        if (!Refs.isName(ref)) throw new Failure(Refs.format(ref) + " is not the name of an object of this request");
+        if (!Refs.isName(ref))
+            throw new RequestFailure(Refs.format(ref) + " is not the name of an object of this request");
         return created(ref);
     }
 
     private long created(long name) {
-        if (Refs.slot(name) >= allocated) throw new Failure("the request uses an object before creating it");
+        if (Refs.slot(name) >= allocated) throw new RequestFailure("the request uses an object before creating it");
         return named[Refs.slot(name)];
     }
 
@@ -92,7 +93,7 @@ final class Operands {
         byte[] image = in.array();
         long header = Bytes.i64(image, at);
         if (Image.type(header) > Image.MAX_USER_TYPE)
-            throw new Failure("type " + Image.type(header) + " is the runtime's");
+            throw new RequestFailure("type " + Image.type(header) + " is the runtime's");
         mutator.fill(slot, image, at, size);
         for (int field = 0; field < Image.refs(header); field++) {
             long given = Bytes.i64(image, at + Image.refOffset(field));

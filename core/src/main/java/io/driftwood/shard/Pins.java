@@ -1,6 +1,6 @@
 package io.driftwood.shard;
 
-import io.driftwood.collector.Owner;
+import io.driftwood.gc.RootProvider;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -72,7 +72,7 @@ final class Pins {
     }
 
     /** It goes by keys, since the pins change between its steps. */
-    final class Walk implements Owner.PinWalk {
+    final class Walk implements RootProvider.PinWalk {
         /** No name is empty. Null once it is past the roots. */
         private @Nullable String afterName = "";
 

@@ -25,7 +25,7 @@ final class Reads {
 
     private final Group group;
     private final Account account;
-    private final Lookahead lookahead;
+    private final Prefetcher prefetcher;
     private final Server server;
     private final ArrayDeque<Round> spare = new ArrayDeque<>();
     private final Reader frame = new Reader();
@@ -51,9 +51,9 @@ final class Reads {
             in.wrap(frames.array(), 0, frames.length());
             while (in.hasMore()) {
                 in.skip(4);
-                lookahead.add(frame.slice(in, in.i32()), ReadMessage.HEAD_BYTES);
+                prefetcher.add(frame.slice(in, in.i32()), ReadMessage.HEAD_BYTES);
             }
-            lookahead.fetch();
+            prefetcher.fetch();
             in.wrap(frames.array(), 0, frames.length());
             for (int i = 0; i < links.size(); i++)
                 server.read(in.i32(), links.get(i), frame.slice(in, in.i32()), this == provisional);
@@ -64,8 +64,8 @@ final class Reads {
         }
     }
 
-    Reads(Group group, Account account, Lookahead lookahead, Server server) {
-        this.lookahead = lookahead;
+    Reads(Group group, Account account, Prefetcher prefetcher, Server server) {
+        this.prefetcher = prefetcher;
         this.group = group;
         this.account = account;
         this.server = server;

@@ -59,8 +59,8 @@ final class Referrers {
         field = 0;
         state.pins.forEachRoot((name, ref) -> offer(ref, Referrer.Kind.ROOT, 0, name));
         state.pins.forEachTicket(ticket -> offer(ticket.ref(), Referrer.Kind.TICKET, ticket.number(), ""));
-        state.departures.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
-        state.arrivals.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
+        state.outgoing.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
+        state.incoming.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
         reports.forEach((program, held) -> {
             if (state.collector.isFenced(program)) return;
             for (long[] refs : held) for (long ref : refs) offer(ref, Referrer.Kind.PROGRAM, program, "");

@@ -1,6 +1,6 @@
 package io.driftwood.shard;
 
-import io.driftwood.collector.Loans;
+import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Image;
@@ -15,7 +15,7 @@ final class Results {
 
     private final Heap heap;
     private Writer out = new Writer(0);
-    private @Nullable Loans loans;
+    private @Nullable ClientRootSet clientRoots;
     private long number;
     private int frameAt;
     private int requestAt;
@@ -27,15 +27,15 @@ final class Results {
         this.heap = heap;
     }
 
-    /** @param lent null on a follower, which lends nothing */
-    void beginFrame(Writer reply, long frameNumber, @Nullable Loans lent, int roomBytes, Outcome ifNoRoom) {
+    /** @param roots null on a follower, which lends nothing */
+    void beginFrame(Writer reply, long frameNumber, @Nullable ClientRootSet roots, int roomBytes, Outcome ifNoRoom) {
         out = reply;
         refusal = ifNoRoom;
         unrun = 0;
         frameAt = reply.length();
         roomEnd = (long) frameAt + roomBytes;
         number = frameNumber;
-        loans = lent;
+        clientRoots = roots;
     }
 
     void beginRequest() {
@@ -46,7 +46,7 @@ final class Results {
     void checkRoomToRun() {
         if (requestAt - 1 <= roomEnd) return;
         unrun++;
-        throw new Failure(Outcome.BUSY);
+        throw new RequestFailure(Outcome.BUSY);
     }
 
     /** How many requests at the end of the frame were stopped by {@link #checkRoomToRun}. */
@@ -59,7 +59,7 @@ final class Results {
     }
 
     /** Replaces what the request has written so far, and returns how many bytes that was. */
-    int fail(Failure failure) {
+    int fail(RequestFailure failure) {
         int wasted = out.length() - requestAt;
         out.truncate(requestAt - 1).code(failure.outcome).bytes(failure.detail);
         return wasted;
@@ -67,10 +67,10 @@ final class Results {
 
     void checkSize() {
         if (out.length() - requestAt > MAX_BYTES)
-            throw new Failure(Limit.RESULT_BYTES.exceededBy(out.length() - requestAt));
+            throw new RequestFailure(Limit.RESULT_BYTES.exceededBy(out.length() - requestAt));
         // One with no results always has room.
         if (out.length() > Math.max(roomEnd, requestAt + 4))
-            throw new Failure(requestAt - 1 == frameAt ? refusal : Outcome.BUSY);
+            throw new RequestFailure(requestAt - 1 == frameAt ? refusal : Outcome.BUSY);
     }
 
     /** For what is not a reference that the program will hold. */
@@ -80,16 +80,16 @@ final class Results {
 
     void ref(long ref) {
         out.i64(ref);
-        if (loans != null) loans.lend(ref, number);
+        if (clientRoots != null) clientRoots.add(ref, number);
     }
 
     void image(int slot) {
         int at = out.length();
         heap.copyImage(slot, out);
-        if (loans == null) return;
+        if (clientRoots == null) return;
         byte[] image = out.array();
         for (int field = Image.refs(Bytes.i64(image, at)) - 1; field >= 0; field--) {
-            loans.lend(Bytes.i64(image, at + Image.refOffset(field)), number);
+            clientRoots.add(Bytes.i64(image, at + Image.refOffset(field)), number);
         }
     }
 

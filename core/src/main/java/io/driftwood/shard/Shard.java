@@ -1,7 +1,7 @@
 package io.driftwood.shard;
 
-import io.driftwood.collector.Loans;
-import io.driftwood.collector.Participant;
+import io.driftwood.gc.GcCommandHandler;
+import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Bitmap;
 import io.driftwood.platform.Link;
 import io.driftwood.raft.Group;
@@ -32,7 +32,7 @@ public final class Shard implements StateMachine {
     private final Reader record = new Reader();
     private final Reader ahead = new Reader();
     private final WriteMessage write = new WriteMessage();
-    private @Nullable Leadership leadership;
+    private @Nullable ShardLeader leader;
     private long requestsOfEarlierTerms;
 
     public Shard(Group group, ShardContext context) {
@@ -45,32 +45,32 @@ public final class Shard implements StateMachine {
 
     /** Takes the body of a frame whose program and key have been checked. A member that does not lead ignores it. */
     public void fromProgram(Message type, int program, Link from, Reader body) {
-        if (leadership != null) leadership.service.receive(type, program, from, body);
+        if (leader != null) leader.handler.receive(type, program, from, body);
     }
 
     /** Takes the body of a frame from another shard. A member that does not lead ignores it. */
     public void fromNode(Message type, Link from, Reader body) {
-        if (leadership != null) leadership.receive(type, from, body);
+        if (leader != null) leader.receive(type, from, body);
     }
 
     /** Looks for what points to these objects, and answers later. A member that does not lead never answers. */
     public void findReferrers(long[] targets, Consumer<List<Referrer>> answer) {
-        if (leadership != null)
-            leadership.service.referrers.find(LongStream.of(targets).sorted().toArray(), answer);
+        if (leader != null)
+            leader.handler.referrers.find(LongStream.of(targets).sorted().toArray(), answer);
     }
 
-    public Participant participant() {
-        return leadership == null ? (_, _, _) -> {} : leadership.collector;
+    public GcCommandHandler gcCommandHandler() {
+        return leader == null ? (_, _, _) -> {} : leader.collector;
     }
 
     /** Answers the reads and proposes the writes that the turn has batched. */
     public void endTurn() {
-        if (leadership != null) leadership.endTurn();
+        if (leader != null) leader.endTurn();
     }
 
     /** Does a slice of collection, and says whether it did. What that adds to the log is proposed in the next turn. */
     public boolean slice() {
-        return leadership != null && leadership.slice();
+        return leader != null && leader.slice();
     }
 
     @Override
@@ -92,28 +92,28 @@ public final class Shard implements StateMachine {
             record.slice(entry, entry.i32());
             switch (kind) {
                 case WRITE -> applyWrite(record.i32(), record);
-                case MOVE -> state.arrivals.applyQuestion(MoveMessage.read(record), record);
-                case MOVE_ACK -> state.departures.applyAnswer(MoveAckMessage.read(record));
+                case MOVE -> state.incoming.applyQuestion(MoveMessage.read(record), record);
+                case MOVE_ACK -> state.outgoing.applyAnswer(MoveAckMessage.read(record));
                 case COLLECTOR -> state.collector.apply(record);
                 case PEERS -> {
                     while (record.hasMore()) state.peers.set(record.u16());
                 }
                 case RESOLVED -> {
-                    Session session = state.sessions.get(record.i32());
+                    ClientSession session = state.sessions.get(record.i32());
                     if (session != null) state.sessions.forget(session, record.i64());
                 }
             }
         }
-        if (leadership != null) leadership.log.applied();
+        if (leader != null) leader.log.applied();
     }
 
     private void lookAhead(Reader records) {
         while (records.hasMore()) {
             boolean isWrite = RecordKind.read(records) == RecordKind.WRITE;
             record.slice(records, records.i32());
-            if (isWrite) state.lookahead.add(record, Integer.BYTES + WriteMessage.HEAD_BYTES);
+            if (isWrite) state.prefetcher.add(record, Integer.BYTES + WriteMessage.HEAD_BYTES);
         }
-        state.lookahead.fetch();
+        state.prefetcher.fetch();
     }
 
     private void applyWrite(int program, Reader frame) {
@@ -121,22 +121,22 @@ public final class Shard implements StateMachine {
         if (state.collector.isFenced(program)) return;
         // Q3: the reply may show a new object to an absent program.
         if (state.collector.horizon().lacksProgram(program)) state.collector.forgetHorizon();
-        Service service = leadership == null ? null : leadership.service;
-        Link link = service == null ? null : service.applying(program);
-        Sessions sessions = state.sessions;
-        Session session = sessions.open(program);
+        RequestHandler handler = leader == null ? null : leader.handler;
+        Link link = handler == null ? null : handler.applying(program);
+        ClientSessions sessions = state.sessions;
+        ClientSession session = sessions.open(program);
         long number = write.read(frame).number();
         if (!isNext(write, session.lastWrite)) {
             if (link != null) sessions.resend(session, number, link);
             return;
         }
         sessions.forget(session, write.resolved());
-        Loans loans = service == null ? null : service.loansTo(program);
+        ClientRootSet clientRoots = handler == null ? null : handler.clientRoots(program);
         Writer reply = sessions.beginReply(number);
         int count = interpreter.run(
-                frame, true, reply, number, loans, sessions.roomBytes(session), sessions.refusal(session));
+                frame, true, reply, number, clientRoots, sessions.roomBytes(session), sessions.refusal(session));
         sessions.endReply(session, number, interpreter.unrun(), link);
-        if (service != null) service.wrote(count, interpreter.sentTo);
+        if (handler != null) handler.wrote(count, interpreter.sentTo);
         interpreter.sentTo.clear();
     }
 
@@ -150,19 +150,19 @@ public final class Shard implements StateMachine {
 
     @Override
     public void startLeading() {
-        leadership = new Leadership(group, state, interpreter, context);
+        leader = new ShardLeader(group, state, interpreter, context);
     }
 
     @Override
     public void stopLeading() {
         requestsOfEarlierTerms = requests();
-        if (leadership != null) leadership.close();
-        leadership = null;
+        if (leader != null) leader.close();
+        leader = null;
         state.collector.stopLeading();
     }
 
     private long requests() {
-        return requestsOfEarlierTerms + (leadership == null ? 0 : leadership.service.requests);
+        return requestsOfEarlierTerms + (leader == null ? 0 : leader.handler.requests);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.driftwood.shard;
 
-import io.driftwood.heap.Pieces;
-import io.driftwood.heap.Snapshot;
+import io.driftwood.heap.ChunkedBuffer;
+import io.driftwood.heap.HeapSnapshot;
 import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Coded;
 import io.driftwood.wire.Codes;
@@ -38,9 +38,9 @@ final class ShardCheckpoint implements StateMachine.Checkpoint {
         }
     }
 
-    private final Pieces head;
+    private final ChunkedBuffer head;
     private final ReplySnapshot replies;
-    private final Snapshot slots;
+    private final HeapSnapshot slots;
 
     ShardCheckpoint(ShardState state) {
         head = state.head();

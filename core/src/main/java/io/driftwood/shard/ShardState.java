@@ -1,33 +1,33 @@
 package io.driftwood.shard;
 
-import io.driftwood.collector.Collector;
-import io.driftwood.collector.Fence;
-import io.driftwood.collector.Owner;
-import io.driftwood.collector.Surroundings;
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.gc.GcContext;
+import io.driftwood.gc.RootProvider;
+import io.driftwood.gc.shard.ShardCollector;
+import io.driftwood.heap.ChunkedBuffer;
 import io.driftwood.heap.Heap;
-import io.driftwood.heap.Pieces;
 import io.driftwood.wire.Reader;
 import java.util.BitSet;
 import java.util.function.LongConsumer;
 
 /** All that a shard replicates. Only applying an entry changes it. */
-final class ShardState implements Owner {
+final class ShardState implements RootProvider {
     private static final int TICKETS_ENDED_PER_ENTRY = 256;
 
     final Heap heap;
-    final Collector collector;
+    final ShardCollector collector;
     final Mutator mutator;
-    final Lookahead lookahead;
-    final Channels channels;
+    final Prefetcher prefetcher;
+    final ChannelQueues channels;
     final Pins pins = new Pins();
-    final Departures departures;
-    final Arrivals arrivals;
-    final Sessions sessions;
+    final OutgoingMigrations outgoing;
+    final IncomingMigrations incoming;
+    final ClientSessions sessions;
 
     /** The shards that are known to be open, which they then are for good. Members' maps differ, so the log says. */
     final BitSet peers = new BitSet();
 
-    private final Witness witness;
+    private final ShardObserver observer;
 
     /**
      * Each leader carries this on from the last entry by its own monotonic clock. So it may lose time but never gains
@@ -38,19 +38,19 @@ final class ShardState implements Owner {
     long entries;
 
     ShardState(int id, ShardContext context) {
-        witness = context.witness();
+        observer = context.observer();
         heap = new Heap(id);
-        collector = new Collector(heap, this, new Surroundings(context.loop(), context.routes(), context.settings()));
+        collector = new ShardCollector(heap, this, new GcContext(context.loop(), context.routes(), context.settings()));
         mutator = new Mutator(heap, collector);
-        sessions = new Sessions(heap);
-        lookahead = new Lookahead(heap);
-        channels = new Channels(heap, mutator);
-        departures = new Departures(heap, collector);
-        arrivals = new Arrivals(heap, collector, mutator);
+        sessions = new ClientSessions(heap);
+        prefetcher = new Prefetcher(heap);
+        channels = new ChannelQueues(heap, mutator);
+        outgoing = new OutgoingMigrations(heap, collector);
+        incoming = new IncomingMigrations(heap, collector, mutator);
     }
 
     void applyHeader(Reader entry) {
-        witness.applying(heap.shard(), entries + 1, entry.array(), entry.position(), entry.remaining());
+        observer.applying(heap.shard(), entries + 1, entry.array(), entry.position(), entry.remaining());
         entries++;
         int epoch = entry.u8();
         if (epoch > heap.epoch()) {
@@ -70,7 +70,7 @@ final class ShardState implements Owner {
 
     void unpin(Pins.Ticket ticket) {
         pins.remove(ticket);
-        collector.unpinned(ticket.ref());
+        collector.barrier().onUnpin(ticket.ref());
     }
 
     @Override
@@ -80,28 +80,28 @@ final class ShardState implements Owner {
 
     @Override
     public void forEachMoving(LongConsumer pin) {
-        departures.forEachPin(pin);
-        arrivals.forEachPin(pin);
+        outgoing.forEachPin(pin);
+        incoming.forEachPin(pin);
     }
 
     @Override
-    public void fenced(Fence fence) {
+    public void fenced(ExpiredPrograms fence) {
         sessions.fenced(fence);
     }
 
     @Override
     public void freeing(long ref, boolean locally) {
-        witness.freeing(ref, locally);
+        observer.freeing(ref, locally);
     }
 
     /** Everything but the heap's slots and the recorded replies. */
-    Pieces head() {
-        Pieces out = new Pieces();
+    ChunkedBuffer head() {
+        ChunkedBuffer out = new ChunkedBuffer();
         heap.writeHead(out.next().i64(entries).i64(clockMs));
         collector.write(out);
         pins.write(out.next());
-        departures.write(out.next());
-        arrivals.write(out.next());
+        outgoing.write(out.next());
+        incoming.write(out.next());
         sessions.write(out);
         out.next().longs(peers.toLongArray());
         return out;
@@ -113,8 +113,8 @@ final class ShardState implements Owner {
         heap.readHead(in);
         collector.read(in);
         pins.read(in);
-        departures.read(in);
-        arrivals.read(in);
+        outgoing.read(in);
+        incoming.read(in);
         sessions.read(in);
         peers.or(BitSet.valueOf(in.longs()));
     }

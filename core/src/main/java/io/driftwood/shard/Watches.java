@@ -19,12 +19,12 @@ final class Watches {
     private static final int FEW_WATCHES = 256;
 
     private final int shard;
-    private final Channels channels;
+    private final ChannelQueues channels;
     private final Account account;
     private Map<Long, List<Link>> byChannel = new HashMap<>();
     private final Writer out = new Writer();
 
-    Watches(int shard, Channels channels, Account account) {
+    Watches(int shard, ChannelQueues channels, Account account) {
         this.account = account;
         this.shard = shard;
         this.channels = channels;

@@ -2,12 +2,13 @@ package io.driftwood.collector;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.driftwood.gc.GcCounters;
 import org.junit.jupiter.api.Test;
 
 class CountersTest {
     @Test
     void aSliceThatWaitedForACoreShowsHowLittleItUsed() {
-        Counters counters = new Counters();
+        GcCounters counters = new GcCounters();
         counters.slice(0, 18_000_000, 900_000);
         assertEquals(18_000_000, counters.slices.everNs());
         assertEquals(900_000, counters.sliceCpu.everNs());
@@ -15,7 +16,7 @@ class CountersTest {
 
     @Test
     void aRoughClockNeverPutsProcessorTimeAboveWallTime() {
-        Counters counters = new Counters();
+        GcCounters counters = new GcCounters();
         counters.slice(0, 10_000, 200_000);
         assertEquals(10_000, counters.sliceCpu.everNs());
     }

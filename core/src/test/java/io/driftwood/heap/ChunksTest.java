@@ -25,7 +25,7 @@ class ChunksTest {
             BitSet[] sets = {new BitSet(), new BitSet()};
             for (int step = 0; step < 30; step++) {
                 int i = random.nextInt(2);
-                Pieces earlier = pieces(maps[i]);
+                ChunkedBuffer earlier = pieces(maps[i]);
                 byte[] expected = bytes(sets[i]);
                 change(maps[i], sets[i], maps[1 - i], sets[1 - i]);
                 assertArrayEquals(expected, bytes(earlier), "round " + round);
@@ -75,13 +75,13 @@ class ChunksTest {
         }
     }
 
-    private static Pieces pieces(Bitmap map) {
-        Pieces pieces = new Pieces();
+    private static ChunkedBuffer pieces(Bitmap map) {
+        ChunkedBuffer pieces = new ChunkedBuffer();
         map.write(pieces);
         return pieces;
     }
 
-    private byte[] bytes(Pieces pieces) {
+    private byte[] bytes(ChunkedBuffer pieces) {
         Writer all = new Writer();
         while (!pieces.isEmpty()) pieces.moveTo(all, random.nextInt(1, 100_000));
         return all.toArray();

@@ -174,7 +174,7 @@ class HeapTest {
         byte[] before = contents(heap);
         Writer out = new Writer();
         heap.writeHead(out);
-        Snapshot snapshot = heap.beginSnapshot();
+        HeapSnapshot snapshot = heap.beginSnapshot();
         while (snapshot.write(out, 2000)) for (int i = 0; i < 10; i++) change.run();
 
         Heap copy = new Heap(1);

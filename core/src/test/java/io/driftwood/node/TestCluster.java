@@ -6,7 +6,7 @@ import io.driftwood.directory.DirectorySettings;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.raft.ReplicationSettings;
-import io.driftwood.shard.Witness;
+import io.driftwood.shard.ShardObserver;
 import io.driftwood.storage.MemoryDisk;
 import io.driftwood.storage.StorageSettings;
 import io.driftwood.wire.ClusterStatus;
@@ -79,7 +79,7 @@ final class TestCluster implements AutoCloseable {
             address = settings.address();
             MemoryDisk disk = disks.compute(address, (_, old) -> old == null ? new MemoryDisk(this) : old.copy(this));
             if (firstFiles.containsKey(address)) disk.files().putAll(firstFiles.remove(address));
-            node = new Node(settings, this, this::link, disk, Host.NONE, Witness.NONE);
+            node = new Node(settings, this, this::link, disk, Host.NONE, ShardObserver.NONE);
         }
 
         private Link link(String to) {

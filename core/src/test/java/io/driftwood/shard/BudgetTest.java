@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.collector.CollectorSettings;
-import io.driftwood.collector.Command;
-import io.driftwood.collector.Fence;
+import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.gc.GcCommand;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.MemoryBudget.Usage;
 import io.driftwood.platform.MemoryBudget.Use;
@@ -60,7 +60,7 @@ class BudgetTest {
         long large = large();
         hoard(large, 80);
         assertEquals(Outcome.OK, Outcome.read(rig.write(read(large))));
-        rig.command(new Command.Open(new Fence(100, new int[] {1})), 0);
+        rig.command(new GcCommand.Open(new ExpiredPrograms(100, new int[] {1})), 0);
         assertTrue(rig.follower.sizeBytes() < 3 * MIB);
     }
 
@@ -142,7 +142,7 @@ class BudgetTest {
         assertWithinBudget();
         long refusals = usage(Use.PROPOSALS).refusals();
         write(300, 1, List.of(Rig.allocation(new Writer())));
-        rig.leader.participant().command(new Command.Open(Fence.NONE), 0, _ -> {});
+        rig.leader.gcCommandHandler().command(new GcCommand.Open(ExpiredPrograms.NONE), 0, _ -> {});
         assertEquals(refusals, usage(Use.PROPOSALS).refusals());
         rig.isLogStuck = false;
         rig.settle();

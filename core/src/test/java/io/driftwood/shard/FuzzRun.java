@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.collector.Answer;
-import io.driftwood.collector.Command;
-import io.driftwood.collector.Phase;
+import io.driftwood.gc.GcCommand;
+import io.driftwood.gc.Phase;
+import io.driftwood.gc.ShardGcStatus;
 import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Image;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Its program reports no roots, and goes on using garbage. So the model does not say what is freed. It only insists
  * that whatever is has been unreachable at some time.
  */
-final class FuzzRun implements Witness {
+final class FuzzRun implements ShardObserver {
     /** What some seed must come to, or the test has stopped testing it. */
     enum Event {
         FREED_LOCALLY,
@@ -74,7 +74,7 @@ final class FuzzRun implements Witness {
         this.rig = new Rig(limitBytes);
         this.model = new ShardModel(limitBytes);
         this.requests = new HostileRequests(random, model);
-        rig.leaderWitness = this;
+        rig.leaderObserver = this;
         rig.collects = false;
     }
 
@@ -194,11 +194,12 @@ final class FuzzRun implements Witness {
     private void advanceCycle() {
         slices();
         rig.acknowledgeMarks();
-        Answer answer = rig.poll();
-        if (answer.quiet()) verdictTerm = answer.term();
-        if (answer.phase().isOver()) rig.arm(++cycle);
-        else if (answer.phase() == Phase.ARMED) rig.trace(cycle);
-        else if (answer.quiet() || answer.phase() == Phase.SWEEPING) rig.command(new Command.Sweep(cycle), verdictTerm);
+        ShardGcStatus answer = rig.poll();
+        if (answer.passive()) verdictTerm = answer.term();
+        if (answer.phase().isOver()) rig.barrierOn(++cycle);
+        else if (answer.phase() == Phase.BARRIER_ON) rig.trace(cycle);
+        else if (answer.passive() || answer.phase() == Phase.SWEEPING)
+            rig.command(new GcCommand.Sweep(cycle), verdictTerm);
     }
 
     private void collectLocally() {
@@ -240,7 +241,7 @@ final class FuzzRun implements Witness {
         try {
             model.state.arriving.put(id, model.state.put(model.state.create(), object));
             count(Event.MOVED_IN);
-        } catch (Failure full) {
+        } catch (RequestFailure full) {
             model.state = state;
         }
         rig.fromOtherShard(

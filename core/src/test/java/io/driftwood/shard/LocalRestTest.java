@@ -2,9 +2,9 @@ package io.driftwood.shard;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.driftwood.collector.CollectorSettings;
-import io.driftwood.collector.Command;
-import io.driftwood.collector.Fence;
+import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.gc.GcCommand;
 import io.driftwood.wire.Horizon;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -43,9 +43,9 @@ class LocalRestTest {
     void norDoesOneThatOnlyOpensAHorizon() {
         moveTo(0.9);
         var horizon = new Horizon(1, new int[] {Rig.OTHER_SHARD}, new int[0]);
-        rig.command(new Command.Arm(1, horizon, new int[] {Rig.SHARD}), 0);
-        rig.command(new Command.Trace(1, Fence.NONE), 0);
-        rig.command(new Command.Sweep(1), rig.term);
+        rig.command(new GcCommand.BarrierOn(1, horizon, new int[] {Rig.SHARD}), 0);
+        rig.command(new GcCommand.Trace(1, ExpiredPrograms.NONE), 0);
+        rig.command(new GcCommand.Sweep(1), rig.term);
         assertCollectsAt(1);
     }
 
@@ -64,9 +64,9 @@ class LocalRestTest {
     /** A verdict on another term's marks makes the shard give the cycle up. */
     private void cycleAt(double rests, long verdictTerm) {
         moveTo(rests);
-        rig.arm(++cycle);
+        rig.barrierOn(++cycle);
         rig.trace(cycle);
-        rig.command(new Command.Sweep(cycle), verdictTerm);
+        rig.command(new GcCommand.Sweep(cycle), verdictTerm);
     }
 
     private void assertCollectsAt(double rests) {

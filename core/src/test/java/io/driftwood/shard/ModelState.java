@@ -118,7 +118,7 @@ final class ModelState {
     }
 
     private void charge(int more) {
-        if (more > 0 && bytes + more > limitBytes) throw new Failure(Outcome.HEAP_FULL, limitBytes);
+        if (more > 0 && bytes + more > limitBytes) throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
         bytes += more;
     }
 

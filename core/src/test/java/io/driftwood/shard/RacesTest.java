@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.collector.Command;
-import io.driftwood.collector.Phase;
+import io.driftwood.gc.GcCommand;
+import io.driftwood.gc.Phase;
 import io.driftwood.wire.Horizon;
 import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;
@@ -29,21 +29,21 @@ class RacesTest {
     }
 
     private void sweep(long cycle) {
-        assertTrue(rig.poll().quiet());
-        rig.command(new Command.Sweep(cycle), rig.term);
+        assertTrue(rig.poll().passive());
+        rig.command(new GcCommand.Sweep(cycle), rig.term);
     }
 
     @Test
-    void g1AnObjectUnlinkedAfterArmSurvivesOneCycleOnly() {
+    void g1AnObjectUnlinkedAfterBarrierOnSurvivesOneCycleOnly() {
         long child = rig.allocate();
         long parent = rig.allocate(child);
         rig.setRoot(parent);
-        rig.arm(1);
+        rig.barrierOn(1);
         rig.setRef(parent, 0, Refs.NULL);
         rig.trace(1);
         sweep(1);
         assertTrue(rig.follower.contains(child));
-        rig.arm(2);
+        rig.barrierOn(2);
         rig.trace(2);
         sweep(2);
         assertArrayEquals(new long[] {parent}, rig.follower.objects());
@@ -52,37 +52,37 @@ class RacesTest {
     @Test
     void g5ANewLeaderSendsWhatTheLastOneOwed() {
         long holder = rig.allocate(Rig.REMOTE);
-        rig.arm(1);
+        rig.barrierOn(1);
         rig.setRef(holder, 0, Refs.NULL);
         rig.trace(1);
         rig.otherShard.frames.clear();
         rig.failOver();
         rig.settle();
-        assertFalse(rig.poll().quiet());
+        assertFalse(rig.poll().passive());
         assertEquals(List.of(Rig.REMOTE), rig.acknowledgeMarks());
-        assertTrue(rig.poll().quiet());
+        assertTrue(rig.poll().passive());
     }
 
     @Test
-    void g5WritesAfterTheLatestWorkLeaveAShardQuiet() {
+    void g5WritesAfterTheLatestWorkLeaveAShardPassive() {
         long holder = rig.allocate(Rig.REMOTE);
         rig.setRoot(holder);
-        rig.arm(1);
+        rig.barrierOn(1);
         rig.trace(1);
         rig.acknowledgeMarks();
-        long work = rig.poll().work();
+        long work = rig.poll().activityCount();
         for (int slot = 8; slot < 100; slot++) rig.setRef(holder, 0, Refs.of(Rig.OTHER_SHARD, slot, 1));
-        assertTrue(rig.poll().quiet());
-        assertEquals(work, rig.poll().work());
+        assertTrue(rig.poll().passive());
+        assertEquals(work, rig.poll().activityCount());
     }
 
     @Test
     void g6AVerdictForAnEarlierLeaderFreesNothing() {
         long garbage = rig.allocate();
-        rig.arm(1);
+        rig.barrierOn(1);
         rig.trace(1);
         rig.failOver();
-        rig.command(new Command.Sweep(1), rig.term - 1);
+        rig.command(new GcCommand.Sweep(1), rig.term - 1);
         assertEquals(Phase.GAVE_UP, rig.poll().phase());
         assertTrue(rig.leader.contains(garbage));
     }
@@ -95,7 +95,7 @@ class RacesTest {
                 new Writer().u16(Rig.OTHER_SHARD).i64(1).code(Move.Stage.SAVE).i64(0);
         save.i64(Image.header(0, 1, 0, 0)).i64(object + 1);
         rig.leader.fromNode(Message.MOVE, rig.otherShard, Reader.of(save.toArray()));
-        rig.arm(1);
+        rig.barrierOn(1);
         rig.trace(1);
         Writer mark = new Writer().u16(Rig.OTHER_SHARD).i64(1).i64(1).longs(new long[] {object});
         rig.leader.fromNode(Message.SHARD_MARK, rig.otherShard, Reader.of(mark.toArray()));
@@ -115,13 +115,13 @@ class RacesTest {
                 new Writer().u16(Rig.OTHER_SHARD).i64(1).code(Move.Stage.SAVE).i64(0);
         save.i64(Image.header(0, 1, 0, 0)).i64(nextSlot + 1);
         rig.leader.fromNode(Message.MOVE, rig.otherShard, Reader.of(save.toArray()));
-        rig.command(new Command.Arm(1, horizon, shards), 0);
+        rig.command(new GcCommand.BarrierOn(1, horizon, shards), 0);
         rig.otherShard.frames.clear();
         rig.trace(1);
-        rig.command(new Command.Sweep(1), 0);
+        rig.command(new GcCommand.Sweep(1), 0);
         long fresh = rig.allocate();
         assertEquals(nextSlot, fresh);
-        rig.command(new Command.Arm(2, horizon, shards), 0);
+        rig.command(new GcCommand.BarrierOn(2, horizon, shards), 0);
         rig.trace(2);
         sweep(2);
         assertFalse(rig.leader.contains(fresh));
@@ -130,7 +130,7 @@ class RacesTest {
     @Test
     void t4AProgramThatMovesGarbageStopsNoMember() {
         long garbage = rig.allocate();
-        rig.arm(1);
+        rig.barrierOn(1);
         rig.trace(1);
         rig.results(new Writer().code(Op.MIGRATE).i64(garbage).i64(garbage).u16(Rig.OTHER_SHARD));
         sweep(1);
@@ -147,7 +147,7 @@ class RacesTest {
             while (refs.hasMore()) head = refs.i64();
         }
         rig.setRoot(head);
-        rig.arm(1);
+        rig.barrierOn(1);
         rig.trace(1);
         assertEquals(List.of(Rig.REMOTE), rig.acknowledgeMarks());
         sweep(1);
@@ -179,7 +179,7 @@ class RacesTest {
     @Test
     void l5LocalCollectionGoesOnWhileTheMarkIsStuck() {
         long old = rig.allocate();
-        rig.arm(1);
+        rig.barrierOn(1);
         rig.allocate(Rig.REMOTE);
         rig.notice(0, NOTHING);
         assertArrayEquals(new long[] {old}, rig.leader.objects());

@@ -159,7 +159,7 @@ class RequestsTest {
     void aCheckpointTakenMidCycleRestoresAnEqualMember() {
         long object = rig.allocate(Rig.REMOTE, 0);
         rig.setRoot(object);
-        rig.arm(1);
+        rig.barrierOn(1);
         rig.setRef(object, 0, rig.allocate());
         rig.results(new Writer().code(Op.ISSUE_TICKET).i64(object).i64(5).i64(1000));
         rig.results(new Writer().code(Op.MIGRATE).i64(object).i64(object).u16(Rig.OTHER_SHARD));

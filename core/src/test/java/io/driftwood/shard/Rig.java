@@ -2,10 +2,10 @@ package io.driftwood.shard;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.driftwood.collector.Answer;
-import io.driftwood.collector.CollectorSettings;
-import io.driftwood.collector.Command;
-import io.driftwood.collector.Fence;
+import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.gc.GcCommand;
+import io.driftwood.gc.ShardGcStatus;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
@@ -42,7 +42,7 @@ final class Rig implements AutoCloseable {
     long term = 1;
     boolean collects = true;
     boolean isLogStuck;
-    Witness leaderWitness = Witness.NONE;
+    ShardObserver leaderObserver = ShardObserver.NONE;
     private boolean isLeaderApplying;
     private long number;
     private long lastWrite;
@@ -183,23 +183,23 @@ final class Rig implements AutoCloseable {
         program.frames.clear();
     }
 
-    Answer command(Command command, long verdictTerm) {
-        List<Answer> answers = new ArrayList<>();
-        leader.participant().command(command, verdictTerm, answers::add);
+    ShardGcStatus command(GcCommand command, long verdictTerm) {
+        List<ShardGcStatus> answers = new ArrayList<>();
+        leader.gcCommandHandler().command(command, verdictTerm, answers::add);
         settle();
         return answers.getFirst();
     }
 
-    void arm(long cycle) {
-        command(new Command.Arm(cycle, Horizon.NONE, new int[] {SHARD, OTHER_SHARD}), 0);
+    void barrierOn(long cycle) {
+        command(new GcCommand.BarrierOn(cycle, Horizon.NONE, new int[] {SHARD, OTHER_SHARD}), 0);
     }
 
     void trace(long cycle) {
-        command(new Command.Trace(cycle, Fence.NONE), 0);
+        command(new GcCommand.Trace(cycle, ExpiredPrograms.NONE), 0);
     }
 
-    Answer poll() {
-        return command(new Command.Poll(), 0);
+    ShardGcStatus poll() {
+        return command(new GcCommand.Poll(), 0);
     }
 
     /** Acknowledges the marks sent to the other shard, and returns them. */
@@ -247,15 +247,15 @@ final class Rig implements AutoCloseable {
         }
     }
 
-    private final class OnlyOfLeader implements Witness {
+    private final class OnlyOfLeader implements ShardObserver {
         @Override
         public void applying(int shard, long count, byte[] entry, int offset, int length) {
-            if (isLeaderApplying) leaderWitness.applying(shard, count, entry, offset, length);
+            if (isLeaderApplying) leaderObserver.applying(shard, count, entry, offset, length);
         }
 
         @Override
         public void freeing(long ref, boolean locally) {
-            if (isLeaderApplying) leaderWitness.freeing(ref, locally);
+            if (isLeaderApplying) leaderObserver.freeing(ref, locally);
         }
     }
 

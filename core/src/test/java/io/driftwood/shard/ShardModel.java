@@ -62,10 +62,10 @@ final class ShardModel {
             }
             require(named.size() == allocated);
             return new Reply(Outcome.OK, out);
-        } catch (Failure | MalformedException e) {
+        } catch (RequestFailure | MalformedException e) {
             state = before;
             Writer detail = new Writer();
-            if (!(e instanceof Failure failure)) return new Reply(Outcome.BAD_ARGUMENT, detail);
+            if (!(e instanceof RequestFailure failure)) return new Reply(Outcome.BAD_ARGUMENT, detail);
             return new Reply(failure.outcome, detail.raw(failure.detail, 0, failure.detail.length));
         } finally {
             workBytes += out.length() + 32L * named.size();
@@ -109,7 +109,7 @@ final class ShardModel {
     }
 
     private static void require(boolean holds, Outcome otherwise) {
-        if (!holds) throw new Failure(otherwise);
+        if (!holds) throw new RequestFailure(otherwise);
     }
 
     private Writer expect(boolean holds) {
@@ -146,14 +146,14 @@ final class ShardModel {
 
     private long existing(long ref) {
         require(Refs.shard(ref) == Rig.SHARD);
-        if (!state.objects.containsKey(ref)) throw new Failure(Outcome.FREED, ref);
+        if (!state.objects.containsKey(ref)) throw new RequestFailure(Outcome.FREED, ref);
         return ref;
     }
 
     private long readable(long ref) {
         ModelObject object = state.get(existing(ref));
         if (object.type() == Image.FORWARDER)
-            throw new Failure(Outcome.MOVED, ref, object.refs().getFirst());
+            throw new RequestFailure(Outcome.MOVED, ref, object.refs().getFirst());
         require(object.isReadable());
         return ref;
     }
@@ -319,7 +319,8 @@ final class ShardModel {
         ModelObject body = state.get(message);
         require(body.type() <= Image.MAX_USER_TYPE);
         var queue = new ArrayList<>(state.queue(channel));
-        if (queue.size() == state.get(channel).longs().get(1)) throw new Failure(Outcome.CHANNEL_FULL, queue.size());
+        if (queue.size() == state.get(channel).longs().get(1))
+            throw new RequestFailure(Outcome.CHANNEL_FULL, queue.size());
         long cell = state.put(state.create(), ModelObject.empty(Image.CELL, 2, 1));
         if (!queue.isEmpty()) existing(queue.getLast().cell());
         state.put(message, body.withType(Image.MESSAGE));

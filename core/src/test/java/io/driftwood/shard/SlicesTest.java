@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.collector.CollectorSettings;
-import io.driftwood.collector.Command;
+import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.GcCommand;
 import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Horizon;
 import io.driftwood.wire.Image;
@@ -74,10 +74,10 @@ class SlicesTest {
         rig.collects = false;
         rig.notice(0, NOTHING);
         slices(slices);
-        long newborn = rig.allocate(child);
-        rig.setRef(parent, 0, newborn);
+        long young = rig.allocate(child);
+        rig.setRef(parent, 0, young);
         finish();
-        assertArrayEquals(new long[] {child, parent, newborn}, rig.follower.objects());
+        assertArrayEquals(new long[] {child, parent, young}, rig.follower.objects());
     }
 
     @ParameterizedTest
@@ -88,21 +88,21 @@ class SlicesTest {
         allocate(100);
         long parent = rig.allocate(child);
         rig.setRoot(parent);
-        rig.arm(1);
+        rig.barrierOn(1);
         rig.collects = false;
         rig.trace(1);
         slices(slices);
-        long newborn = rig.allocate(child);
-        rig.setRef(parent, 0, newborn);
-        assertFalse(rig.poll().quiet());
+        long young = rig.allocate(child);
+        rig.setRef(parent, 0, young);
+        assertFalse(rig.poll().passive());
         finish();
-        assertTrue(rig.poll().quiet());
-        rig.command(new Command.Sweep(1), rig.term);
+        assertTrue(rig.poll().passive());
+        rig.command(new GcCommand.Sweep(1), rig.term);
         for (int word = 0; word < 4; word++) {
             rig.nowNs += 1_000_000;
             rig.settle();
         }
-        assertArrayEquals(new long[] {child, parent, newborn}, rig.follower.objects());
+        assertArrayEquals(new long[] {child, parent, young}, rig.follower.objects());
     }
 
     @ParameterizedTest
@@ -115,7 +115,7 @@ class SlicesTest {
         for (int i = 2; i < 4; i++)
             rig.results(
                     new Writer().code(Op.ISSUE_TICKET).i64(objects[i]).i64(i).i64(1000));
-        rig.arm(1);
+        rig.barrierOn(1);
         rig.collects = false;
         rig.trace(1);
         slices(slices);
@@ -125,8 +125,8 @@ class SlicesTest {
         rig.results(new Writer().code(Op.REDEEM_TICKET).i64(2));
         finish();
         assertEquals(List.of(Rig.REMOTE), rig.acknowledgeMarks());
-        assertTrue(rig.poll().quiet());
-        rig.command(new Command.Sweep(1), rig.term);
+        assertTrue(rig.poll().passive());
+        rig.command(new GcCommand.Sweep(1), rig.term);
         assertArrayEquals(objects, rig.follower.objects());
     }
 
@@ -143,12 +143,12 @@ class SlicesTest {
             for (int i = 0; i < longs; i++) request.i64(0);
             for (int i = 0; i < 101; i++) usual.results(request);
             if (!locally) {
-                usual.arm(1);
+                usual.barrierOn(1);
                 usual.trace(1);
             }
             usual.collects = false;
             if (locally) usual.notice(0, NOTHING);
-            else usual.command(new Command.Sweep(1), usual.term);
+            else usual.command(new GcCommand.Sweep(1), usual.term);
             for (int step = 0, before = 101; step < 200; step++) {
                 usual.nowNs += MINUTE_NS;
                 usual.leader.slice();
@@ -165,12 +165,12 @@ class SlicesTest {
     void aCheckpointShowsAPartialCycleAsItWasWhenItBegan() {
         long old = rig.allocate(Rig.REMOTE);
         long[] others = allocate(100);
-        rig.command(new Command.Arm(2, new Horizon(1, new int[] {3}, new int[0]), new int[] {1, 2}), 0);
+        rig.command(new GcCommand.BarrierOn(2, new Horizon(1, new int[] {3}, new int[0]), new int[] {1, 2}), 0);
         rig.setRef(old, 0, others[0]);
         long digest = rig.leader.digest();
         StateMachine.Checkpoint checkpoint = rig.leader.beginCheckpoint();
         rig.setRef(old, 0, Refs.NULL);
-        rig.arm(3);
+        rig.barrierOn(3);
         allocate(100);
         Shard copy = rig.newMember();
         for (boolean more = true; more; ) {

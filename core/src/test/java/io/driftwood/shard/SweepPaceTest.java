@@ -2,7 +2,7 @@ package io.driftwood.shard;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.driftwood.collector.Command;
+import io.driftwood.gc.GcCommand;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,16 +18,16 @@ class SweepPaceTest {
         "30000, 1000000000, 6", // the next cycle is due already
         "0, 2900000, 6" // nearly full
     })
-    void aSweepGoesOnlyAsFastAsItMust(int bornInMark, long limitBytes, double pace) {
+    void aSweepGoesOnlyAsFastAsItMust(int allocatedInMark, long limitBytes, double pace) {
         try (Rig rig = new Rig(limitBytes)) {
             allocate(rig, GARBAGE);
-            rig.arm(1);
+            rig.barrierOn(1);
             rig.trace(1);
-            allocate(rig, bornInMark);
-            rig.command(new Command.Sweep(1), rig.term);
+            allocate(rig, allocatedInMark);
+            rig.command(new GcCommand.Sweep(1), rig.term);
             allocate(rig, BORN_IN_SWEEP);
-            int freed = GARBAGE + bornInMark + BORN_IN_SWEEP - rig.follower.objects().length;
-            // A stretch is whole words of slots, so it may overshoot by an eighth.
+            int freed = GARBAGE + allocatedInMark + BORN_IN_SWEEP - rig.follower.objects().length;
+            // A batch is whole words of slots, so it may overshoot by an eighth.
             assertEquals(1.1 * pace, (double) freed / BORN_IN_SWEEP, 0.15 * pace);
         }
     }

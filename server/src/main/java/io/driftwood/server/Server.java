@@ -5,7 +5,7 @@ import io.driftwood.server.disk.FileDisk;
 import io.driftwood.server.jvm.Preloader;
 import io.driftwood.server.jvm.SoftHeapLimit;
 import io.driftwood.server.jvm.ThreadPriorities;
-import io.driftwood.shard.Witness;
+import io.driftwood.shard.ShardObserver;
 import io.driftwood.transport.EventLoop;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +49,7 @@ public final class Server implements AutoCloseable {
         var meter = new ProcessMeter(loop);
         priorities = new ThreadPriorities(settings.loopCore());
         loop.start(() -> {
-            var made = new Node(settings.node(), loop, loop, disk, meter, Witness.NONE);
+            var made = new Node(settings.node(), loop, loop, disk, meter, ShardObserver.NONE);
             made.start();
             node = made;
             return made;

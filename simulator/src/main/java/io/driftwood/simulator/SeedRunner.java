@@ -26,7 +26,7 @@ public final class SeedRunner {
     /** Shown even if they never happen, which would mean that the simulator has gone blunt. */
     private static final List<String> RARE_EVENTS = List.of(
             "calls: done after being unknown",
-            "coordinator lost in ARM",
+            "coordinator lost in BARRIER_ON",
             "coordinator lost in ROOTS",
             "coordinator lost in TRACE",
             "coordinator lost in MARK",

@@ -38,13 +38,12 @@ class ArchitectureTest {
             Map.entry("heap", ""),
             Map.entry("storage", ""),
             Map.entry("raft", "storage"),
-            Map.entry("collector", "heap"),
-            Map.entry("shard", "heap collector raft"),
-            Map.entry("cycle", "collector"),
-            Map.entry("directory", "collector cycle raft"),
-            Map.entry("node", "collector cycle directory raft shard storage"),
+            Map.entry("gc", "heap"),
+            Map.entry("shard", "heap gc raft"),
+            Map.entry("directory", "gc raft"),
+            Map.entry("node", "gc directory raft shard storage"),
             Map.entry("server", "directory node shard storage transport"),
-            Map.entry("simulator", "client collector cycle directory heap node raft shard storage"),
+            Map.entry("simulator", "client gc directory heap node raft shard storage"),
             Map.entry("freight", "client"),
             Map.entry("torture", "client freight"),
             Map.entry("admin", "client server transport"),
@@ -52,8 +51,8 @@ class ArchitectureTest {
             Map.entry("cli", "admin bench client directory node server simulator storage torture transport"),
             Map.entry("build", ""));
 
-    private static final Pattern PROTOCOL = Pattern.compile("io\\.driftwood\\."
-            + "(wire|platform|heap|storage|raft|collector|shard|cycle|directory|node|client\\.internal)\\..*");
+    private static final Pattern PROTOCOL = Pattern.compile(
+            "io\\.driftwood\\." + "(wire|platform|heap|storage|raft|gc|shard|directory|node|client\\.internal)\\..*");
 
     private static final int MAX_CYCLE_CLASSES = 5;
 
@@ -62,23 +61,16 @@ class ArchitectureTest {
 
     /** The simple names that are still shared. Nothing may be added. */
     private static final Set<String> STILL_SHARED = Set.of(
-            "Batch",
             "Census",
             "Disk",
             "Health",
-            "Leader",
-            "Leadership",
             "Ledger",
             "Message",
             "Node",
             "Outcome",
-            "Pacer",
             "Plan",
             "Planner",
             "Recovery",
-            "Round",
-            "Session",
-            "Snapshot",
             "Summary",
             "Verdict");
 
@@ -198,6 +190,26 @@ class ArchitectureTest {
         packagesByName.values().removeIf(packages -> packages.size() == 1);
         packagesByName.keySet().removeAll(STILL_SHARED);
         assertEquals(Map.of(), packagesByName);
+    }
+
+    /** The coordinator sees shards only through commands, and a shard's parts know nothing of the coordinator. */
+    @Test
+    void theCollectorsTwoSidesMeetOnlyInItsRootPackage() {
+        String[] ofShard = {"..gc.global", "..gc.local", "..gc.shard", "io.driftwood.heap", "io.driftwood.shard"};
+        noClasses()
+                .that()
+                .resideInAPackage("..gc.coordinator")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(ofShard)
+                .check(CLASSES);
+        noClasses()
+                .that()
+                .resideInAnyPackage(ofShard)
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("..gc.coordinator")
+                .check(CLASSES);
     }
 
     @Test

@@ -4,7 +4,7 @@ package io.driftwood.wire;
  * Where the global mark stands.
  *
  * @param cycle the number of the latest cycle to begin
- * @param phase IDLE, ARM, ROOTS, TRACE, MARK or SWEEP
+ * @param phase IDLE, BARRIER_ON, ROOTS, TRACE, MARK or SWEEP
  * @param horizon who is absent, if cycles are partial
  * @param lastCycleMs how long the latest cycle to finish took
  */

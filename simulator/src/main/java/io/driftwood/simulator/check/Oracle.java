@@ -1,6 +1,6 @@
 package io.driftwood.simulator.check;
 
-import io.driftwood.shard.Witness;
+import io.driftwood.shard.ShardObserver;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.Refs;
 import java.util.HashMap;
@@ -14,7 +14,7 @@ import org.agrona.collections.LongArrayList;
  * Sees the whole cluster at one instant, and so knows what is reachable without any protocol. Messages in channels are
  * edges, and migrations are pins and edges. A reference in a reply is checked when the reply arrives.
  */
-public final class Oracle implements Witness {
+public final class Oracle implements ShardObserver {
     private final World world;
     private final ShadowShards shadows;
     private final ExternalRoots holders;

@@ -1,12 +1,12 @@
 package io.driftwood.simulator.check;
 
-import io.driftwood.collector.CollectorSettings;
+import io.driftwood.gc.CollectorSettings;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.raft.Group;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardContext;
-import io.driftwood.shard.Witness;
+import io.driftwood.shard.ShardObserver;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -39,7 +39,7 @@ public final class ShadowShards implements AutoCloseable {
 
     private int digestEvery = 16;
     private long entries;
-    private Witness watcher = Witness.NONE;
+    private ShardObserver watcher = ShardObserver.NONE;
 
     private static final class Shadow {
         final Shard shard;
@@ -55,7 +55,7 @@ public final class ShadowShards implements AutoCloseable {
 
     public ShadowShards(World world, CollectorSettings settings) {
         this.world = world;
-        Witness relay = new Witness() {
+        ShardObserver relay = new ShardObserver() {
             @Override
             public void freeing(long ref, boolean locally) {
                 freedUnseen.add(ref);
@@ -69,7 +69,7 @@ public final class ShadowShards implements AutoCloseable {
     }
 
     /** The watcher is told of each free once, when it is first applied. */
-    public void watch(Witness frees) {
+    public void watch(ShardObserver frees) {
         watcher = frees;
     }
 
@@ -79,9 +79,9 @@ public final class ShadowShards implements AutoCloseable {
     }
 
     /** What a node's shards must tell. It can find them, except while they are being loaded. */
-    public Witness witnessOf(String node, IntFunction<@Nullable Shard> members, LongConsumer freed) {
+    public ShardObserver witnessOf(String node, IntFunction<@Nullable Shard> members, LongConsumer freed) {
         Int2IntHashMap applied = new Int2IntHashMap(0);
-        return new Witness() {
+        return new ShardObserver() {
             @Override
             public void applying(int shard, long count, byte[] entry, int offset, int length) {
                 if (count > applied.put(shard, (int) count) + 1) world.count("members: went on from a checkpoint");

@@ -1,7 +1,7 @@
 package io.driftwood.simulator.cluster;
 
-import io.driftwood.collector.Fence;
 import io.driftwood.directory.Directory;
+import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.node.Node;
 import io.driftwood.platform.Link;
 import io.driftwood.raft.MemberStatus;
@@ -35,7 +35,7 @@ public final class Cluster implements AutoCloseable {
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, Machine> byAddress = new HashMap<>();
     private ClusterMap map = ClusterMap.EMPTY;
-    private Fence expired = Fence.NONE;
+    private ExpiredPrograms expired = ExpiredPrograms.NONE;
     private long fullCycles;
     private long partialCycles;
     private CycleListener listener = _ -> {};
@@ -85,7 +85,7 @@ public final class Cluster implements AutoCloseable {
         if (node.map().version() > map.version()) map = node.map();
         Directory directory = node.directory();
         if (directory == null) return;
-        Fence programs = directory.programs();
+        ExpiredPrograms programs = directory.programs();
         if (isNews(programs)) {
             expired = expired.and(programs);
             if (world.logging()) world.log("the live programs are " + Arrays.toString(expired.live()));
@@ -100,7 +100,7 @@ public final class Cluster implements AutoCloseable {
         }
     }
 
-    private boolean isNews(Fence programs) {
+    private boolean isNews(ExpiredPrograms programs) {
         if (programs.highest() != expired.highest()) return programs.highest() > expired.highest();
         return programs.live().length < expired.live().length;
     }

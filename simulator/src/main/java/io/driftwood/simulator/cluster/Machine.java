@@ -5,7 +5,7 @@ import io.driftwood.node.NodeSettings;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.shard.Shard;
-import io.driftwood.shard.Witness;
+import io.driftwood.shard.ShardObserver;
 import io.driftwood.simulator.check.CopyWatch;
 import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.simulator.world.SeededRandom;
@@ -54,7 +54,7 @@ public final class Machine {
         slowDown(1, 1);
         // A leader may free an object, answer for that, and step down, all in one turn.
         List<Long> freedAsLeader = new ArrayList<>();
-        Witness witness = cluster.shadows.witnessOf(toString(), this::shard, ref -> {
+        ShardObserver witness = cluster.shadows.witnessOf(toString(), this::shard, ref -> {
             if (termLeading(Refs.shard(ref)) >= 0) freedAsLeader.add(ref);
         });
         Node started;

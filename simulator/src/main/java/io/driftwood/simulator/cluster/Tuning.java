@@ -3,9 +3,9 @@ package io.driftwood.simulator.cluster;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.US;
 
-import io.driftwood.collector.CollectorSettings;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.LeaseRange;
+import io.driftwood.gc.CollectorSettings;
 import io.driftwood.raft.ReplicationSettings;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.storage.StorageSettings;

@@ -12,7 +12,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
 import io.driftwood.raft.ReplicationSettings;
-import io.driftwood.shard.Witness;
+import io.driftwood.shard.ShardObserver;
 import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.storage.StorageSettings;
 import io.driftwood.wire.ClusterStatus;
@@ -52,7 +52,7 @@ final class SmallCluster implements AutoCloseable {
                     .with(StorageSettings.SMALL)
                     .with(ReplicationSettings.SMALL);
             var disk = new SimulatedDisk(random.split()).mount(party);
-            Node node = new Node(settings, party, party, disk, Host.NONE, Witness.NONE);
+            Node node = new Node(settings, party, party, disk, Host.NONE, ShardObserver.NONE);
             party.actor = node;
             party.schedule(0, node::start);
             listeners.put(address, party);

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * coordinator, and each waits for the next phase of a cycle in rotation. The seed fixes the deck and the dice; timing does the rest.
  */
 public final class Nemesis {
-    private static final List<String> PHASES = List.of("ARM", "ROOTS", "TRACE", "MARK", "SWEEP", "IDLE");
+    private static final List<String> PHASES = List.of("BARRIER_ON", "ROOTS", "TRACE", "MARK", "SWEEP", "IDLE");
     private static final int AIM_MS = 1_500;
     private static final int READY_MS = 10_000;
 

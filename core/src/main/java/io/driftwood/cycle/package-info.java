@@ -1,2 +1,0 @@
-/** The coordinator's side of the global mark: when a cycle starts, who takes part, and when the mark is over. */
-package io.driftwood.cycle;

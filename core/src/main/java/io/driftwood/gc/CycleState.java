@@ -1,0 +1,216 @@
+package io.driftwood.gc;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.heap.Bitmap;
+import io.driftwood.heap.ChunkedBuffer;
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.LongQueue;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import java.nio.LongBuffer;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * What a mark must not forget, and so is replicated: the same on every member, and changed only by the log. From it a
+ * new leader takes up the mark where the last one left it.
+ */
+public final class CycleState {
+    private final Heap heap;
+    private final int maxRemoteSatb;
+
+    private long cycle;
+    private Phase phase = Phase.SWEPT;
+    private ExpiredPrograms expired = ExpiredPrograms.NONE;
+
+    /** The shards that take part in this cycle. */
+    private BitSet present = new BitSet();
+
+    /** The local SATB set, and the marks that have arrived: objects to trace from, unless freed since or allocated black. */
+    private final Bitmap markRoots = new Bitmap();
+
+    /** The remote SATB queue: references to other shards that the barrier has caught. Those before its start have been acknowledged (G9). */
+    private final LongQueue remoteSatb = new LongQueue();
+
+    /** Since BARRIER_ON. The sweep spares these. */
+    private final Bitmap allocatedInCycle = new Bitmap();
+
+    /** Since TRACE. These are not scanned either. */
+    private final Bitmap allocatedBlack = new Bitmap();
+
+    /** The horizon that this shard has taken and not forgotten (Q1, Q3). */
+    private Horizon horizon = Horizon.NONE;
+
+    /** Whether this cycle opens a horizon, and so frees nothing. */
+    private boolean opening;
+
+    /** Whether it goes on under a horizon that an earlier one opened. */
+    private boolean partial;
+
+    /** Q1: the post-outage generation: what was allocated since the SWEEP of the cycle that opened the horizon. */
+    private final Bitmap postOutage = new Bitmap();
+
+    public CycleState(Heap heap, int maxRemoteSatb) {
+        this.heap = heap;
+        this.maxRemoteSatb = maxRemoteSatb;
+    }
+
+    public long cycle() {
+        return cycle;
+    }
+
+    public Phase phase() {
+        return phase;
+    }
+
+    public ExpiredPrograms expired() {
+        return expired;
+    }
+
+    public Horizon horizon() {
+        return horizon;
+    }
+
+    public boolean isOpening() {
+        return opening;
+    }
+
+    public Bitmap markRoots() {
+        return markRoots;
+    }
+
+    public LongQueue remoteSatb() {
+        return remoteSatb;
+    }
+
+    public Bitmap allocatedInCycle() {
+        return allocatedInCycle;
+    }
+
+    public Bitmap allocatedBlack() {
+        return allocatedBlack;
+    }
+
+    public boolean takesPart(int shard) {
+        return present.get(shard);
+    }
+
+    public void fence(ExpiredPrograms more) {
+        expired = expired.and(more);
+    }
+
+    public void forgetHorizon() {
+        horizon = Horizon.NONE;
+    }
+
+    public void beginTracing() {
+        check(phase == Phase.BARRIER_ON, "G3: tracing begins once, behind the barrier");
+        phase = Phase.TRACING;
+    }
+
+    public void beginSweeping() {
+        check((phase == Phase.TRACING || phase == Phase.SWEEPING) && !opening, "G6: only a finished mark is swept");
+        phase = Phase.SWEEPING;
+    }
+
+    /** G9: the queue has been acknowledged up to this position. */
+    public void trimRemoteSatb(long position) {
+        check(position <= remoteSatb.end(), "G9: only what was queued can have been acknowledged");
+        remoteSatb.dropBefore(position);
+    }
+
+    public void onAllocate(int slot) {
+        if (!horizon.isNone() && !(opening && phase != Phase.SWEPT)) postOutage.set(slot);
+        if (phase.isOver()) return;
+        allocatedInCycle.set(slot);
+        // G1. A deposed leader may have acknowledged a mark for this object, taking it for stale.
+        if (phase == Phase.BARRIER_ON) markRoots.set(slot);
+        else allocatedBlack.set(slot);
+    }
+
+    void enqueueRemote(long ref) {
+        if (!takesPart(Refs.shard(ref))) return;
+        // G7: the cycle is given up, rather than the write refused.
+        if (remoteSatb.size() == maxRemoteSatb) end(Phase.GAVE_UP);
+        else remoteSatb.add(ref);
+    }
+
+    public void barrierOn(GcCommand.BarrierOn start) {
+        check(start.cycle() > cycle, "G7: cycles only go forward");
+        end(Phase.BARRIER_ON);
+        cycle = start.cycle();
+        present = new BitSet();
+        for (int shard : start.shards()) present.set(shard);
+        Horizon given = start.horizon();
+        opening = given.id() == cycle;
+        if (opening || given.id() != horizon.id()) {
+            horizon = opening ? given : Horizon.NONE;
+            postOutage.clearAll();
+        }
+        partial = !given.isNone() && !opening;
+    }
+
+    /** Q2: more mark roots, of a word. An absent party may hold any pre-outage object, and so all that one leads to. */
+    public long preOutage(int word) {
+        return partial ? heap.live().word(word) & ~postOutage.word(word) : 0;
+    }
+
+    /** Leaves the current cycle, for this phase. */
+    public void end(Phase next) {
+        phase = next;
+        markRoots.clearAll();
+        allocatedInCycle.clearAll();
+        allocatedBlack.clearAll();
+        remoteSatb.restartAt(0);
+    }
+
+    /**
+     * L5: whether a local collection may free this object. An older one may be the target of a mark that is on its
+     * way. Freed, it would turn that mark into no work, and G5 would not wait for the references that it held.
+     */
+    public boolean mayFreeLocally(int slot) {
+        return freeableLocally().get(slot);
+    }
+
+    public Bitmap freeableLocally() {
+        return switch (phase) {
+            case BARRIER_ON -> allocatedInCycle;
+            case TRACING, SWEEPING -> allocatedBlack;
+            case SWEPT, GAVE_UP -> heap.live();
+        };
+    }
+
+    public long residentBytes() {
+        return markRoots.sizeBytes()
+                + allocatedInCycle.sizeBytes()
+                + allocatedBlack.sizeBytes()
+                + postOutage.sizeBytes()
+                + 8L * remoteSatb.size();
+    }
+
+    public void write(ChunkedBuffer out) {
+        out.next().i64(cycle).code(phase).u8(partial ? 2 : opening ? 1 : 0).longs(present.toLongArray());
+        out.next().i64(remoteSatb.start()).i32((int) remoteSatb.size());
+        // It is only ever added to at its end, so these stay as they are.
+        for (LongBuffer chunk : remoteSatb.chunks()) out.share(chunk);
+        expired.write(out.next());
+        horizon.write(out.next());
+        for (Bitmap bits : List.of(markRoots, allocatedInCycle, allocatedBlack, postOutage)) bits.write(out);
+    }
+
+    public void read(Reader in) {
+        cycle = in.i64();
+        phase = Phase.read(in);
+        int kind = in.u8();
+        opening = kind == 1;
+        partial = kind == 2;
+        present = BitSet.valueOf(in.longs());
+        remoteSatb.restartAt(in.i64());
+        for (int left = in.count(8); left > 0; left--) remoteSatb.add(in.i64());
+        expired = ExpiredPrograms.read(in);
+        horizon = Horizon.read(in);
+        for (Bitmap bits : List.of(markRoots, allocatedInCycle, allocatedBlack, postOutage)) bits.read(in);
+    }
+}

@@ -1,0 +1,37 @@
+package io.driftwood.gc;
+
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
+
+/**
+ * The fence (G3): every program that has ever expired, in space that grows only with the live ones: ids are given out in order,
+ * so an id up to the highest that is not live has expired.
+ *
+ * @param live in order
+ */
+public record ExpiredPrograms(int highest, int[] live) {
+    public static final ExpiredPrograms NONE = new ExpiredPrograms(0, new int[0]);
+
+    public boolean excludes(int program) {
+        return program <= highest && Arrays.binarySearch(live, program) < 0;
+    }
+
+    /** Excludes whoever either does, so that a late fence never lets a program back in. */
+    public ExpiredPrograms and(ExpiredPrograms other) {
+        // Whoever neither excludes is on the list of the one that has seen more.
+        ExpiredPrograms later = other.highest > highest ? other : this;
+        int[] both = Arrays.stream(later.live)
+                .filter(program -> !excludes(program) && !other.excludes(program))
+                .toArray();
+        return new ExpiredPrograms(later.highest, both);
+    }
+
+    public void write(Writer out) {
+        out.i32(highest).ints(live);
+    }
+
+    public static ExpiredPrograms read(Reader in) {
+        return new ExpiredPrograms(in.i32(), in.ints());
+    }
+}

@@ -1,0 +1,50 @@
+package io.driftwood.gc;
+
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/** What the coordinator asks of shards. Each can be repeated safely, and each gets the same {@link ShardGcStatus}. */
+public sealed interface GcCommand {
+    /** Only asks how the shard is. Between cycles it feeds the pacer; during a mark it is the poll of G5. */
+    record Poll() implements GcCommand {}
+
+    /** G7: a new shard learns who has expired before any program hears of it. */
+    record Open(ExpiredPrograms fence) implements GcCommand {}
+
+    /** G1. The shards are those that take part; marks for any other are dropped (Q2). */
+    record BarrierOn(long cycle, Horizon horizon, int[] shards) implements GcCommand {}
+
+    /** G3. */
+    record Trace(long cycle, ExpiredPrograms fence) implements GcCommand {}
+
+    /** G6: the verdict. The term that it names for each shard travels beside it. */
+    record Sweep(long cycle) implements GcCommand {}
+
+    default void write(Writer out) {
+        switch (this) {
+            case Poll _ -> out.u8(0);
+            case Open open -> open.fence().write(out.u8(1));
+            case BarrierOn start ->
+                start.horizon().write(out.u8(2).i64(start.cycle()).ints(start.shards()));
+            case Trace trace -> trace.fence().write(out.u8(3).i64(trace.cycle()));
+            case Sweep sweep -> out.u8(4).i64(sweep.cycle());
+        }
+    }
+
+    static GcCommand read(Reader in) {
+        return switch (in.u8()) {
+            case 0 -> new Poll();
+            case 1 -> new Open(ExpiredPrograms.read(in));
+            case 2 -> {
+                long cycle = in.i64();
+                int[] shards = in.ints();
+                yield new BarrierOn(cycle, Horizon.read(in), shards);
+            }
+            case 3 -> new Trace(in.i64(), ExpiredPrograms.read(in));
+            case 4 -> new Sweep(in.i64());
+            default -> throw new MalformedException("unknown command");
+        };
+    }
+}

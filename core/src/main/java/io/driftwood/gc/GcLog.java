@@ -1,0 +1,21 @@
+package io.driftwood.gc;
+
+import io.driftwood.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/** The shard's log, as its collector sees it during one term of leadership. Waiting tasks are dropped with the term. */
+public interface GcLog {
+    long term();
+
+    /** Starts a record of at most so many bytes for {@link ShardCollector#apply}. Null if there is no room just now. */
+    @Nullable
+    Writer beginRecord(int bytes);
+
+    void endRecord();
+
+    /** Runs the task once every record so far has been applied, which may be at once. */
+    void afterApply(Runnable task);
+
+    /** R2. */
+    void confirm(Runnable task);
+}

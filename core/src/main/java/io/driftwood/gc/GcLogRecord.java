@@ -1,0 +1,49 @@
+package io.driftwood.gc;
+
+import io.driftwood.wire.Coded;
+import io.driftwood.wire.Codes;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/** The collector's records in a shard's log. */
+public enum GcLogRecord implements Coded {
+    /** A {@link GcCommand}: OPEN, BARRIER_ON or TRACE. */
+    COMMAND(0),
+    /** {@code cycle:i64 slot:i32...}: marks that have arrived (G4). */
+    MARK_ROOTS(1),
+    /** {@code cycle:i64 firstWord:i32 word:i64...}: a batch of the bitmap of garbage (G6). */
+    SWEEP(2),
+    /** {@code cycle:i64 phase:u8}: the cycle is over here. */
+    END(3),
+    /** {@code ref...}: what a local collection found. */
+    FREE(4),
+    /** Q3: the horizon is broken. */
+    FORGET(5),
+    /** {@code cycle:i64 position:i64}: so much of the remote SATB queue has been acknowledged (G9). */
+    SATB_TRIM(6);
+
+    private static final Codes<GcLogRecord> CODES = Codes.of(GcLogRecord.class);
+
+    private final int code;
+
+    GcLogRecord(int code) {
+        this.code = code;
+    }
+
+    public static GcLogRecord read(Reader in) {
+        return CODES.read(in);
+    }
+
+    @Override
+    public int code() {
+        return code;
+    }
+
+    /** Starts this record, with room for so many more bytes. Null if there is no room just now. */
+    @Nullable
+    public Writer begin(GcLog log, int bytes) {
+        Writer out = log.beginRecord(1 + bytes);
+        return out == null ? null : out.code(this);
+    }
+}

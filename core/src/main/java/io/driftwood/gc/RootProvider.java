@@ -1,0 +1,23 @@
+package io.driftwood.gc;
+
+import java.util.function.LongConsumer;
+
+/** The rest of the shard, as its collector sees it. */
+public interface RootProvider {
+    /** The pins of objects in migration, which are few. */
+    void forEachMoving(LongConsumer pin);
+
+    /** Begins a walk over the other pins: named roots and tickets. */
+    PinWalk walkPins();
+
+    /** It comes to every pin that lasts as long as it does, and perhaps to others. */
+    interface PinWalk {
+        /** Puts the next references in the array, and returns how many: fewer than the most only at the end. */
+        int next(long[] refs, int most);
+    }
+
+    /** More programs have been fenced, and what the shard keeps for them can go. */
+    void fenced(ExpiredPrograms fence);
+
+    void freeing(long ref, boolean locally);
+}

@@ -1,0 +1,79 @@
+package io.driftwood.gc;
+
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Refs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * G1: Yuasa's deletion barrier, which keeps the snapshot at the beginning (SATB). During a mark, a reference that is
+ * overwritten is recorded. Without it a program could copy the only reference out of an unscanned object, after its
+ * report, and then erase the original.
+ *
+ * <p>Ours differs in two ways. It runs on every member, as part of applying the log, so what it records outlives the
+ * leader. And it does not spare holders that have been scanned, because their mark bits die with the leader.
+ */
+public final class SatbBarrier {
+    /** Stands for the holder of a pin. No object has this slot. */
+    private static final int PIN = Refs.MAX_SLOTS;
+
+    private final Heap heap;
+    private final CycleState state;
+    private @Nullable Listener leader;
+
+    /** The traces that only a leader runs. */
+    public interface Listener {
+        /** Any reference has been deleted, in a cycle or not. */
+        void onDelete(long ref);
+
+        void onMarkRoot(int slot);
+    }
+
+    public SatbBarrier(Heap heap, CycleState state) {
+        this.heap = heap;
+        this.state = state;
+    }
+
+    public void setListener(@Nullable Listener listener) {
+        leader = listener;
+    }
+
+    /** The object in this slot is about to lose the reference. */
+    public void onDelete(int holder, long ref) {
+        if (ref == Refs.NULL) return;
+        if (leader != null) leader.onDelete(ref);
+        if (isActiveFor(holder)) enqueue(ref);
+    }
+
+    public void onDeleteAll(int holder) {
+        for (int field = Image.refs(heap.header(holder)) - 1; field >= 0; field--) {
+            onDelete(holder, heap.getRef(holder, field));
+        }
+    }
+
+    public void onUnpin(long ref) {
+        onDelete(PIN, ref);
+    }
+
+    /** A holder that was allocated black is never scanned, and holds only what a program could reach after its report. */
+    public boolean isActiveFor(int holder) {
+        return state.phase().isMarking() && !state.allocatedBlack().get(holder);
+    }
+
+    /** Makes a local object a mark root, or queues a remote one for its shard. */
+    public void enqueue(long ref) {
+        if (!state.phase().isMarking()) return;
+        if (!heap.isLocal(ref)) {
+            state.enqueueRemote(ref);
+        } else if (Refs.slot(ref) < heap.slotCount()) {
+            // G8: by slot, whatever the generation, since that is how the marker followed the edge.
+            addMarkRoot(Refs.slot(ref));
+        }
+    }
+
+    /** G4: a mark that has come through the log goes the same way. */
+    public void addMarkRoot(int slot) {
+        state.markRoots().set(slot);
+        if (leader != null) leader.onMarkRoot(slot);
+    }
+}

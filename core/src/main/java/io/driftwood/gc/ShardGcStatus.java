@@ -1,0 +1,48 @@
+package io.driftwood.gc;
+
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/**
+ * How a shard stands, from a leader that a majority has confirmed since the question came (G5).
+ *
+ * @param work changes whenever this leader does marking work
+ * @param passive nothing is grey, and every mark sent or owed up to the latest work is acknowledged
+ * @param horizon the one that the shard still keeps, or 0 (Q4)
+ */
+public record ShardGcStatus(
+        int shard,
+        long term,
+        long cycle,
+        Phase phase,
+        long activityCount,
+        boolean passive,
+        long horizon,
+        long objects,
+        long bytes,
+        long allocated) {
+    public void write(Writer out) {
+        out.u16(shard)
+                .i64(term)
+                .i64(cycle)
+                .code(phase)
+                .i64(activityCount)
+                .bool(passive)
+                .i64(horizon);
+        out.i64(objects).i64(bytes).i64(allocated);
+    }
+
+    public static ShardGcStatus read(Reader in) {
+        return new ShardGcStatus(
+                in.u16(),
+                in.i64(),
+                in.i64(),
+                Phase.read(in),
+                in.i64(),
+                in.bool(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64());
+    }
+}

@@ -1,0 +1,236 @@
+package io.driftwood.gc;
+
+import io.driftwood.heap.Bitmap;
+import io.driftwood.heap.Heap;
+import io.driftwood.heap.ScanBatch;
+import io.driftwood.wire.Refs;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Follows local edges in slices, without recursion, and hands remote ones on. Both kinds of collection use one. */
+public final class Tracer {
+    private static final int MAX_STACK = 1 << 14;
+
+    /** Objects are fetched this many at a time, so that their cache misses overlap. */
+    private static final int BATCH = 64;
+
+    /** An object with more references than this is scanned a piece at a time. */
+    private static final int PIECE = 256;
+
+    /** What it counts as, in objects and references, to take one word of roots. */
+    private static final int WORK_PER_WORD = 4;
+
+    /** The search for a batch in the backlog passes over so many slots at most, and counts as a batch's work. */
+    private static final int SEARCH_SLOTS = 1 << 14;
+
+    private static final int ALL_TAKEN = Integer.MAX_VALUE;
+
+    /** A kind of collection. Its roots are asked for a word at a time, in slices, before anything is scanned. */
+    public interface Policy {
+        /** The slots to scan. */
+        long grey(int word);
+
+        /** The slots that are taken as live without a scan. */
+        long black(int word);
+
+        void remote(long ref);
+    }
+
+    private final Heap heap;
+    private final Policy policy;
+    private final Bitmap marked = new Bitmap();
+
+    /** Grey objects that are not on the stack: the roots at first, and whatever overflows. None is below the cursor. */
+    private final Bitmap backlog = new Bitmap();
+
+    private int backlogCursor = -1;
+
+    /** The words whose roots have been taken, and how many there were to take. Any later one has only new objects. */
+    private int takenWords = ALL_TAKEN;
+
+    private int wordsAtStart;
+    private RootProvider.@Nullable PinWalk pins;
+    private boolean sawWhite;
+
+    private int[] stack = new int[BATCH];
+    private int depth;
+    private final int[] batch = new int[BATCH];
+    private final long[] pinned = new long[BATCH];
+    private final ScanBatch fetched;
+
+    /** Q2: old garbage is a seed of every partial cycle, and its stale edges must not keep the slots' new objects. */
+    private boolean scansGarbage;
+
+    private int wideSlot = -1;
+    private int wideField;
+
+    public Tracer(Heap heap, Policy policy) {
+        this.heap = heap;
+        this.policy = policy;
+        this.fetched = new ScanBatch(heap, BATCH);
+    }
+
+    /** Starts afresh. From now on, whatever is allocated must be marked. */
+    public void begin(RootProvider.@Nullable PinWalk roots) {
+        pins = roots;
+        marked.clearAll();
+        backlog.clearAll();
+        takenWords = 0;
+        wordsAtStart = heap.words();
+        sawWhite = false;
+        backlogCursor = 0;
+        depth = 0;
+        wideSlot = -1;
+    }
+
+    public void setScansGarbage(boolean scans) {
+        scansGarbage = scans;
+    }
+
+    /** Grey and black alike. Do not change it. */
+    public Bitmap marked() {
+        return marked;
+    }
+
+    /** For an object that has just been allocated. */
+    public void markBlack(int slot) {
+        marked.set(slot);
+    }
+
+    public boolean hasGrey() {
+        return depth > 0 || wideSlot >= 0 || backlogCursor >= 0;
+    }
+
+    /** Whether it has turned out that every object is a root. */
+    public boolean hasOnlyRoots() {
+        return takenWords == ALL_TAKEN && !sawWhite;
+    }
+
+    /** Turns an object grey, unless it is marked already. */
+    public void shade(int slot) {
+        if (slot >>> 6 < takenWords) reach(slot);
+        // Not on the stack yet, for it may turn out to be black, or a free slot.
+        else if (!marked.get(slot)) backlog.set(slot);
+    }
+
+    private void reach(int slot) {
+        if (marked.get(slot)) return;
+        marked.set(slot);
+        push(slot);
+    }
+
+    private void push(int slot) {
+        if (depth == stack.length) {
+            if (depth == MAX_STACK) {
+                postpone(slot);
+                return;
+            }
+            stack = Arrays.copyOf(stack, 2 * depth);
+        }
+        stack[depth++] = slot;
+    }
+
+    private void postpone(int slot) {
+        backlog.set(slot);
+        if (backlogCursor < 0 || slot < backlogCursor) backlogCursor = slot;
+    }
+
+    /** Scans until about so many objects and references have been visited, or nothing is grey. */
+    public void scan(int budget) {
+        while (budget > 0 && pins != null) budget -= takePins(pins, Math.min(BATCH, budget));
+        for (; budget > 0 && takenWords < wordsAtStart; budget -= WORK_PER_WORD) takeRoots(takenWords++);
+        if (pins != null || takenWords < wordsAtStart) return;
+        takenWords = ALL_TAKEN;
+        while (budget > 0 && hasGrey()) budget -= wideSlot >= 0 ? scanWide(budget) : scanBatch(budget);
+    }
+
+    /** Like the fields of a wide object: a pin that has gone since the start has been through the barrier. */
+    private int takePins(RootProvider.PinWalk walk, int most) {
+        int count = walk.next(pinned, most);
+        if (count < most) pins = null;
+        for (int i = 0; i < count; i++) {
+            long ref = pinned[i];
+            if (!heap.isLocal(ref)) policy.remote(ref);
+            else if (Refs.slot(ref) < heap.slotCount()) shade(Refs.slot(ref));
+        }
+        return count;
+    }
+
+    private void takeRoots(int word) {
+        // A free slot counts as marked, as whatever is allocated in it will be.
+        long black = marked.word(word) | policy.black(word) | ~heap.live().word(word);
+        long grey = (backlog.word(word) | policy.grey(word)) & ~black;
+        marked.setWord(word, black | grey);
+        backlog.setWord(word, grey);
+        sawWhite |= (black | grey) != -1;
+    }
+
+    private int scanBatch(int budget) {
+        int most = Math.min(BATCH, budget);
+        // The backlog waits for an empty stack, or a wide object that was put back would be fetched again and again.
+        boolean searches = depth == 0;
+        int count = searches ? fillFromBacklog(most) : fillFromStack(most);
+        fetched.fetch(batch, count);
+        int work = searches ? most : count;
+        for (int i = 0; i < count; i++) {
+            int refs = fetched.refCount(i);
+            if (refs <= PIECE) {
+                scanFields(i, 0, refs);
+                work += refs;
+            } else if (wideSlot < 0) {
+                wideSlot = batch[i];
+                wideField = 0;
+            } else {
+                postpone(batch[i]);
+            }
+        }
+        return work;
+    }
+
+    private int fillFromStack(int most) {
+        int count = 0;
+        while (count < most && depth > 0) batch[count++] = stack[--depth];
+        return count;
+    }
+
+    private int fillFromBacklog(int most) {
+        int count = 0;
+        int limit = Math.min(heap.slotCount(), backlogCursor + SEARCH_SLOTS);
+        while (count < most) {
+            backlogCursor = backlog.next(backlogCursor, limit);
+            if (backlogCursor == limit) break;
+            backlog.clear(backlogCursor);
+            batch[count++] = backlogCursor;
+        }
+        if (backlogCursor == heap.slotCount()) backlogCursor = -1;
+        return count;
+    }
+
+    /** The object may have moved or changed shape since the last piece. What it lost has been through the barrier. */
+    private int scanWide(int budget) {
+        int from = wideField;
+        batch[0] = wideSlot;
+        fetched.fetch(batch, 1);
+        int refs = fetched.refCount(0);
+        wideField = Math.min(refs, from + Math.min(PIECE, budget));
+        scanFields(0, from, wideField);
+        if (wideField == refs) wideSlot = -1;
+        return Math.max(1, wideField - from);
+    }
+
+    private void scanFields(int index, int from, int to) {
+        for (int field = from; field < to; field++) {
+            long ref = fetched.ref(index, field);
+            if (!heap.isLocal(ref)) {
+                if (ref != Refs.NULL) policy.remote(ref);
+            } else if (Refs.slot(ref) < heap.slotCount()) {
+                // Its generation costs a cache miss. Only garbage has stale local edges, and keeping is safe.
+                if (!scansGarbage || !marked.get(Refs.slot(ref)) && heap.contains(ref)) reach(Refs.slot(ref));
+            }
+        }
+    }
+
+    public long residentBytes() {
+        return marked.sizeBytes() + backlog.sizeBytes();
+    }
+}

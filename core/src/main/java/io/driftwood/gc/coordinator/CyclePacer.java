@@ -1,0 +1,132 @@
+package io.driftwood.gc.coordinator;
+
+import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.ShardGcStatus;
+import io.driftwood.wire.Routes;
+import java.util.Collection;
+import java.util.Map;
+
+/**
+ * Decides when the next cycle starts. A cycle costs the same however much it frees, so it starts as late as still keeps
+ * garbage within its bound and every shard clear of its limit.
+ */
+final class CyclePacer {
+    private static final long LONGEST_REST_NS = 60_000_000_000L;
+
+    /** Rounds that may repeat for ever are spaced so that the cluster gets at most one question in this time. */
+    private static final long GAP_NS_PER_SHARD = 2_000_000;
+
+    /** Nothing shows that a program has let go of a reference, so cycles never stop. They only grow this much rarer. */
+    private static final int MAX_IDLE_BACKOFF = 4;
+
+    private final CollectorSettings settings;
+    private final Routes routes;
+
+    /** Each shard as it was at the last BARRIER_ON. */
+    private Map<Integer, ShardGcStatus> atStart = Map.of();
+
+    /** What the last cycle kept of the objects that there were at its BARRIER_ON. */
+    private long liveObjects;
+
+    private long startedAtNs;
+    private long endedAtNs;
+    private long cycleNs;
+
+    /** The part of that before the sweep, which frees faster than programs allocate. */
+    private long markedAfterNs;
+
+    /** About how much of that was work. Waiting for a program that is slow to report costs nothing, and earns no rest. */
+    private long workNs;
+
+    private int idleBackoff = 1;
+    private boolean hurried = true;
+    private boolean lastCycleWasBusy;
+
+    CyclePacer(CollectorSettings settings, Routes routes) {
+        this.settings = settings;
+        this.routes = routes;
+    }
+
+    void hurry() {
+        hurried = true;
+    }
+
+    void begun() {
+        hurried = false;
+    }
+
+    void onBarrierOn(Map<Integer, ShardGcStatus> answers, long begunAtNs) {
+        lastCycleWasBusy = allocatedSinceStart(answers.values()) > 0;
+        atStart = answers;
+        startedAtNs = begunAtNs;
+    }
+
+    void ended(Collection<ShardGcStatus> shards, long rootsNs, long sweepNs, long nowNs) {
+        endedAtNs = nowNs;
+        cycleNs = nowNs - startedAtNs;
+        markedAfterNs = cycleNs - sweepNs;
+        workNs = Math.min(cycleNs, 2 * (cycleNs - rootsNs));
+        liveObjects = objects(shards) - allocatedSinceStart(shards);
+        lastCycleWasBusy |= liveObjects != objects(atStart.values());
+        idleBackoff = lastCycleWasBusy ? 1 : Math.min(2 * idleBackoff, MAX_IDLE_BACKOFF);
+    }
+
+    long lastCycleNs() {
+        return cycleNs;
+    }
+
+    /** How often to look at the shards between cycles. It grows with the cluster, so that no node's share does. */
+    long pollPeriodNs(Collection<ShardGcStatus> shards) {
+        boolean isBusy = lastCycleWasBusy || allocatedSinceStart(shards) > 0;
+        return Math.max(settings.idleCycleNs() / (isBusy ? 40 : 2), GAP_NS_PER_SHARD * shards.size());
+    }
+
+    /** After an abandoned cycle. Its cause may last, and each try costs every shard a commit. */
+    long retryNs(int shards) {
+        return Math.max(settings.resendNs() / 4, GAP_NS_PER_SHARD * shards);
+    }
+
+    boolean isDue(Collection<ShardGcStatus> shards, long nowNs) {
+        if (hurried) return true;
+        long allocated = allocatedSinceStart(shards);
+        long restNs = Math.clamp(5 * workNs, settings.idleCycleNs(), Math.max(settings.idleCycleNs(), LONGEST_REST_NS));
+        if (nowNs - endedAtNs >= restNs * (allocated > 0 ? 1 : idleBackoff)) return true;
+
+        double garbage = objects(shards) - liveObjects + allocated * toCome(markedAfterNs, shards, nowNs);
+        if (allocated >= settings.minGarbage() && garbage >= liveObjects * settings.garbagePercent() / 100.0)
+            return true;
+        double growth = 1 + toCome(cycleNs, shards, nowNs);
+        return shards.stream().anyMatch(shard -> isPressed(shard, growth, nowNs));
+    }
+
+    /** What will be allocated during something that last took so long, as a multiple of all since the last BARRIER_ON. */
+    private double toCome(long tookNs, Collection<ShardGcStatus> shards, long nowNs) {
+        return (CollectorSettings.MARGIN * tookNs + pollPeriodNs(shards)) / Math.max(1, nowNs - startedAtNs);
+    }
+
+    private boolean isPressed(ShardGcStatus shard, double growth, long nowNs) {
+        long limitBytes = routes.limitBytes(shard.shard());
+        // A full shard refuses allocations, so it shows no rate. References may have been dropped all the same.
+        if (shard.bytes() > 0.9 * limitBytes && nowNs - endedAtNs >= Math.max(cycleNs, settings.idleCycleNs() / 10))
+            return true;
+        ShardGcStatus before = atStart.get(shard.shard());
+        if (before == null || shard.allocated() == before.allocated() || shard.objects() == 0) return false;
+        double allocatedBytes = (double) (shard.allocated() - before.allocated()) * shard.bytes() / shard.objects();
+        // Start while there is room for all that was allocated since the last BARRIER_ON to be allocated again, and
+        // more.
+        return shard.bytes() + allocatedBytes * growth >= 0.9 * limitBytes;
+    }
+
+    private long allocatedSinceStart(Collection<ShardGcStatus> shards) {
+        long sum = 0;
+        for (ShardGcStatus shard : shards) {
+            ShardGcStatus before = atStart.get(shard.shard());
+            sum += shard.allocated() - (before == null ? 0 : before.allocated());
+        }
+        return sum;
+    }
+
+    private static long objects(Collection<ShardGcStatus> shards) {
+        return shards.stream().mapToLong(ShardGcStatus::objects).sum();
+    }
+}

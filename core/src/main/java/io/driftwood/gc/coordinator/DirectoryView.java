@@ -1,0 +1,54 @@
+package io.driftwood.gc.coordinator;
+
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Writer;
+import java.util.function.LongConsumer;
+
+/**
+ * The directory, as the coordinator of cycles sees it during one term of leadership. A callback runs later, never
+ * within the call, and is dropped if that term ends first.
+ */
+public interface DirectoryView {
+    /** The open shards, in order, as last applied. */
+    int[] openShards();
+
+    /** Shards that have been placed and are not open yet. Only the coordinator of cycles opens them (G7). */
+    int[] openingShards();
+
+    /** Who has joined and who has expired, as last applied. Closing counts as expiry. */
+    ExpiredPrograms programs();
+
+    /** Runs the task when what is applied is known to be the latest (R2). */
+    void confirm(Runnable task);
+
+    /** Commits that these shards are open. Any that has been given up meanwhile stays so. */
+    void open(int[] shards, Runnable done);
+
+    /**
+     * Commits a new cycle number, higher than any before, with the horizon that joining programs are to take from now
+     * on (Q1).
+     *
+     * @param horizon NONE, the current one, or one with the id {@link #NEW_HORIZON}, which is replaced by the number
+     */
+    void beginCycle(Horizon horizon, LongConsumer begun);
+
+    long NEW_HORIZON = -1;
+
+    /**
+     * Whether every program that has expired or closed since the latest {@link #forgetDepartures} was either absent
+     * from the current horizon or closed naming it (Q4). As last applied; it need not outlive this term.
+     */
+    boolean departuresKeptHorizon();
+
+    void forgetDepartures();
+
+    /** Commits that a cycle has ended with every one of its shards swept, for {@code status} to count. */
+    void completeCycle(long cycle, boolean full, long tookMs);
+
+    /** Sends on the link of the program's latest RENEW, if there is one. */
+    void sendToProgram(int program, Writer frame);
+
+    /** How long since the program was last heard from, or since this term began. */
+    long silenceNs(int program);
+}

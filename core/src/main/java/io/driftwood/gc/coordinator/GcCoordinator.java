@@ -1,0 +1,231 @@
+package io.driftwood.gc.coordinator;
+
+import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.gc.GcCommand;
+import io.driftwood.gc.Phase;
+import io.driftwood.gc.ShardGcStatus;
+import io.driftwood.platform.Loop;
+import io.driftwood.wire.CycleStatus;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.message.ReportedMessage;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one cycle after another, and decides who is absent from them. It lasts for one term of the directory. */
+public final class GcCoordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(GcCoordinator.class);
+
+    private final DirectoryView directory;
+    private final Loop loop;
+    private final CollectorSettings settings;
+    private final ShardStatusTracker tracker;
+    private final CyclePacer pacer;
+
+    private Horizon horizon = Horizon.NONE;
+    private @Nullable GcCycle cycle;
+    private long latestCycle;
+    private long idleSinceNs;
+    private long begunAtNs;
+
+    /** Not before this: after a failure, so that a lasting cause does not make cycles spin. */
+    private long nextCycleNs;
+
+    private long nextOpeningNs;
+
+    /** Shards are being opened, or a cycle's number committed. */
+    private boolean isPreparing;
+
+    private boolean isStopped;
+
+    public GcCoordinator(DirectoryView directory, BroadcastTree tree, Loop loop, CollectorSettings settings) {
+        this.directory = directory;
+        this.loop = loop;
+        this.settings = settings;
+        this.tracker = new ShardStatusTracker(directory, tree, loop, settings);
+        this.pacer = new CyclePacer(settings, tree.routes());
+        this.idleSinceNs = loop.nanoTime();
+        this.nextCycleNs = idleSinceNs;
+        this.nextOpeningNs = idleSinceNs;
+        loop.schedule(0, this::tick);
+    }
+
+    private void tick() {
+        if (isStopped) return;
+        int[] open = directory.openShards();
+        long periodNs = pacer.pollPeriodNs(tracker.latest(open));
+        loop.schedule(Math.min(periodNs, settings.resendNs() / 4), this::tick);
+        if (cycle == null) {
+            tracker.tick(open, periodNs);
+            rest();
+            return;
+        }
+        // A program may be stuck on a shard that the cycle itself has nothing to ask just now.
+        boolean awaitsPrograms = cycle.stage == GcCycle.Stage.ROOTS;
+        tracker.tick(awaitsPrograms ? open : new int[0], Math.max(periodNs, settings.absentNs() / 4));
+        if (IntStream.of(cycle.shards).anyMatch(tracker::isShardAbsent)
+                || IntStream.of(cycle.waitingForPrograms()).anyMatch(tracker::isProgramAbsent)) {
+            cycle.abandon();
+            failed("it is stuck on a party that is silent");
+        } else if (awaitsPrograms && hasAnyGivenUp(cycle)) {
+            cycle.abandon();
+            failed("a shard has left the cycle");
+        } else {
+            cycle.tick();
+        }
+    }
+
+    /** G7: such a shard acknowledges no more marks, so the programs' reports would never come. */
+    private boolean hasAnyGivenUp(GcCycle current) {
+        return tracker.latest(current.shards).stream()
+                .anyMatch(answer -> answer.cycle() == current.number && answer.phase() == Phase.GAVE_UP);
+    }
+
+    private void rest() {
+        if (isPreparing) return;
+        long nowNs = loop.nanoTime();
+        int[] present = IntStream.of(directory.openShards())
+                .filter(shard -> !tracker.isShardAbsent(shard))
+                .toArray();
+        if (directory.openingShards().length > 0 && nowNs - nextOpeningNs >= 0) openShards();
+        else if (present.length > 0 && nowNs - nextCycleNs >= 0 && pacer.isDue(tracker.latest(present), nowNs)) begin();
+    }
+
+    /** G7: new shards open between cycles, and learn the fence first, or an expired program could use them. */
+    private void openShards() {
+        isPreparing = true;
+        directory.confirm(() -> {
+            int[] opening = directory.openingShards();
+            PollRound round = tracker.ask(new GcCommand.Open(directory.programs()), opening, _ -> 0, _ -> {});
+            round.repeatIfOlder(0, loop.nanoTime());
+            loop.schedule(settings.resendNs() / 2, () -> commitOpening(opening, round));
+        });
+    }
+
+    private void commitOpening(int[] opening, PollRound round) {
+        if (isStopped) return;
+        int[] silent = round.waitingFor();
+        int[] ready = IntStream.of(opening)
+                .filter(shard -> Arrays.binarySearch(silent, shard) < 0)
+                .toArray();
+        Runnable resume = () -> {
+            isPreparing = false;
+            nextOpeningNs = loop.nanoTime() + settings.resendNs() / 2;
+        };
+        if (ready.length == 0) resume.run();
+        else directory.open(ready, resume);
+    }
+
+    private void begin() {
+        ExpiredPrograms programs = directory.programs();
+        int[] absentShards = IntStream.of(directory.openShards())
+                .filter(tracker::isShardAbsent)
+                .toArray();
+        int[] absentPrograms =
+                IntStream.of(programs.live()).filter(tracker::isProgramAbsent).toArray();
+        // Q4: the horizon lasts only while the same parties are absent. One that has expired no longer counts.
+        int[] wereAbsent = IntStream.of(horizon.absentPrograms())
+                .filter(program -> !programs.excludes(program))
+                .toArray();
+        if (absentShards.length + absentPrograms.length == 0) {
+            horizon = Horizon.NONE;
+        } else if (!Arrays.equals(absentShards, horizon.absentShards()) || !Arrays.equals(absentPrograms, wereAbsent)) {
+            horizon = new Horizon(DirectoryView.NEW_HORIZON, absentShards, absentPrograms);
+        }
+        isPreparing = true;
+        pacer.begun();
+        begunAtNs = loop.nanoTime();
+        directory.beginCycle(horizon, this::begun);
+    }
+
+    private void begun(long number) {
+        isPreparing = false;
+        latestCycle = number;
+        if (horizon.id() == DirectoryView.NEW_HORIZON) {
+            horizon = new Horizon(number, horizon.absentShards(), horizon.absentPrograms());
+            LOG.info(
+                    "Collecting without shards {} and programs {}, which are silent",
+                    horizon.absentShards(),
+                    horizon.absentPrograms());
+        }
+        cycle = new GcCycle(number, horizon, directory, tracker, loop, settings.resendNs(), new GcCycle.Listener() {
+            @Override
+            public void onBarrierOn(Map<Integer, ShardGcStatus> answers) {
+                pacer.onBarrierOn(answers, begunAtNs);
+            }
+
+            @Override
+            public void completed(Collection<ShardGcStatus> answers, long rootsNs) {
+                GcCoordinator.this.completed(answers, rootsNs);
+            }
+
+            @Override
+            public void failed(String why) {
+                GcCoordinator.this.failed(why);
+            }
+        });
+        cycle.start();
+    }
+
+    private void completed(Collection<ShardGcStatus> answers, long rootsNs) {
+        idleSinceNs = loop.nanoTime();
+        pacer.ended(answers, rootsNs, idleSinceNs - Objects.requireNonNull(cycle).stageSinceNs, idleSinceNs);
+        cycle = null;
+        if (horizon.id() != latestCycle)
+            directory.completeCycle(latestCycle, horizon.isNone(), pacer.lastCycleNs() / 1_000_000);
+        rest();
+    }
+
+    private void failed(String why) {
+        LOG.debug("Cycle {} is abandoned: {}", latestCycle, why);
+        cycle = null;
+        horizon = Horizon.NONE;
+        idleSinceNs = loop.nanoTime();
+        nextCycleNs = idleSinceNs + pacer.retryNs(directory.openShards().length);
+        pacer.hurry();
+    }
+
+    /** Takes the body of a REPORTED frame. */
+    public void reported(int program, ReportedMessage report) {
+        if (cycle != null) cycle.reported(program, report.cycle(), report.horizon());
+    }
+
+    /** Starts a cycle soon, after any that is under way. */
+    public void hurry() {
+        pacer.hurry();
+    }
+
+    public CycleStatus status() {
+        long lastCycleMs = pacer.lastCycleNs() / 1_000_000;
+        Horizon shown = horizon.id() == DirectoryView.NEW_HORIZON ? Horizon.NONE : horizon;
+        if (cycle == null)
+            return new CycleStatus(
+                    latestCycle,
+                    "IDLE",
+                    (loop.nanoTime() - idleSinceNs) / 1_000_000,
+                    new int[0],
+                    new int[0],
+                    shown,
+                    lastCycleMs);
+        long phaseMs = (loop.nanoTime() - cycle.stageSinceNs) / 1_000_000;
+        return new CycleStatus(
+                latestCycle,
+                cycle.stage.name(),
+                phaseMs,
+                cycle.waitingForShards(),
+                cycle.waitingForPrograms(),
+                shown,
+                lastCycleMs);
+    }
+
+    public void stop() {
+        isStopped = true;
+        if (cycle != null) cycle.abandon();
+    }
+}

@@ -1,0 +1,262 @@
+package io.driftwood.gc.coordinator;
+
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.gc.GcCommand;
+import io.driftwood.gc.Phase;
+import io.driftwood.gc.ShardGcStatus;
+import io.driftwood.platform.Loop;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.RootsMessage;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One cycle, from BARRIER_ON to SWEEP (G1 to G7). It waits for ever for whoever it needs; only the coordinator gives up. */
+final class GcCycle {
+    private static final long MIN_POLL_GAP_NS = 2_000_000;
+
+    enum Stage {
+        BARRIER_ON,
+        ROOTS,
+        TRACE,
+        MARK,
+        SWEEP
+    }
+
+    interface Listener {
+        void onBarrierOn(Map<Integer, ShardGcStatus> answers);
+
+        void completed(Collection<ShardGcStatus> answers, long rootsNs);
+
+        void failed(String why);
+    }
+
+    final long number;
+    final Horizon horizon;
+    final int[] shards;
+    private final int[] openAtStart;
+    private final DirectoryView directory;
+    private final ShardStatusTracker tracker;
+    private final Loop loop;
+    private final long resendNs;
+    private final Listener listener;
+
+    Stage stage = Stage.BARRIER_ON;
+    long stageSinceNs;
+    private long rootsNs;
+    private boolean isOver;
+    private @Nullable PollRound round;
+
+    /** The programs that have been asked for their roots and have not answered; null until the list has been read. */
+    private @Nullable TreeSet<Integer> unreported;
+
+    private long programsAskedAtNs;
+    private final TerminationDetector termination = new TerminationDetector();
+    private final Map<Integer, ShardGcStatus> swept = new TreeMap<>();
+
+    GcCycle(
+            long number,
+            Horizon horizon,
+            DirectoryView directory,
+            ShardStatusTracker tracker,
+            Loop loop,
+            long resendNs,
+            Listener listener) {
+        this.number = number;
+        this.horizon = horizon;
+        this.openAtStart = directory.openShards();
+        this.shards = IntStream.of(openAtStart)
+                .filter(shard -> !horizon.lacksShard(shard))
+                .toArray();
+        this.directory = directory;
+        this.tracker = tracker;
+        this.loop = loop;
+        this.resendNs = resendNs;
+        this.listener = listener;
+    }
+
+    boolean opensHorizon() {
+        return horizon.id() == number;
+    }
+
+    void start() {
+        enter(Stage.BARRIER_ON);
+        ask(new GcCommand.BarrierOn(number, horizon, shards), shards, this::onBarrierOn);
+    }
+
+    private void onBarrierOn(Map<Integer, ShardGcStatus> answers) {
+        for (ShardGcStatus answer : answers.values())
+            if (!keepsHorizon(answer.horizon(), "shard " + answer.shard())) return;
+        listener.onBarrierOn(answers);
+        enter(Stage.ROOTS);
+        // G2: only now. A program that joins later can hold only what it reads from shards whose barrier is on.
+        confirm(() -> {
+            unreported = IntStream.of(directory.programs().live())
+                    .filter(program -> !horizon.lacksProgram(program))
+                    .boxed()
+                    .collect(Collectors.toCollection(TreeSet::new));
+            askPrograms(unreported);
+            traceIfAllReported();
+        });
+    }
+
+    private void askPrograms(Set<Integer> programs) {
+        programsAskedAtNs = loop.nanoTime();
+        Writer question = new RootsMessage(number, horizon, shards).frame(new Writer(), Refs.DIRECTORY);
+        for (int program : programs) directory.sendToProgram(program, question);
+    }
+
+    void reported(int program, long cycle, long keptHorizon) {
+        if (isOver || cycle != number || unreported == null || !unreported.remove(program)) return;
+        if (keepsHorizon(keptHorizon, "program " + program)) traceIfAllReported();
+    }
+
+    /** Q4: whoever has had contact with an absent party may have shown it a new object. */
+    private boolean keepsHorizon(long kept, String who) {
+        if (horizon.isNone() || kept == horizon.id()) return true;
+        fail(who + " has had contact with an absent party");
+        return false;
+    }
+
+    /** G3: nothing is scanned until every program that will not be fenced has had its roots marked. */
+    private void traceIfAllReported() {
+        if (isOver || stage != Stage.ROOTS || unreported == null) return;
+        ExpiredPrograms fence = directory.programs();
+        unreported.removeIf(fence::excludes);
+        if (!unreported.isEmpty()) return;
+        // Q4. Those that the opening cycle fences can never see a new object, so only later departures matter.
+        if (opensHorizon()) directory.forgetDepartures();
+        if (!horizon.isNone() && !directory.departuresKeptHorizon()) {
+            fail("a program has gone that may have had contact with an absent party");
+            return;
+        }
+        rootsNs = loop.nanoTime() - stageSinceNs;
+        enter(Stage.TRACE);
+        ask(new GcCommand.Trace(number, fence), shards, _ -> traced());
+    }
+
+    private void traced() {
+        if (opensHorizon()) {
+            sweep();
+            return;
+        }
+        enter(Stage.MARK);
+        poll();
+    }
+
+    private void poll() {
+        ask(new GcCommand.Poll(), shards, this::polled);
+    }
+
+    private void polled(Map<Integer, ShardGcStatus> wave) {
+        switch (termination.onWave(wave)) {
+            case TERMINATED -> sweep();
+            case PASSIVE -> poll();
+            case ACTIVE -> afterGap(this::poll);
+        }
+    }
+
+    private void sweep() {
+        // G6: a later coordinator may have opened a shard that this cycle never turned the barrier on in.
+        confirm(() -> {
+            if (!Arrays.equals(openAtStart, directory.openShards())) {
+                fail("the set of shards has changed");
+                return;
+            }
+            enter(Stage.SWEEP);
+            askToSweep();
+        });
+    }
+
+    private void askToSweep() {
+        int[] unswept =
+                IntStream.of(shards).filter(shard -> !swept.containsKey(shard)).toArray();
+        ask(new GcCommand.Sweep(number), unswept, answers -> {
+            for (ShardGcStatus answer : answers.values())
+                if (answer.phase().isOver()) swept.put(answer.shard(), answer);
+            if (swept.size() < shards.length) {
+                afterGap(this::askToSweep);
+            } else if (swept.values().stream().anyMatch(answer -> answer.phase() == Phase.GAVE_UP)) {
+                fail("a shard changed its leader before it had swept");
+            } else {
+                abandon();
+                listener.completed(swept.values(), rootsNs);
+            }
+        });
+    }
+
+    private void ask(GcCommand command, int[] targets, Consumer<Map<Integer, ShardGcStatus>> done) {
+        round = tracker.ask(command, targets, termination::verdictTerm, answers -> {
+            for (ShardGcStatus answer : answers.values()) {
+                // G7. During the sweep the others go on, since their marks are as good as before.
+                if (answer.cycle() != number || answer.phase() == Phase.GAVE_UP && stage != Stage.SWEEP) {
+                    fail("shard " + answer.shard() + " has left the cycle");
+                    return;
+                }
+            }
+            done.accept(answers);
+        });
+    }
+
+    /** Asks less often as a stage drags on: that wastes a twentieth of its time at most. */
+    private void afterGap(Runnable task) {
+        long gapNs = Math.max(MIN_POLL_GAP_NS, Math.min(resendNs, (loop.nanoTime() - stageSinceNs) / 20));
+        loop.schedule(gapNs, () -> {
+            if (!isOver) task.run();
+        });
+    }
+
+    private void confirm(Runnable task) {
+        directory.confirm(() -> {
+            if (!isOver) task.run();
+        });
+    }
+
+    private void enter(Stage next) {
+        stage = next;
+        stageSinceNs = loop.nanoTime();
+    }
+
+    void tick() {
+        long nowNs = loop.nanoTime();
+        if (round != null) round.repeatIfOlder(resendNs, nowNs);
+        if (unreported != null && nowNs - programsAskedAtNs >= resendNs) askPrograms(unreported);
+        traceIfAllReported();
+    }
+
+    int[] waitingForShards() {
+        int[] silent = round == null ? new int[0] : round.waitingFor();
+        if (stage == Stage.SWEEP)
+            return IntStream.of(shards)
+                    .filter(shard -> !swept.containsKey(shard))
+                    .toArray();
+        if (silent.length > 0 || stage != Stage.MARK) return silent;
+        return termination.activeShards();
+    }
+
+    int[] waitingForPrograms() {
+        return unreported == null
+                ? new int[0]
+                : unreported.stream().mapToInt(Integer::intValue).toArray();
+    }
+
+    private void fail(String why) {
+        abandon();
+        listener.failed(why);
+    }
+
+    /** G7: always safe, and nobody need be told. The next BARRIER_ON clears what is left. */
+    void abandon() {
+        isOver = true;
+        if (round != null) round.cancel();
+    }
+}

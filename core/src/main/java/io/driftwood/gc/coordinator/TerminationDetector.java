@@ -1,0 +1,60 @@
+package io.driftwood.gc.coordinator;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.gc.ShardGcStatus;
+import java.util.Map;
+
+/**
+ * G5: tells when a mark is over, by two waves of polls, after Mattern ("Algorithms for distributed termination
+ * detection", 1987).
+ *
+ * <p>One passive wave is not enough: a shard that has answered can be woken by a mark from one that answers later, once
+ * that mark is acknowledged. If no shard was active between two passive answers, there was an instant between the waves
+ * when all were passive at once.
+ *
+ * <p>Mattern's four counters count messages, which here may be lost or repeated. Instead a sender stays active until its
+ * marks are acknowledged, and counts its own activity. Each leader counts for itself, hence the terms.
+ */
+final class TerminationDetector {
+    enum Result {
+        /** Some shard has marking to do, or marks that are not acknowledged. */
+        ACTIVE,
+        /** None has, but it takes another wave to be sure. */
+        PASSIVE,
+        TERMINATED
+    }
+
+    private Map<Integer, ShardGcStatus> lastWave = Map.of();
+
+    /** @param wave every shard's answer to a poll that was sent after the last wave had ended */
+    Result onWave(Map<Integer, ShardGcStatus> wave) {
+        check(lastWave.isEmpty() || lastWave.keySet().equals(wave.keySet()), "G5: every wave asks the same shards");
+        boolean allPassive = wave.values().stream().allMatch(ShardGcStatus::passive);
+        boolean unchanged = wave.values().stream().allMatch(this::isUnchanged);
+        lastWave = wave;
+        if (allPassive && unchanged) return Result.TERMINATED;
+        return allPassive ? Result.PASSIVE : Result.ACTIVE;
+    }
+
+    private boolean isUnchanged(ShardGcStatus now) {
+        ShardGcStatus before = lastWave.get(now.shard());
+        return before != null
+                && before.passive()
+                && before.term() == now.term()
+                && before.activityCount() == now.activityCount();
+    }
+
+    /** G6: the term of the leader whose mark bits the result is about, or 0. */
+    long verdictTerm(int shard) {
+        ShardGcStatus status = lastWave.get(shard);
+        return status == null ? 0 : status.term();
+    }
+
+    int[] activeShards() {
+        return lastWave.values().stream()
+                .filter(status -> !status.passive())
+                .mapToInt(ShardGcStatus::shard)
+                .toArray();
+    }
+}

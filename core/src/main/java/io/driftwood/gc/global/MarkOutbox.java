@@ -1,0 +1,237 @@
+package io.driftwood.gc.global;
+
+import io.driftwood.gc.GcContext;
+import io.driftwood.gc.GcCounters;
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ShardMarkMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** G4: one leader's marks for other shards in one cycle, batched by destination and resent until acknowledged. */
+final class MarkOutbox {
+    private static final int BATCH_REFS = 1024;
+    private static final int BATCHES_IN_FLIGHT = 16;
+
+    /**
+     * Batches in flight to all destinations together. Without it, a slow network has every leader resending to every
+     * shard, which keeps it slow. A silent shard may fill it, but the mark could not end without that shard anyway.
+     */
+    private static final int WINDOW = 48;
+
+    private static final int SHORT_BATCH_WINDOW = 16;
+
+    private static final int MAX_DOUBLINGS = 2;
+
+    /** A slow shard hears every leader's repeats, which slow it further. So the more there are, the longer each waits. */
+    private static final int DESTINATIONS_PER_PATIENCE = 64;
+
+    private static final int SPARE_FRAMES = 32;
+
+    /** Scanning pauses while so many marks are unacknowledged. Receiving never does, so there is no deadlock. */
+    private static final int MAX_REFS = 1 << 20;
+
+    /**
+     * A batch that is not full costs a packet and a commit all the same. In a large cluster the tail of a mark could
+     * send one to every shard in every turn, so they are rationed.
+     */
+    private static final long SHORT_BATCH_GAP_NS = 500_000;
+
+    private static final long GAP_NS_PER_DESTINATION = 5_000;
+    private static final int SHORT_BATCH_BURST = 16;
+
+    private final int source;
+    private final long cycle;
+    private final Routes routes;
+    private final long resendNs;
+    private final GcCounters counters;
+    private @Nullable Destination[] byShard = {};
+    private final List<Destination> destinations = new ArrayList<>();
+
+    /** Those with marks to send, oldest first. */
+    private final ArrayDeque<Destination> waiting = new ArrayDeque<>();
+
+    private final ArrayDeque<Writer> spareFrames = new ArrayDeque<>();
+    /** Those with a full batch that only the window holds back. */
+    private final ArrayDeque<Destination> filled = new ArrayDeque<>();
+
+    private int batchesInFlight;
+    private int unacknowledged;
+    private long nextToken;
+    private long shortBatchesPaidToNs;
+    private long nextResendCheckNs;
+
+    private static final class MarkBatch {
+        final long token;
+        final Writer frame;
+
+        int refs;
+
+        MarkBatch(long token, Writer frame) {
+            this.token = token;
+            this.frame = frame;
+        }
+    }
+
+    private static final class Destination {
+        final int shard;
+        final ArrayDeque<MarkBatch> unsent = new ArrayDeque<>();
+        final ArrayDeque<MarkBatch> inFlight = new ArrayDeque<>();
+        boolean isWaiting;
+        boolean isFilled;
+        int doublings;
+        long lastProgressNs;
+
+        Destination(int shard) {
+            this.shard = shard;
+        }
+    }
+
+    MarkOutbox(int source, long cycle, GcContext context, GcCounters counters, long nowNs) {
+        this.source = source;
+        this.cycle = cycle;
+        // Random, so that an acknowledgement meant for another outbox matches nothing.
+        this.nextToken = context.loop().random().nextLong();
+        this.routes = context.routes();
+        this.resendNs = context.settings().resendNs();
+        this.counters = counters;
+        this.shortBatchesPaidToNs = nowNs - SHORT_BATCH_BURST * SHORT_BATCH_GAP_NS;
+        this.nextResendCheckNs = nowNs;
+    }
+
+    boolean isEmpty() {
+        return unacknowledged == 0;
+    }
+
+    boolean isFull() {
+        return unacknowledged >= MAX_REFS;
+    }
+
+    void add(long ref) {
+        int shard = Refs.shard(ref);
+        Destination to = shard < byShard.length ? byShard[shard] : null;
+        if (to == null) to = addDestination(shard);
+        MarkBatch batch = to.unsent.peekLast();
+        if (batch == null || batch.refs == BATCH_REFS) batch = addBatch(to);
+        ShardMarkMessage.add(batch.frame, ref);
+        if (++batch.refs == BATCH_REFS) noteIfFilled(to);
+        unacknowledged++;
+    }
+
+    private Destination addDestination(int shard) {
+        if (shard >= byShard.length) byShard = Arrays.copyOf(byShard, 2 * shard);
+        Destination to = new Destination(shard);
+        byShard[shard] = to;
+        destinations.add(to);
+        return to;
+    }
+
+    private MarkBatch addBatch(Destination to) {
+        long token = nextToken++;
+        Writer frame = spareFrames.isEmpty() ? new Writer(256) : spareFrames.removeLast();
+        MarkBatch batch = new MarkBatch(token, ShardMarkMessage.begin(frame, to.shard, source, cycle, token));
+        to.unsent.add(batch);
+        enqueue(to);
+        return batch;
+    }
+
+    private void enqueue(Destination to) {
+        if (to.isWaiting) return;
+        to.isWaiting = true;
+        waiting.add(to);
+    }
+
+    void acknowledge(int shard, long token, long nowNs) {
+        Destination to = shard < byShard.length ? byShard[shard] : null;
+        if (to == null) return;
+        for (Iterator<MarkBatch> batches = to.inFlight.iterator(); batches.hasNext(); ) {
+            MarkBatch batch = batches.next();
+            if (batch.token != token) continue;
+            batches.remove();
+            if (spareFrames.size() < SPARE_FRAMES) spareFrames.add(batch.frame);
+            unacknowledged -= batch.refs;
+            to.lastProgressNs = nowNs;
+            to.doublings = 0;
+            batchesInFlight--;
+            noteIfFilled(to);
+            sendFullBatches(nowNs);
+            if (!to.unsent.isEmpty()) enqueue(to);
+            return;
+        }
+    }
+
+    /**
+     * @param drained whether no more marks are coming for now, so that short batches should go
+     * @return how soon to be called again even if nothing happens
+     */
+    long send(boolean drained, long nowNs) {
+        sendFullBatches(nowNs);
+        if (nowNs - nextResendCheckNs >= 0) resendOverdue(nowNs);
+        shortBatchesPaidToNs = Math.max(shortBatchesPaidToNs - nowNs, -SHORT_BATCH_BURST * SHORT_BATCH_GAP_NS) + nowNs;
+        while (drained && batchesInFlight < SHORT_BATCH_WINDOW && !waiting.isEmpty()) {
+            if (shortBatchesPaidToNs - nowNs > 0) return shortBatchesPaidToNs - nowNs;
+            Destination to = waiting.remove();
+            to.isWaiting = false;
+            // It is queued again when an acknowledgement comes, and its batch grows meanwhile.
+            if (to.unsent.isEmpty() || to.inFlight.size() > 1) continue;
+            sendFirst(to, nowNs);
+            shortBatchesPaidToNs += Math.max(SHORT_BATCH_GAP_NS, GAP_NS_PER_DESTINATION * destinations.size());
+        }
+        return resendNs / 2;
+    }
+
+    private void sendFullBatches(long nowNs) {
+        while (batchesInFlight < WINDOW && !filled.isEmpty()) {
+            Destination to = filled.remove();
+            to.isFilled = false;
+            if (canSendFull(to)) sendFirst(to, nowNs);
+            noteIfFilled(to);
+        }
+    }
+
+    private static boolean canSendFull(Destination to) {
+        return !to.unsent.isEmpty()
+                && to.unsent.getFirst().refs == BATCH_REFS
+                && to.inFlight.size() < BATCHES_IN_FLIGHT;
+    }
+
+    private void noteIfFilled(Destination to) {
+        if (to.isFilled || !canSendFull(to)) return;
+        to.isFilled = true;
+        filled.add(to);
+    }
+
+    private void sendFirst(Destination to, long nowNs) {
+        MarkBatch batch = to.unsent.remove();
+        ShardMarkMessage.end(batch.frame);
+        if (to.inFlight.isEmpty()) to.lastProgressNs = nowNs;
+        to.inFlight.add(batch);
+        batchesInFlight++;
+        counters.marksSent += batch.refs;
+        transmit(to, batch);
+    }
+
+    private void resendOverdue(long nowNs) {
+        nextResendCheckNs = nowNs + resendNs / 4;
+        long patienceNs = resendNs * (1 + destinations.size() / DESTINATIONS_PER_PATIENCE);
+        for (Destination to : destinations) {
+            if (to.inFlight.isEmpty() || nowNs - to.lastProgressNs < patienceNs << to.doublings) continue;
+            to.doublings = Math.min(MAX_DOUBLINGS, to.doublings + 1);
+            to.lastProgressNs = nowNs;
+            for (MarkBatch batch : to.inFlight) transmit(to, batch);
+            // In case the guess is dead: any other member will answer with a redirect, or as the new leader.
+            routes.sendToOthers(to.shard, to.inFlight.getFirst().frame);
+        }
+    }
+
+    private void transmit(Destination to, MarkBatch batch) {
+        Link link = routes.toLeader(to.shard);
+        if (link != null) link.send(batch.frame);
+    }
+}

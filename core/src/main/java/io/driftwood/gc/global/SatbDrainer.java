@@ -1,0 +1,96 @@
+package io.driftwood.gc.global;
+
+import io.driftwood.gc.CycleState;
+import io.driftwood.gc.GcContext;
+import io.driftwood.gc.GcCounters;
+import io.driftwood.gc.GcLog;
+import io.driftwood.gc.GcLogRecord;
+import io.driftwood.platform.Alarm;
+import io.driftwood.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * G9: keeps the remote SATB queue short, however long a cycle lasts. When it is filling, a leader sends all of it as one
+ * batch, and once that is acknowledged has the log drop it.
+ *
+ * <p>It has an outbox of its own, which G5 does not look at: under load it may never be empty.
+ */
+final class SatbDrainer {
+    /** A batch begins at this fraction of the bound. The rest is for what comes while it is under way. */
+    private static final int BATCHES_IN_BOUND = 16;
+
+    private static final int SLICE_REFS = 2048;
+
+    private final int shard;
+    private final CycleState state;
+    private final GcLog log;
+    private final GcContext context;
+    private final GcCounters counters;
+    private final MarkFilter filter;
+
+    /** Null until the remote SATB queue first fills in a cycle. */
+    private @Nullable MarkOutbox outbox;
+
+    // Positions in owed: the batch's end, how much of it is in the outbox, and what the log has been asked to
+    // drop.
+    private long end;
+    private long queued;
+    private long proposed;
+
+    SatbDrainer(int shard, CycleState state, GcLog log, GcContext context, GcCounters counters) {
+        this.shard = shard;
+        this.state = state;
+        this.log = log;
+        this.context = context;
+        this.counters = counters;
+        this.filter = new MarkFilter(context.settings().filterSize());
+    }
+
+    void end() {
+        outbox = null;
+    }
+
+    /** Returns whether it did any work. It needs no TRACE: a shard takes marks from its BARRIER_ON on, and none before. */
+    boolean slice(long nowNs, Alarm alarm) {
+        if (!state.phase().isMarking()) return false;
+        if ((outbox == null || state.remoteSatb().start() >= end) && isFilling()) beginBatch(nowNs);
+        MarkOutbox marks = outbox;
+        if (marks == null || state.remoteSatb().start() >= end || proposed == end) return false;
+        boolean queues = queued < end && !marks.isFull();
+        for (long stop = Math.min(end, queued + SLICE_REFS); queues && queued < stop; queued++) {
+            long ref = state.remoteSatb().get(queued);
+            if (!filter.isRepeat(ref)) marks.add(ref);
+        }
+        // Not before: a mark that is only on its way dies with this leader, and the next one must find it in owed.
+        if (queued == end && marks.isEmpty()) return proposeTrim();
+        alarm.ringWithin(marks.send(queued == end || marks.isFull(), nowNs), nowNs);
+        return queues;
+    }
+
+    private boolean isFilling() {
+        return state.remoteSatb().size() > context.settings().maxRemoteSatb() / BATCHES_IN_BOUND;
+    }
+
+    private void beginBatch(long nowNs) {
+        if (outbox == null) {
+            outbox = new MarkOutbox(shard, state.cycle(), context, counters, nowNs);
+            filter.clear();
+        }
+        queued = state.remoteSatb().start();
+        proposed = queued;
+        end = state.remoteSatb().end();
+    }
+
+    private boolean proposeTrim() {
+        Writer record = GcLogRecord.SATB_TRIM.begin(log, 16);
+        if (record == null) return false;
+        record.i64(state.cycle()).i64(end);
+        log.endRecord();
+        proposed = end;
+        return true;
+    }
+
+    void acknowledged(int destination, long token, long nowNs) {
+        if (outbox != null) outbox.acknowledge(destination, token, nowNs);
+    }
+}

@@ -1,0 +1,136 @@
+package io.driftwood.gc.global;
+
+import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.CycleState;
+import io.driftwood.gc.GcContext;
+import io.driftwood.gc.GcLog;
+import io.driftwood.gc.GcLogRecord;
+import io.driftwood.gc.Phase;
+import io.driftwood.gc.SweepBatcher;
+import io.driftwood.heap.Heap;
+import io.driftwood.platform.Alarm;
+import io.driftwood.wire.Writer;
+
+/** G6: a leader puts what it left unmarked into the log, a batch at a time, and every member frees the same. */
+public final class Sweeper {
+    private static final int BATCHES_IN_FLIGHT = 16;
+    private static final long NS_PER_OBJECT = 2000;
+    /** In objects freed for each that is allocated. */
+    private static final double SLOWEST_PACE = 2;
+
+    private static final double FASTEST_PACE = 6;
+    private static final double NEARLY_FULL = 0.8;
+
+    /** A busy loop takes few turns, so it may make up for several in one. */
+    private static final int MAX_BUDGETS_IN_A_BATCH = 4;
+
+    private final Heap heap;
+    private final CycleState state;
+    private final Marker marker;
+    private final GcLog log;
+    private final GcContext context;
+    private final SweepBatcher batcher;
+
+    /** The cycle that this leader has been told to sweep. */
+    private long cycle;
+
+    private boolean isSweeping;
+    /** 0 if this leader has seen no BARRIER_ON, which makes the mark seem long. */
+    private long allocatedAtStart;
+
+    private double pace;
+
+    // Of the latest batch.
+    private int proposed;
+    private long proposedNs;
+    private long allocatedThen;
+
+    public Sweeper(Heap heap, CycleState state, Marker marker, GcLog log, GcContext context) {
+        this.context = context;
+        this.heap = heap;
+        this.state = state;
+        this.marker = marker;
+        this.log = log;
+        this.batcher = new SweepBatcher(heap, log, this::garbage, BATCHES_IN_FLIGHT);
+    }
+
+    public void onBarrierOn() {
+        allocatedAtStart = heap.allocated();
+    }
+
+    public void begin(long nowNs) {
+        if (cycle == state.cycle()) return;
+        cycle = state.cycle();
+        proposed = 0;
+        proposedNs = nowNs;
+        isSweeping = true;
+        pace = leisurelyPace();
+        batcher.begin(state.isOpening() ? 0 : heap.words());
+    }
+
+    /**
+     * Every member frees the garbage, two of them on a core that a disk's thread needs, and requests wait meanwhile. So
+     * a sweep takes all the time until the coordinator will want the next cycle. All amounts here are in objects.
+     */
+    private double leisurelyPace() {
+        if (heap.bytes() > NEARLY_FULL * context.routes().limitBytes(heap.shard())) return FASTEST_PACE;
+        int percent = context.settings().garbagePercent();
+        double allowed = (double) heap.objects() * percent / (100 + percent);
+        double allocatedInMark = (double) (heap.allocated() - allocatedAtStart);
+        double allocatedInCycle = allowed - CollectorSettings.MARGIN * allocatedInMark;
+        double allocatedInSweep = allocatedInCycle - allocatedInMark;
+        return allocatedInSweep > 0
+                ? Math.clamp(allocatedInCycle / allocatedInSweep, SLOWEST_PACE, FASTEST_PACE)
+                : FASTEST_PACE;
+    }
+
+    /** Proposes the next batch, of about so many objects unless it is behind. Returns whether it did any work. */
+    public boolean slice(int budget, long nowNs, Alarm alarm) {
+        if (!isSweeping || batcher.isAhead()) return false;
+        // A new BARRIER_ON cancels an unfinished sweep: the mark bits are about to mean something else.
+        if (cycle != state.cycle() || state.phase().isOver()) {
+            isSweeping = false;
+            return false;
+        }
+        long earned =
+                Math.max((nowNs - proposedNs) / NS_PER_OBJECT, (long) (pace * (heap.allocated() - allocatedThen)));
+        long due = Math.min(proposed, budget);
+        if (earned < due) {
+            alarm.ringWithin((due - earned) * NS_PER_OBJECT, nowNs);
+            return false;
+        }
+        if (!batcher.seek()) {
+            if (!batcher.isDone()) return true;
+            isSweeping = !proposeEnd(Phase.SWEPT);
+            return !isSweeping;
+        }
+        Writer record = GcLogRecord.SWEEP.begin(log, 12 + 8 * SweepBatcher.MAX_WORDS);
+        if (record == null) return false;
+        record.i64(cycle).i32(batcher.nextWord());
+        int wanted = Math.clamp(earned, budget, MAX_BUDGETS_IN_A_BATCH * budget);
+        proposed = 0;
+        proposedNs = nowNs;
+        allocatedThen = heap.allocated();
+        while (proposed < wanted && batcher.hasRoom()) {
+            long word = batcher.take();
+            record.i64(word);
+            proposed += Long.bitCount(word);
+        }
+        batcher.propose();
+        return true;
+    }
+
+    private long garbage(int word) {
+        return heap.live().word(word)
+                & ~marker.markedWord(word)
+                & ~state.allocatedInCycle().word(word);
+    }
+
+    public boolean proposeEnd(Phase outcome) {
+        Writer record = GcLogRecord.END.begin(log, 9);
+        if (record == null) return false;
+        record.i64(state.cycle()).code(outcome);
+        log.endRecord();
+        return true;
+    }
+}

@@ -1,0 +1,138 @@
+package io.driftwood.gc.local;
+
+import io.driftwood.gc.Tracer;
+import io.driftwood.heap.Bitmap;
+import io.driftwood.heap.Heap;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.message.RootUpdateMessage;
+import java.util.Arrays;
+
+/** L2: the unexported objects that a leader has handed to one program, and that the program may still hold. */
+public final class ClientRootSet {
+    /** Beyond this, or the node's budget (M1), they become exported, which is always safe, and the global mark deals with them. */
+    private static final int MAX_SIZE = 1 << 16;
+
+    private static final int MIN_CAPACITY = 16;
+    private static final int SMALL_CAPACITY = 512;
+    private static final int SLOT_BITS = 26;
+    private static final long[] NONE = {};
+
+    private final Heap heap;
+    private final Bitmap unexported;
+    private final Tracer tracer;
+    private final Account account;
+
+    /** {@code number << 26 | slot}, where the number is that of the frame whose reply made the loan. */
+    private long[] handedOut = NONE;
+
+    private int count;
+
+    /** What the program's latest notice said that it still held. */
+    private long[] held = NONE;
+
+    private long latestUpdate = Long.MIN_VALUE;
+
+    /** How many of them, counting {@link #held} first, a local collection has yet to take as roots. */
+    private int unshaded;
+
+    ClientRootSet(Heap heap, Bitmap unexported, Tracer tracer, Account account) {
+        this.account = account;
+        this.heap = heap;
+        this.unexported = unexported;
+        this.tracer = tracer;
+    }
+
+    public void add(long ref, long number) {
+        int slot = Refs.slot(ref);
+        if (!heap.isLocal(ref) || !unexported.get(slot)) return;
+        if (count < handedOut.length || grow()) {
+            handedOut[count++] = number << SLOT_BITS | slot;
+        } else {
+            exportAll();
+            unexported.clear(slot);
+        }
+    }
+
+    private boolean grow() {
+        int capacity = Math.max(MIN_CAPACITY, 2 * count);
+        if (capacity > MAX_SIZE || !admits(capacity - count, capacity)) return false;
+        resize(capacity);
+        return true;
+    }
+
+    private boolean admits(int more, int capacity) {
+        return account.admits((long) Long.BYTES * more, capacity <= SMALL_CAPACITY ? Priority.SMALL : Priority.BULK);
+    }
+
+    private void resize(int capacity) {
+        account.take((long) Long.BYTES * (capacity - handedOut.length));
+        handedOut = capacity == 0 ? NONE : Arrays.copyOf(handedOut, capacity);
+    }
+
+    private void hold(long[] refs) {
+        account.take((long) Long.BYTES * (refs.length - held.length));
+        held = refs;
+    }
+
+    /** Returns whether it exported anything, and so wants an acknowledgement. */
+    public boolean update(RootUpdateMessage update) {
+        if (update.held().length > Message.MAX_REFS) throw new MalformedException("a notice holds too much");
+        // Exports first. Once the loan ends, nothing else here knows that another shard points to the object.
+        if (update.exportAll()) exportAll();
+        for (long ref : update.sent()) export(ref);
+        if (update.sequence() > latestUpdate) {
+            // The program may have stored an object in a new object, which is never scanned, and then let go of it.
+            shade(unshaded);
+            latestUpdate = update.sequence();
+            boolean fits = update.held().length <= held.length
+                    || admits(update.held().length - held.length, update.held().length);
+            hold(update.held());
+            // A later reply may have lent the object again, after the program wrote this notice.
+            int kept = 0;
+            // By the difference, since only the low bits of the number are kept, and a busy program outgrows them.
+            for (int i = 0; i < count; i++)
+                if (handedOut[i] - (update.resolved() << SLOT_BITS) >> SLOT_BITS > 0) handedOut[kept++] = handedOut[i];
+            count = kept;
+            if (!fits) exportAll();
+            else if (account.isScarce() && count < handedOut.length / 4) resize(2 * count);
+        }
+        return update.exportAll() || update.sent().length > 0;
+    }
+
+    private void export(long ref) {
+        if (heap.contains(ref)) unexported.clear(Refs.slot(ref));
+    }
+
+    void exportAll() {
+        for (int i = 0; i < count; i++) unexported.clear(handedOutSlot(i));
+        for (long ref : held) export(ref);
+        count = 0;
+        resize(0);
+        hold(NONE);
+        unshaded = 0;
+    }
+
+    private int handedOutSlot(int index) {
+        return (int) handedOut[index] & Refs.MAX_SLOTS - 1;
+    }
+
+    /** A local collection begins. Returns whether there is anything here for it. */
+    boolean beginShading() {
+        unshaded = held.length + count;
+        return unshaded > 0;
+    }
+
+    /** Gives it so many roots at most, and returns what is left of that budget. */
+    int shade(int budget) {
+        for (; budget > 0 && unshaded > 0; budget--) {
+            unshaded--;
+            if (unshaded >= held.length) tracer.shade(handedOutSlot(unshaded - held.length));
+            else if (heap.contains(held[unshaded])) tracer.shade(Refs.slot(held[unshaded]));
+        }
+        return budget;
+    }
+}

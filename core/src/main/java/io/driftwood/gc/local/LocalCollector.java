@@ -1,0 +1,232 @@
+package io.driftwood.gc.local;
+
+import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.CycleState;
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.gc.GcLog;
+import io.driftwood.gc.GcLogRecord;
+import io.driftwood.gc.RootProvider;
+import io.driftwood.gc.SweepBatcher;
+import io.driftwood.gc.Tracer;
+import io.driftwood.heap.Bitmap;
+import io.driftwood.heap.Heap;
+import io.driftwood.platform.Alarm;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+
+/**
+ * A leader collects its shard alone, with no message to anyone (L1 to L5). Like the global mark it traces a snapshot,
+ * in slices, behind a barrier of its own.
+ */
+public final class LocalCollector implements Tracer.Policy {
+    /** A pass that finds little comes round again only after so long for each object: a few percent of a core. */
+    private static final long REST_NS_PER_OBJECT = 4_000;
+
+    /** A global sweep takes the same garbage, so the rest begins anew after each, up to this many times its length. */
+    private static final int MAX_RESTS = 4;
+
+    private static final int MAX_FREES = 256;
+    private static final int BATCHES_IN_FLIGHT = 8;
+
+    private final Heap heap;
+    private final CycleState state;
+    private final RootProvider roots;
+    private final GcLog log;
+    private final CollectorSettings settings;
+    private final Account account;
+    private final Tracer tracer;
+    private final SweepBatcher batcher;
+    private final LongConsumer shade = this::onDelete;
+
+    /** L1. No other shard can point to these. They were all allocated under this leader, which is L4. */
+    private final Bitmap unexported = new Bitmap();
+
+    private final Map<Integer, ClientRootSet> clients = new TreeMap<>();
+
+    /** Those that this pass has yet to take as roots. */
+    private final ArrayDeque<ClientRootSet> unshaded = new ArrayDeque<>();
+
+    private enum Stage {
+        RESTING,
+        TRACING,
+        FREEING
+    }
+
+    private Stage stage = Stage.RESTING;
+    private int found;
+    private boolean paidOff = true;
+    private boolean changed;
+    private long restingSinceNs;
+    private long allocatedAtStart;
+    private long sweptNs;
+
+    public LocalCollector(
+            Heap heap,
+            CycleState state,
+            RootProvider roots,
+            GcLog log,
+            CollectorSettings settings,
+            Account account,
+            long nowNs) {
+        this.account = account;
+        this.heap = heap;
+        this.state = state;
+        this.roots = roots;
+        this.log = log;
+        this.settings = settings;
+        this.tracer = new Tracer(heap, this);
+        this.batcher = new SweepBatcher(heap, log, this::garbage, BATCHES_IN_FLIGHT);
+        this.restingSinceNs = nowNs;
+        this.sweptNs = nowNs;
+        this.allocatedAtStart = heap.allocated();
+    }
+
+    public ClientRootSet clientRoots(int program) {
+        ClientRootSet client = clients.get(program);
+        return client != null
+                ? client
+                : clients.computeIfAbsent(program, _ -> new ClientRootSet(heap, unexported, tracer, account));
+    }
+
+    /** L2. An expired program will never say what it sent to other shards. */
+    public void fenced(ExpiredPrograms fence) {
+        for (var all = clients.entrySet().iterator(); all.hasNext(); ) {
+            Map.Entry<Integer, ClientRootSet> client = all.next();
+            if (!fence.excludes(client.getKey())) continue;
+            client.getValue().exportAll();
+            all.remove();
+        }
+    }
+
+    public void export(long ref) {
+        if (heap.contains(ref)) unexported.clear(Refs.slot(ref));
+    }
+
+    public void onAllocate(int slot) {
+        unexported.set(slot);
+        if (stage != Stage.RESTING) tracer.markBlack(slot);
+    }
+
+    public void onDelete(long ref) {
+        if (stage == Stage.TRACING && heap.contains(ref)) tracer.shade(Refs.slot(ref));
+    }
+
+    /** Something may have become garbage. */
+    public void noteChange() {
+        changed = true;
+    }
+
+    /** A global cycle has freed its garbage here. One that is stuck or given up is no reason to rest. */
+    public void swept(long nowNs) {
+        sweptNs = nowNs;
+    }
+
+    public boolean isTracing() {
+        return stage == Stage.TRACING;
+    }
+
+    /** Returns whether it did a slice. */
+    public boolean slice(int budget, long nowNs, Alarm alarm) {
+        return switch (stage) {
+            case RESTING -> isDue(nowNs, alarm) && begin();
+            case TRACING -> {
+                trace(budget, nowNs);
+                yield true;
+            }
+            case FREEING -> !batcher.isAhead() && proposeFrees(Math.min(budget, MAX_FREES), nowNs);
+        };
+    }
+
+    /** A pass scans the whole shard, so it keeps up with allocation only while the last one was worth that. */
+    private boolean isDue(long nowNs, Alarm alarm) {
+        if (!changed) return false;
+        long allocated = heap.allocated() - allocatedAtStart;
+        if (paidOff && allocated >= Math.max(settings.minGarbage(), heap.objects() / 4)) return true;
+        long usualNs = REST_NS_PER_OBJECT * heap.objects();
+        long restNs = Math.clamp(sweptNs - restingSinceNs + usualNs, usualNs, MAX_RESTS * usualNs);
+        long leftNs = restingSinceNs - nowNs + Math.max(settings.idleCycleNs(), restNs);
+        if (leftNs > 0) alarm.ringWithin(leftNs, nowNs);
+        return leftNs <= 0;
+    }
+
+    /** The snapshot is of this instant. The roots can be taken later, because none stops being one unseen. */
+    private boolean begin() {
+        changed = false;
+        allocatedAtStart = heap.allocated();
+        found = 0;
+        stage = Stage.TRACING;
+        tracer.begin(roots.walkPins());
+        batcher.begin(heap.words());
+        for (ClientRootSet client : clients.values()) if (client.beginShading()) unshaded.add(client);
+        roots.forEachMoving(shade);
+        return true;
+    }
+
+    private void trace(int budget, long nowNs) {
+        // These come first, so that a loan which is exported before it is shaded is still in time to be a root.
+        while (budget > 0 && !unshaded.isEmpty()) {
+            budget = unshaded.getFirst().shade(budget);
+            if (budget > 0) unshaded.remove();
+        }
+        if (!unshaded.isEmpty()) return;
+        tracer.scan(budget);
+        if (tracer.hasOnlyRoots()) rest(nowNs);
+        else if (!tracer.hasGrey()) stage = Stage.FREEING;
+    }
+
+    /**
+     * L1, L5. What may not be freed is a root, and that covers all that is grey in the global mark. If the cycle
+     * moves on between two words, either all that this pass can find is too old to be freed, or none of it is.
+     */
+    @Override
+    public long grey(int word) {
+        return ~(unexported.word(word) & state.freeableLocally().word(word));
+    }
+
+    @Override
+    public long black(int word) {
+        return 0;
+    }
+
+    @Override
+    public void remote(long ref) {}
+
+    private boolean proposeFrees(int budget, long nowNs) {
+        if (!batcher.seek()) {
+            if (!batcher.isDone()) return true;
+            if (!batcher.isApplied()) return false;
+            rest(nowNs);
+            return true;
+        }
+        Writer record = GcLogRecord.FREE.begin(log, 8 * (budget + 64));
+        if (record == null) return false;
+        for (int stop = found + budget; found < stop && batcher.hasRoom(); ) {
+            int first = 64 * batcher.nextWord();
+            for (long word = batcher.take(); word != 0; word &= word - 1, found++) {
+                // With its generation: a sweep may free the slot, and a request fill it, before this is applied.
+                record.i64(heap.refAt(first + Long.numberOfTrailingZeros(word)));
+            }
+        }
+        batcher.propose();
+        return true;
+    }
+
+    private long garbage(int word) {
+        return heap.live().word(word) & ~tracer.marked().word(word);
+    }
+
+    private void rest(long nowNs) {
+        stage = Stage.RESTING;
+        restingSinceNs = nowNs;
+        paidOff = found > heap.objects() / 8;
+    }
+
+    public long residentBytes() {
+        return unexported.sizeBytes() + tracer.residentBytes();
+    }
+}

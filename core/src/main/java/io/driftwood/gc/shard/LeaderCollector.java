@@ -1,0 +1,186 @@
+package io.driftwood.gc.shard;
+
+import io.driftwood.gc.CycleState;
+import io.driftwood.gc.GcCommand;
+import io.driftwood.gc.GcCommandHandler;
+import io.driftwood.gc.GcContext;
+import io.driftwood.gc.GcCounters;
+import io.driftwood.gc.GcLog;
+import io.driftwood.gc.GcLogRecord;
+import io.driftwood.gc.Phase;
+import io.driftwood.gc.RootProvider;
+import io.driftwood.gc.SatbBarrier;
+import io.driftwood.gc.ShardGcStatus;
+import io.driftwood.gc.global.Marker;
+import io.driftwood.gc.global.Sweeper;
+import io.driftwood.gc.local.ClientRootSet;
+import io.driftwood.gc.local.LocalCollector;
+import io.driftwood.heap.Heap;
+import io.driftwood.platform.Alarm;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.wire.Writer;
+import java.util.function.Consumer;
+
+/** The collector's work that only a shard's leader does. It lasts for one term. */
+public final class LeaderCollector implements GcCommandHandler, SatbBarrier.Listener {
+    /** With two or three references in an object, the heap is marked by the time that it has grown by a ninth. */
+    private static final long WORK_PER_ALLOCATION = 30;
+
+    /** However little is allocated, a busy loop gives collection about a tenth of its time. */
+    private static final long NS_PER_MIN_WORK = 400;
+
+    /** Tracing looks at the clock after each step. Code that is not compiled yet takes ten times as long. */
+    private static final int STEP_WORK = 512;
+
+    private static final long SLICE_NS = 300_000;
+
+    private final Heap heap;
+    private final CycleState state;
+    private final GcLog log;
+    private final Loop loop;
+    private final int sliceWork;
+    private final GcCounters counters;
+    private final Alarm alarm;
+    private final Sweeper sweeper;
+    final Marker marker;
+    final LocalCollector local;
+    private long sliceEndNs;
+    private long allocatedAtSlice;
+
+    LeaderCollector(
+            Heap heap,
+            CycleState state,
+            RootProvider roots,
+            GcLog log,
+            GcContext context,
+            GcCounters counters,
+            Account loans) {
+        this.heap = heap;
+        this.state = state;
+        this.log = log;
+        this.loop = context.loop();
+        this.sliceWork = context.settings().sliceWork();
+        this.counters = counters;
+        this.alarm = new Alarm(loop);
+        this.marker = new Marker(heap, state, roots, log, context, counters);
+        this.sweeper = new Sweeper(heap, state, marker, log, context);
+        this.local = new LocalCollector(heap, state, roots, log, context.settings(), loans, loop.nanoTime());
+        if (state.phase() == Phase.TRACING) marker.begin();
+    }
+
+    @Override
+    public void command(GcCommand command, long verdictTerm, Consumer<ShardGcStatus> reply) {
+        boolean mustBeLogged = switch (command) {
+            case GcCommand.Poll _ -> false;
+            case GcCommand.Open _ -> true;
+            case GcCommand.BarrierOn start -> {
+                if (start.cycle() > state.cycle()) sweeper.onBarrierOn();
+                yield start.cycle() > state.cycle();
+            }
+            case GcCommand.Trace trace -> trace.cycle() == state.cycle() && state.phase() == Phase.BARRIER_ON;
+            case GcCommand.Sweep sweep -> {
+                if (sweep.cycle() == state.cycle() && !state.phase().isOver()) sweep(verdictTerm);
+                yield false;
+            }
+        };
+        // G5: a deposed leader would call itself passive, knowing nothing of the marks that its successor has taken.
+        Runnable answer = () -> log.confirm(() -> reply.accept(status()));
+        if (!mustBeLogged) answer.run();
+        else if (propose(command)) log.afterApply(answer);
+    }
+
+    @Override
+    public void onDelete(long ref) {
+        local.onDelete(ref);
+    }
+
+    @Override
+    public void onMarkRoot(int slot) {
+        marker.onMarkRoot(slot);
+    }
+
+    private boolean propose(GcCommand command) {
+        Writer bytes = new Writer();
+        command.write(bytes);
+        Writer record = GcLogRecord.COMMAND.begin(log, bytes.length());
+        if (record == null) return false;
+        record.raw(bytes.array(), 0, bytes.length());
+        log.endRecord();
+        return true;
+    }
+
+    private void sweep(long verdictTerm) {
+        // G6. The verdict is about one leader's mark bits. A later leader may have rebuilt only part of them.
+        if (state.isOpening() || verdictTerm == log.term()) sweeper.begin(loop.nanoTime());
+        else sweeper.proposeEnd(Phase.GAVE_UP);
+    }
+
+    private ShardGcStatus status() {
+        return new ShardGcStatus(
+                heap.shard(),
+                log.term(),
+                state.cycle(),
+                state.phase(),
+                marker.activityCount(),
+                marker.isPassive(),
+                state.horizon().id(),
+                heap.objects(),
+                heap.bytes(),
+                heap.allocated());
+    }
+
+    /** G4: takes a counted list of references, from a program or a shard. */
+    public void receiveMarks(long cycle, long[] refs, int count, Runnable acknowledge) {
+        marker.receive(cycle, refs, count, acknowledge);
+    }
+
+    public void marksAcknowledged(int destination, long cycle, long token) {
+        marker.acknowledged(destination, cycle, token);
+    }
+
+    public ClientRootSet clientRoots(int program) {
+        return local.clientRoots(program);
+    }
+
+    /** A write or a notice may have left garbage for a local collection. */
+    public void noteChange() {
+        local.noteChange();
+    }
+
+    /** Q3: asks the log to forget the horizon. Returns false if there is no room just now. */
+    public boolean proposeToForgetHorizon() {
+        if (GcLogRecord.FORGET.begin(log, 0) == null) return false;
+        log.endRecord();
+        return true;
+    }
+
+    /**
+     * Does at most one slice of collection, and returns whether it did. A request passes through many turns, and waits
+     * for a slice in each, so the work is spread as thinly as will keep up with allocation.
+     */
+    public boolean slice() {
+        long startNs = loop.nanoTime();
+        long startCpuNs = loop.cpuTime(startNs);
+        long due = Math.max(
+                WORK_PER_ALLOCATION * (heap.allocated() - allocatedAtSlice), (startNs - sliceEndNs) / NS_PER_MIN_WORK);
+        int budget = Math.clamp(due, Math.ceilDiv(sliceWork, 32), sliceWork);
+        allocatedAtSlice = heap.allocated();
+        boolean worked = step(budget, startNs);
+        for (int left = budget - STEP_WORK; left > 0 && worked && goesOn(startNs); left -= STEP_WORK)
+            step(left, startNs);
+        sliceEndNs = worked ? loop.nanoTime() : startNs;
+        if (worked) counters.slice(startNs, sliceEndNs, loop.cpuTime(sliceEndNs) - startCpuNs);
+        return worked;
+    }
+
+    private boolean step(int budget, long nowNs) {
+        return marker.slice(Math.min(budget, STEP_WORK), nowNs, alarm)
+                || sweeper.slice(sliceWork / 16 + 1, nowNs, alarm)
+                || local.slice(Math.min(budget, STEP_WORK), nowNs, alarm);
+    }
+
+    private boolean goesOn(long startNs) {
+        return (marker.canScan() || local.isTracing()) && loop.nanoTime() - startNs < SLICE_NS;
+    }
+}

@@ -1,0 +1,248 @@
+package io.driftwood.gc.shard;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.gc.CycleState;
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.gc.GcCommand;
+import io.driftwood.gc.GcContext;
+import io.driftwood.gc.GcCounters;
+import io.driftwood.gc.GcLog;
+import io.driftwood.gc.GcLogRecord;
+import io.driftwood.gc.Phase;
+import io.driftwood.gc.RootProvider;
+import io.driftwood.gc.SatbBarrier;
+import io.driftwood.heap.ChunkedBuffer;
+import io.driftwood.heap.Heap;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.wire.Horizon;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.ShardStats;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's collector. The shard tells it of every allocation, tells its {@link #barrier} of every reference that is
+ * deleted, and passes it its records from the log. Only these records ever free an object.
+ */
+public final class ShardCollector {
+    private final Heap heap;
+    private final RootProvider roots;
+    private final GcContext context;
+    private final CycleState state;
+    private final GcCounters counters = new GcCounters();
+    private final SatbBarrier barrier;
+    private @Nullable LeaderCollector leader;
+
+    public ShardCollector(Heap heap, RootProvider roots, GcContext context) {
+        this.heap = heap;
+        this.roots = roots;
+        this.context = context;
+        this.state = new CycleState(heap, context.settings().maxRemoteSatb());
+        this.barrier = new SatbBarrier(heap, state);
+    }
+
+    /** @param loans what the lists of loans are counted in, for the term */
+    public LeaderCollector startLeading(GcLog log, Account loans) {
+        leader = new LeaderCollector(heap, state, roots, log, context, counters, loans);
+        barrier.setListener(leader);
+        return leader;
+    }
+
+    public void stopLeading() {
+        leader = null;
+        barrier.setListener(null);
+    }
+
+    public void onAllocate(int slot) {
+        state.onAllocate(slot);
+        if (leader == null) return;
+        leader.marker.onAllocate(slot);
+        leader.local.onAllocate(slot);
+    }
+
+    public SatbBarrier barrier() {
+        return barrier;
+    }
+
+    /**
+     * T4: a move begins. If its program holds the object, the mark finds it anyway. But a rogue one may move garbage
+     * after TRACE has made roots of what is moving, and a sweep that met a moving object would stop every member.
+     */
+    public void departing(int slot) {
+        if (state.phase() == Phase.TRACING || state.phase() == Phase.SWEEPING)
+            state.allocatedInCycle().set(slot);
+    }
+
+    /** L1: another shard is about to learn of this object. */
+    public void export(long ref) {
+        if (leader != null) leader.local.export(ref);
+    }
+
+    public boolean isFenced(int program) {
+        return state.expired().excludes(program);
+    }
+
+    /** The horizon that this shard keeps. It must be forgotten before a party that it lacks is answered (Q3). */
+    public Horizon horizon() {
+        return state.horizon();
+    }
+
+    /** Only while applying an entry. */
+    public void forgetHorizon() {
+        state.forgetHorizon();
+    }
+
+    /** G7: a forced recovery may have lost part of the cycle's state. */
+    public void giveUpCycle() {
+        forgetHorizon();
+        end(Phase.GAVE_UP);
+    }
+
+    public void apply(Reader record) {
+        long startNs = context.loop().nanoTime();
+        long startCpuNs = leader == null ? 0 : context.loop().cpuTime(startNs);
+        switch (GcLogRecord.read(record)) {
+            case COMMAND -> obey(GcCommand.read(record));
+            case MARK_ROOTS -> addMarkRoots(record);
+            case SWEEP -> sweep(record);
+            case END -> {
+                if (record.i64() == state.cycle() && !state.phase().isOver()) end(Phase.read(record));
+            }
+            case FREE -> freeLocally(record);
+            case FORGET -> forgetHorizon();
+            case SATB_TRIM -> satbTrimmed(record);
+        }
+        // A follower does this aside, where it keeps no request waiting.
+        if (leader == null) counters.collectorNs += context.loop().nanoTime() - startNs;
+        else endSlice(startNs, startCpuNs);
+    }
+
+    private void endSlice(long startNs, long startCpuNs) {
+        long endNs = context.loop().nanoTime();
+        counters.slice(startNs, endNs, context.loop().cpuTime(endNs) - startCpuNs);
+    }
+
+    private void obey(GcCommand command) {
+        switch (command) {
+            case GcCommand.Open open -> fence(open.fence());
+            case GcCommand.BarrierOn start -> {
+                if (start.cycle() <= state.cycle()) return;
+                if (leader != null) leader.marker.end();
+                state.barrierOn(start);
+            }
+            case GcCommand.Trace trace -> {
+                if (trace.cycle() != state.cycle() || state.phase() != Phase.BARRIER_ON) return;
+                // G3. An expired program made no report, so from here on it must not store what it holds.
+                fence(trace.fence());
+                roots.forEachMoving(barrier::enqueue);
+                state.beginTracing();
+                if (leader != null) leader.marker.begin();
+            }
+            case GcCommand.Poll _, GcCommand.Sweep _ -> check(false, "only OPEN, BARRIER_ON and TRACE are logged");
+        }
+    }
+
+    private void fence(ExpiredPrograms fence) {
+        state.fence(fence);
+        if (leader != null) leader.local.fenced(state.expired());
+        roots.fenced(state.expired());
+    }
+
+    private void addMarkRoots(Reader record) {
+        if (record.i64() != state.cycle() || !state.phase().isMarking()) return;
+        while (record.hasMore()) {
+            int slot = record.i32();
+            check(slot >= 0 && slot < heap.slotCount(), "G4: a mark is logged only for a slot that exists");
+            barrier.addMarkRoot(slot);
+        }
+    }
+
+    private void satbTrimmed(Reader record) {
+        if (record.i64() != state.cycle() || !state.phase().isMarking()) return;
+        state.trimRemoteSatb(record.i64());
+        if (leader != null) leader.marker.satbTrimmed();
+    }
+
+    private void sweep(Reader record) {
+        if (record.i64() != state.cycle() || state.phase().isOver()) return;
+        state.beginSweeping();
+        for (int index = record.i32(); record.hasMore(); index++) {
+            long garbage = record.i64()
+                    & heap.live().word(index)
+                    & ~state.allocatedInCycle().word(index);
+            counters.freedBySweeps += Long.bitCount(garbage);
+            heap.prepareToFree(index, garbage);
+            for (; garbage != 0; garbage &= garbage - 1) free(64 * index + Long.numberOfTrailingZeros(garbage), false);
+        }
+    }
+
+    private void freeLocally(Reader record) {
+        while (record.hasMore()) {
+            long ref = record.i64();
+            int slot = Refs.slot(ref);
+            // L5, again: a cycle may have begun since the leader looked.
+            if (!heap.contains(ref) || !state.mayFreeLocally(slot)) continue;
+            if (heap.isFrozen(slot)) continue; // a rogue program has since moved what it did not hold
+            // L5. A program may have read one of its fields after reporting, and only then let go of it.
+            if (barrier.isActiveFor(slot)) barrier.onDeleteAll(slot);
+            counters.freedLocally++;
+            free(slot, true);
+        }
+    }
+
+    private void free(int slot, boolean locally) {
+        roots.freeing(heap.refAt(slot), locally);
+        heap.free(slot);
+    }
+
+    private void end(Phase outcome) {
+        state.end(outcome);
+        if (leader == null) return;
+        leader.marker.end();
+        if (outcome == Phase.SWEPT && !state.isOpening())
+            leader.local.swept(context.loop().nanoTime());
+    }
+
+    /** Does a slice of compaction if there is call to, and returns whether it did. */
+    public boolean compact() {
+        if (!heap.wantsCompaction()) return false;
+        long startNs = context.loop().nanoTime();
+        long startCpuNs = context.loop().cpuTime(startNs);
+        heap.compact();
+        endSlice(startNs, startCpuNs);
+        return true;
+    }
+
+    public ShardStats stats(long requests) {
+        long residentBytes = heap.residentBytes() + state.residentBytes();
+        if (leader != null) residentBytes += leader.marker.residentBytes() + leader.local.residentBytes();
+        return new ShardStats(
+                heap.objects(),
+                heap.bytes(),
+                heap.allocated(),
+                counters.freedBySweeps,
+                counters.freedLocally,
+                residentBytes,
+                requests,
+                counters.marksSent,
+                counters.marksReceived,
+                counters.collectorNs,
+                counters.slices.everNs(),
+                counters.slices.recentNs(context.loop().nanoTime()),
+                counters.sliceCpu.everNs(),
+                counters.sliceCpu.recentNs(context.loop().nanoTime()),
+                counters.slowSlices);
+    }
+
+    public void write(ChunkedBuffer out) {
+        out.next().i64(counters.freedBySweeps).i64(counters.freedLocally);
+        state.write(out);
+    }
+
+    public void read(Reader in) {
+        counters.freedBySweeps = in.i64();
+        counters.freedLocally = in.i64();
+        state.read(in);
+    }
+}

@@ -1,0 +1,96 @@
+package io.driftwood.shard;
+
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+
+/**
+ * T2. A channel is a linked queue of ordinary objects, so a message in flight is an ordinary edge and the collector
+ * needs no rule for it.
+ *
+ * <p>Only this class can touch the queue. Its cells have a type of the runtime's, and so has a message for as long as it
+ * waits, which makes every other operation refuse them, however it came by their references.
+ */
+final class ChannelQueues {
+    // A channel's references, and its longs.
+    private static final int FIRST = 0;
+    private static final int LAST = 1;
+    private static final int LENGTH = 0;
+    private static final int CAPACITY = 1;
+
+    // A cell's.
+    private static final int NEXT = 0;
+    private static final int MESSAGE = 1;
+    private static final int MESSAGE_TYPE = 0;
+
+    private final Heap heap;
+    private final Mutator mutator;
+
+    ChannelQueues(Heap heap, Mutator mutator) {
+        this.heap = heap;
+        this.mutator = mutator;
+    }
+
+    void open(long blank, int capacity) {
+        if (capacity <= 0) throw new RequestFailure("a channel's capacity must be positive");
+        mutator.setLong(mutator.fill(blank, Image.CHANNEL, 2, 2), CAPACITY, capacity);
+    }
+
+    void send(long ref, long message) {
+        int channel = channel(ref);
+        int body = mutator.writable(message);
+        if (heap.type(body) > Image.MAX_USER_TYPE)
+            throw new RequestFailure(Refs.format(message) + " cannot be a message");
+        long length = heap.getLong(channel, LENGTH);
+        if (length == heap.getLong(channel, CAPACITY)) throw new RequestFailure(Outcome.CHANNEL_FULL, length);
+        long newLast = mutator.create();
+        int cell = mutator.fill(newLast, Image.CELL, 2, 1);
+        mutator.setRef(cell, MESSAGE, message);
+        mutator.setLong(cell, MESSAGE_TYPE, heap.type(body));
+        mutator.setType(body, Image.MESSAGE);
+        if (length == 0) mutator.setRef(channel, FIRST, newLast);
+        else mutator.setRef(part(channel, LAST), NEXT, newLast);
+        mutator.setRef(channel, LAST, newLast);
+        mutator.setLong(channel, LENGTH, length + 1);
+    }
+
+    /** Null if there is no message. */
+    long take(long ref) {
+        int channel = channel(ref);
+        long length = heap.getLong(channel, LENGTH);
+        if (length == 0) return Refs.NULL;
+        int cell = part(channel, FIRST);
+        mutator.setType(part(cell, MESSAGE), (int) heap.getLong(cell, MESSAGE_TYPE));
+        mutator.setRef(channel, FIRST, heap.getRef(cell, NEXT));
+        if (length == 1) mutator.setRef(channel, LAST, Refs.NULL);
+        // Or one exported cell (L4) would keep every later one from local collection.
+        mutator.setRef(cell, NEXT, Refs.NULL);
+        mutator.setLong(channel, LENGTH, length - 1);
+        return heap.getRef(cell, MESSAGE);
+    }
+
+    /** The image that programs are shown: the longs without the references. */
+    void writePublicImage(int channel, Writer out) {
+        out.i64(Image.header(Image.CHANNEL, 0, 2, 0));
+        out.i64(heap.getLong(channel, LENGTH)).i64(heap.getLong(channel, CAPACITY));
+    }
+
+    /** Whether there is anything to wait for: true only of a channel that is empty. */
+    boolean isEmpty(long ref) {
+        int slot = Refs.slot(ref);
+        return heap.contains(ref) && heap.type(slot) == Image.CHANNEL && heap.getLong(slot, LENGTH) == 0;
+    }
+
+    private int channel(long ref) {
+        int slot = mutator.readable(ref);
+        if (heap.type(slot) != Image.CHANNEL) throw new RequestFailure(Refs.format(ref) + " is not a channel");
+        return slot;
+    }
+
+    /** A channel that is garbage can have lost its parts already, and a forged reference can still name it. */
+    private int part(int holder, int field) {
+        return mutator.existing(heap.getRef(holder, field));
+    }
+}

@@ -1,0 +1,12 @@
+package io.driftwood.shard;
+
+import io.driftwood.heap.NativeQueue;
+
+/** R5: how far one program's writes to this shard have come, and the replies that it may not have had yet. */
+final class ClientSession {
+    /** The number of the latest WRITE frame that has run. */
+    long lastWrite;
+
+    /** By the numbers of their frames. Only {@link ClientSessions} changes them, since it keeps their sum. */
+    final NativeQueue replies = new NativeQueue();
+}

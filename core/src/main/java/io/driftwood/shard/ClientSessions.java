@@ -1,0 +1,188 @@
+package io.driftwood.shard;
+
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.heap.ChunkedBuffer;
+import io.driftwood.heap.Heap;
+import io.driftwood.heap.NativeQueue;
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ReplyMessage;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every program's {@link ClientSession} (R5; Raft thesis 6.3), and the bound on the replies that they keep (M2).
+ *
+ * <p>A request of a few bytes can have megabytes of results, which every member must keep until the program has them.
+ * So they are kept as objects are: off the Java heap, and within the shard's limit. That limit comes with the log, so all
+ * members refuse the same requests, and a replay accepts just what was accepted before. A dead program's replies cost the
+ * others what its objects do, which is room.
+ *
+ * <p>A reply is kept as {@code (outcome:u8 length:i32 bytes)... unrun:i32}. The last counts the requests after those,
+ * which found no room even to say how they ended, and were all BUSY.
+ */
+final class ClientSessions {
+    private static final int MAX_PROGRAM_BYTES = 16 << 20;
+
+    /** Replies count against the limit only beyond this, so that a full shard can still hand over its largest message. */
+    private static final int ALLOWANCE_BYTES = 4 << 20;
+
+    /** Replies leave this part of the limit to objects. */
+    private static final int OBJECTS_PART = 32;
+
+    /** A program that holds large replies may have only this part of the room that is left. */
+    private static final int HOARDER_PART = 4;
+
+    /**
+     * Each program may keep this part of the limit whatever the others do, so that they cannot stop its ordinary writes.
+     * The most programs that a cluster can have would take a thirteenth of the limit between them.
+     */
+    private static final int OWN_PART = 1 << 17;
+
+    private static final int MIN_OWN_BYTES = 256;
+    private static final int REPLY_HEAD_BYTES = 11;
+    private static final int UNRUN_BYTES = 5;
+
+    private static final int MAX_IDLE_BYTES = 512 << 10;
+
+    private final Heap heap;
+    private final Map<Integer, ClientSession> byProgram = new TreeMap<>();
+    private final Writer reply = new Writer();
+    private final ReplyMessage replyHead = new ReplyMessage();
+    private long limitBytes;
+    private long keptBytes;
+    private @Nullable ReplySnapshot snapshot;
+
+    ClientSessions(Heap heap) {
+        this.heap = heap;
+    }
+
+    void setLimit(long bytes) {
+        limitBytes = bytes;
+    }
+
+    @Nullable
+    ClientSession get(int program) {
+        return byProgram.get(program);
+    }
+
+    ClientSession open(int program) {
+        return byProgram.computeIfAbsent(program, _ -> new ClientSession());
+    }
+
+    /** How many more bytes of results the session may keep. */
+    int roomBytes(ClientSession session) {
+        long held = session.replies.bytes();
+        long free = Math.max(0, ALLOWANCE_BYTES - keptBytes)
+                + Math.max(0, limitBytes - limitBytes / OBJECTS_PART - heap.bytes());
+        long allowed = isModest(session) ? held + free : free / HOARDER_PART;
+        return Math.clamp(Math.max(allowed, ownBytes()) - held, 0, (int) Math.max(0, MAX_PROGRAM_BYTES - held));
+    }
+
+    /** What a request is told if its results do not fit. A program that holds much can make room itself. */
+    Outcome refusal(ClientSession session) {
+        return isModest(session) ? Outcome.HEAP_FULL : Outcome.BUSY;
+    }
+
+    private boolean isModest(ClientSession session) {
+        return session.replies.bytes() <= Math.max(ownBytes(), ALLOWANCE_BYTES / 64);
+    }
+
+    private long ownBytes() {
+        return Math.max(MIN_OWN_BYTES, limitBytes / OWN_PART);
+    }
+
+    Writer beginReply(long number) {
+        return replyHead.set(number).frame(reply, heap.shard());
+    }
+
+    /** Sends the reply that was begun, and keeps it. It ends with so many requests that were not run. */
+    void endReply(ClientSession session, long number, int unrun, @Nullable Link to) {
+        if (to != null) to.send(reply);
+        reply.truncate(reply.length() - UNRUN_BYTES * unrun).i32(unrun);
+        session.lastWrite = number;
+        keep(session, number, reply.array(), REPLY_HEAD_BYTES, reply.length() - REPLY_HEAD_BYTES);
+        reply.reset(MAX_IDLE_BYTES);
+    }
+
+    private void keep(ClientSession session, long number, byte[] bytes, int offset, int length) {
+        long before = session.replies.bytes();
+        session.replies.add(number, bytes, offset, length);
+        count(session.replies.bytes() - before);
+    }
+
+    void resend(ClientSession session, long number, Link to) {
+        if (!session.replies.copy(number, beginReply(number))) return;
+        int unrun = Bytes.i32(reply.array(), reply.length() - 4);
+        reply.truncate(reply.length() - 4);
+        for (; unrun > 0; unrun--) reply.code(Outcome.BUSY).i32(0);
+        to.send(reply);
+        reply.reset(MAX_IDLE_BYTES);
+    }
+
+    /** The program has the replies up to this one. */
+    void forget(ClientSession session, long resolved) {
+        long before = session.replies.bytes();
+        session.replies.dropThrough(resolved);
+        count(session.replies.bytes() - before);
+    }
+
+    private void count(long changeBytes) {
+        keptBytes += changeBytes;
+        heap.setExtraBytes(Math.max(0, keptBytes - ALLOWANCE_BYTES));
+    }
+
+    void fenced(ExpiredPrograms fence) {
+        for (var all = byProgram.entrySet().iterator(); all.hasNext(); ) {
+            Map.Entry<Integer, ClientSession> session = all.next();
+            if (!fence.excludes(session.getKey())) continue;
+            forget(session.getValue(), Long.MAX_VALUE);
+            all.remove();
+        }
+    }
+
+    /** All but the replies, which go into a checkpoint through a {@link ReplySnapshot}. */
+    void write(ChunkedBuffer out) {
+        out.next().i32(byProgram.size());
+        for (var session : byProgram.entrySet())
+            out.next().i32(session.getKey()).i64(session.getValue().lastWrite);
+    }
+
+    void read(Reader in) {
+        for (int left = in.count(12); left > 0; left--) open(in.i32()).lastWrite = in.i64();
+    }
+
+    /** Starts a checkpoint's snapshot of the replies, in place of any other. */
+    ReplySnapshot beginSnapshot() {
+        if (snapshot != null) snapshot.abandon();
+        snapshot = shareReplies();
+        return snapshot;
+    }
+
+    /** The caller must write all of it, or abandon it. */
+    ReplySnapshot shareReplies() {
+        ReplySnapshot all = new ReplySnapshot();
+        for (var session : byProgram.entrySet()) {
+            NativeQueue replies = session.getValue().replies;
+            if (!replies.isEmpty()) all.add(session.getKey(), replies.share());
+        }
+        return all;
+    }
+
+    /** Takes one of the replies that a {@link ReplySnapshot} wrote. */
+    void readReply(Reader in) {
+        ClientSession session = open(in.i32());
+        long number = in.i64();
+        int length = in.i32();
+        keep(session, number, in.array(), in.skip(length), length);
+    }
+
+    void close() {
+        if (snapshot != null) snapshot.abandon();
+        for (ClientSession session : byProgram.values()) forget(session, Long.MAX_VALUE);
+    }
+}

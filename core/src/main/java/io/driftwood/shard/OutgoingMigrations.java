@@ -1,0 +1,136 @@
+package io.driftwood.shard;
+
+import io.driftwood.gc.shard.ShardCollector;
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Image;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import java.util.Collection;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+
+/** T4: the migrations that this shard is the source of. It drives them through its log, so a new leader carries on. */
+final class OutgoingMigrations {
+    private static final int MAX_MOVES = Limit.MIGRATIONS.max();
+
+    /** So that one unreachable destination cannot take every place. */
+    private static final int MAX_MOVES_TO_ONE_SHARD = Limit.MIGRATIONS_TO_ONE_SHARD.max();
+
+    private final Heap heap;
+    private final ShardCollector collector;
+    private final TreeMap<Long, Move> moves = new TreeMap<>();
+    private long started;
+
+    /** Whether some move has reached a stage that the leader has not asked for yet. */
+    boolean hasNews;
+
+    OutgoingMigrations(Heap heap, ShardCollector collector) {
+        this.heap = heap;
+        this.collector = collector;
+    }
+
+    /** Step 1. The request ends in BUSY if too many are under way. */
+    void start(int slot, long home, int destination) {
+        long sameWay = moves.values().stream()
+                .filter(move -> move.destination == destination)
+                .count();
+        if (moves.size() == MAX_MOVES) throw RequestFailure.busy(Limit.MIGRATIONS);
+        if (sameWay == MAX_MOVES_TO_ONE_SHARD) throw RequestFailure.busy(Limit.MIGRATIONS_TO_ONE_SHARD);
+        // With the epoch, so that a forced recovery does not reuse the number of a move that it lost.
+        long id = (long) heap.epoch() << 48 | ++started;
+        moves.put(id, new Move(id, heap.refAt(slot), home, destination));
+        heap.setFrozen(slot, true);
+        collector.departing(slot);
+        // The copy will point to these from another shard, and no program will send a notice of that.
+        for (int field = Image.refs(heap.header(slot)) - 1; field >= 0; field--)
+            collector.export(heap.getRef(slot, field));
+        hasNews = true;
+    }
+
+    /** Takes back {@link #start}, in the same request. What it told the collector only keeps more alive. */
+    void cancelLatest() {
+        heap.setFrozen(Refs.slot(moves.pollLastEntry().getValue().object), false);
+        started--;
+    }
+
+    Collection<Move> all() {
+        return moves.values();
+    }
+
+    void writeQuestion(Move move, Writer out) {
+        new MoveMessage(heap.shard(), move.id, move.stage, oldestTo(move.peer())).frame(out, move.peer());
+        switch (move.stage) {
+            case SAVE -> heap.copyImage(Refs.slot(move.object), out);
+            case SHORTEN -> new MoveMessage.Shortcut(move.home, move.object, move.copy).write(out);
+            case UNPIN -> {}
+        }
+    }
+
+    /** The destination may forget moves below this (R5). Zero says nothing. */
+    private long oldestTo(int destination) {
+        for (Move move : moves.values()) if (move.destination == destination) return move.id;
+        return 0;
+    }
+
+    boolean awaits(MoveAckMessage ack) {
+        Move move = moves.get(ack.id());
+        return move != null && move.stage == ack.stage();
+    }
+
+    void applyAnswer(MoveAckMessage ack) {
+        Move move = moves.get(ack.id());
+        if (move == null || move.stage != ack.stage()) return;
+        // Q3: until now the frozen body held what the absent shard was told of.
+        if (collector.horizon().lacksShard(ack.sender())) collector.forgetHorizon();
+        move.asked = false;
+        hasNews = true;
+        switch (move.stage) {
+            case SAVE -> saved(move, ack.copy());
+            case SHORTEN -> move.stage = Move.Stage.UNPIN;
+            case UNPIN -> finish(move);
+        }
+    }
+
+    /** Step 3. */
+    private void saved(Move move, long copy) {
+        int slot = Refs.slot(move.object);
+        heap.setFrozen(slot, false);
+        if (copy == Refs.NULL) {
+            finish(move);
+            return;
+        }
+        // G1. The copy may have been allocated since TRACE, and then nothing else would lead the mark to these.
+        collector.barrier().onDeleteAll(slot);
+        Writer forwarder =
+                new Writer().i64(Image.header(Image.FORWARDER, 1, 0, 0)).i64(copy);
+        heap.replace(slot, forwarder.array(), 0, forwarder.length());
+        move.copy = copy;
+        if (heap.isLocal(move.home)) IncomingMigrations.shorten(heap, collector, move.home, move.object, copy);
+        move.stage = heap.isLocal(move.home) ? Move.Stage.UNPIN : Move.Stage.SHORTEN;
+    }
+
+    /** The end of step 4. */
+    private void finish(Move move) {
+        moves.remove(move.id);
+        collector.barrier().onUnpin(move.object);
+    }
+
+    /**
+     * The destination may be saving the body at any time until the move ends. Were the object swept meanwhile, that
+     * would bring references to freed objects back to life.
+     */
+    void forEachPin(LongConsumer pin) {
+        for (Move move : moves.values()) pin.accept(move.object);
+    }
+
+    void write(Writer out) {
+        out.i64(started).list(moves.values(), Move::write);
+    }
+
+    void read(Reader in) {
+        started = in.i64();
+        for (Move move : in.list(Move::read)) moves.put(move.id, move);
+    }
+}

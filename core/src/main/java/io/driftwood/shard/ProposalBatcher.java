@@ -1,0 +1,192 @@
+package io.driftwood.shard;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.gc.GcLog;
+import io.driftwood.platform.MemoryBudget;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.platform.MemoryBudget.Use;
+import io.driftwood.raft.Group;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's next log entry. Whatever arrives while the log is busy goes into it together. */
+final class ProposalBatcher implements GcLog {
+    private static final int HEADER_BYTES = 17;
+    private static final int RECORD_HEADER_BYTES = 5;
+
+    /** A member applies an entry in one turn, so one is closed early rather than left to grow past this. */
+    private static final int TARGET_BYTES = 64 << 10;
+
+    /** Of one shard, so that one whose log is stuck leaves most of the node's share to the others. */
+    private static final int MAX_WAITING_BYTES = 8 << 20;
+
+    /** Room that each priority leaves for the next, so that a flood of writes cannot starve the collector. */
+    private static final int RESERVE_BYTES = 512 << 10;
+
+    private static final int MAX_SMALL_BYTES = 4 << 10;
+
+    /** A waiting task, with what it has captured. */
+    private static final int TASK_BYTES = 128;
+
+    private final Group group;
+    private final Routes routes;
+    private final LongSupplier clockMs;
+    private final Account records;
+    private final Account tasks;
+
+    /** Entries that are closed and wait for the log to take them. */
+    private final ArrayDeque<Writer> closed = new ArrayDeque<>();
+
+    private int closedBytes;
+    private Writer entry = newEntry();
+    private int recordAt;
+    private long proposed;
+    private long applied;
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+    private record Waiter(long entry, Runnable task) {}
+
+    ProposalBatcher(Group group, Routes routes, LongSupplier clockMs, MemoryBudget budget) {
+        this.group = group;
+        this.routes = routes;
+        this.clockMs = clockMs;
+        this.records = budget.open(Use.PROPOSALS);
+        this.tasks = budget.open(Use.READS);
+    }
+
+    private static Writer newEntry() {
+        Writer entry = new Writer(1024);
+        entry.reserve(HEADER_BYTES);
+        return entry;
+    }
+
+    @Override
+    public long term() {
+        return group.term();
+    }
+
+    @Override
+    public @Nullable Writer beginRecord(int bytes) {
+        return beginRecord(RecordKind.COLLECTOR, bytes, Priority.SYSTEM);
+    }
+
+    /** Null if there is no room just now. */
+    @Nullable
+    Writer beginRecord(RecordKind kind, int bytes, Priority priority) {
+        if (closedBytes + entry.length() + bytes > roomFor(priority) || !records.admits(bytes, priority)) return null;
+        if (!isEmpty() && entry.length() + bytes > TARGET_BYTES && !flush()) {
+            closed.add(entry);
+            closedBytes += entry.length();
+            entry = newEntry();
+        }
+        check(entry.length() + RECORD_HEADER_BYTES + bytes <= Group.MAX_ENTRY_BYTES, "a record fits in an entry");
+        recordAt = entry.code(kind).beginLength();
+        return entry;
+    }
+
+    private static int roomFor(Priority priority) {
+        return MAX_WAITING_BYTES - RESERVE_BYTES * (Priority.SYSTEM.ordinal() - priority.ordinal());
+    }
+
+    @Override
+    public void endRecord() {
+        entry.endLength(recordAt);
+        account();
+    }
+
+    private void account() {
+        records.set(closedBytes + entry.length() - HEADER_BYTES);
+    }
+
+    /** Copies the rest of a frame into a record. Returns false if there is no room just now. */
+    boolean add(RecordKind kind, Reader body) {
+        Writer record = beginRecord(kind, body.remaining(), priority(body.remaining()));
+        if (record == null) return false;
+        record.raw(body.array(), body.position(), body.remaining());
+        endRecord();
+        return true;
+    }
+
+    /** For a frame from a peer that has nothing else waiting. */
+    static Priority priority(int frameBytes) {
+        return frameBytes <= MAX_SMALL_BYTES ? Priority.SMALL : Priority.BULK;
+    }
+
+    private boolean isEmpty() {
+        return entry.length() == HEADER_BYTES;
+    }
+
+    /** Proposes as much as the log will take. Returns whether nothing is left. */
+    boolean flush() {
+        while (!closed.isEmpty() && group.canProposeFull()) {
+            closedBytes -= closed.getFirst().length();
+            propose(closed.remove());
+        }
+        if (closed.isEmpty() && !isEmpty() && group.canPropose()) {
+            propose(entry);
+            entry = entry.array().length > 4 * TARGET_BYTES ? newEntry() : entry.truncate(HEADER_BYTES);
+        }
+        account();
+        return closed.isEmpty() && isEmpty();
+    }
+
+    /** Proposes an entry for the sake of its header, unless one is on its way already. */
+    void proposeClock() {
+        if (flush() && applied == proposed && group.canPropose()) propose(entry);
+    }
+
+    private void propose(Writer next) {
+        byte[] bytes = next.array();
+        bytes[0] = (byte) group.epoch();
+        Bytes.putI64(bytes, 1, clockMs.getAsLong());
+        Bytes.putI64(bytes, 9, routes.limitBytes(group.id()));
+        group.propose(bytes, next.length());
+        proposed++;
+    }
+
+    @Override
+    public void afterApply(Runnable task) {
+        long last = proposed + closed.size() + (isEmpty() ? 0 : 1);
+        if (last == applied) task.run();
+        else waiters.add(new Waiter(last, counted(task)));
+    }
+
+    /** The next of this leader's entries has been applied. */
+    void applied() {
+        applied++;
+        check(applied <= proposed, "a leader applies only its own entries");
+        while (!waiters.isEmpty() && waiters.getFirst().entry() <= applied)
+            waiters.remove().task().run();
+    }
+
+    @Override
+    public void confirm(Runnable task) {
+        group.confirm(counted(task));
+    }
+
+    /** Whether to take a frame whose answer will wait in {@link #afterApply} or {@link #confirm}. */
+    boolean admitsTask(Priority priority) {
+        return tasks.admits(TASK_BYTES, priority);
+    }
+
+    private Runnable counted(Runnable task) {
+        tasks.take(TASK_BYTES);
+        return () -> {
+            tasks.giveBack(TASK_BYTES);
+            task.run();
+        };
+    }
+
+    /** The term is over, and what waits will never run. */
+    void close() {
+        records.giveBackAll();
+        tasks.giveBackAll();
+    }
+}

@@ -1,0 +1,284 @@
+package io.driftwood.shard;
+
+import io.driftwood.gc.local.ClientRootSet;
+import io.driftwood.gc.shard.LeaderCollector;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.platform.MemoryBudget.Use;
+import io.driftwood.raft.Group;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ExpiredMessage;
+import io.driftwood.wire.message.MarkAckMessage;
+import io.driftwood.wire.message.MarkMessage;
+import io.driftwood.wire.message.ProvisionalReplyMessage;
+import io.driftwood.wire.message.ReadMessage;
+import io.driftwood.wire.message.ReplyMessage;
+import io.driftwood.wire.message.RootUpdateAckMessage;
+import io.driftwood.wire.message.RootUpdateMessage;
+import io.driftwood.wire.message.WatchMessage;
+import io.driftwood.wire.message.WriteMessage;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's dealings with programs during one term: what it lets into the log, and what it answers. */
+final class RequestHandler {
+    /** A program's last replies are kept until its next write, unless they are worth a record of their own. */
+    private static final int WORTH_FORGETTING_BYTES = 64 << 10;
+
+    private static final int MAX_IDLE_BYTES = 1 << 20;
+
+    private final Group group;
+    private final int shard;
+    private final ShardState state;
+    private final Interpreter interpreter;
+    private final ProposalBatcher log;
+    private final LeaderCollector collector;
+    private final Routes routes;
+    private final Reads reads;
+    private final Watches watches;
+    private final Int2ObjectHashMap<ClientConnection> clients = new Int2ObjectHashMap<>();
+    private final Reader peek = new Reader();
+    private final Account readAccount;
+    private final Writer out = new Writer();
+    private final ReadMessage readMessage = new ReadMessage();
+    private final WriteMessage writeMessage = new WriteMessage();
+    private final ReplyMessage reply = new ReplyMessage();
+    private final ProvisionalReplyMessage provisionalReply = new ProvisionalReplyMessage();
+    private ClusterMap loggedMap = ClusterMap.EMPTY;
+    private int clientsAfterTidying;
+    final Referrers referrers;
+    long requests;
+
+    /** What this leader knows of a program beyond its {@link ClientSession}. */
+    static final class ClientConnection {
+        Link link;
+        long lastProposed;
+
+        /** Frames that have not run yet. A tiny one can cost milliseconds, so their bytes are no bound. */
+        int readsWaiting;
+
+        int writesWaiting;
+
+        ClientConnection(Link link) {
+            this.link = link;
+        }
+    }
+
+    RequestHandler(
+            Group group,
+            ShardState state,
+            Interpreter interpreter,
+            ProposalBatcher log,
+            LeaderCollector collector,
+            ShardContext context) {
+        this.group = group;
+        this.routes = context.routes();
+        this.shard = state.heap.shard();
+        this.state = state;
+        this.interpreter = interpreter;
+        this.log = log;
+        this.collector = collector;
+        this.readAccount = context.budget().open(Use.READS);
+        this.reads = new Reads(group, readAccount, state.prefetcher, this::due);
+        this.referrers = new Referrers(state);
+        this.watches = new Watches(shard, state.channels, context.budget().open(Use.WATCHES));
+    }
+
+    void receive(Message type, int program, Link from, Reader body) {
+        if (refuseIfFenced(program, from)) return;
+        switch (type) {
+            case READ, PROVISIONAL_READ -> {
+                readMessage.read(peekAt(body));
+                Interpreter.checkFraming(peek);
+                ClientConnection client = client(program, from);
+                boolean isProvisional = type == Message.PROVISIONAL_READ && group.quorumPeers().length > 0;
+                if (client.readsWaiting < Message.MAX_WRITES_IN_FLIGHT
+                        && reads.add(program, from, body, isProvisional, priority(client.readsWaiting, body)))
+                    client.readsWaiting++;
+            }
+            case WRITE -> write(program, from, body);
+            case NOTICE -> notice(program, from, RootUpdateMessage.read(body));
+            case MARK -> mark(program, from, MarkMessage.read(body));
+            case WATCH -> watches.watch(WatchMessage.read(body).channel(), from);
+            default -> throw new MalformedException(type + " is not for a shard");
+        }
+    }
+
+    private static Priority priority(int framesWaiting, Reader body) {
+        return framesWaiting == 0 ? ProposalBatcher.priority(body.remaining()) : Priority.BULK;
+    }
+
+    /** The body itself stays where it is, since it may be queued or logged whole. */
+    private Reader peekAt(Reader body) {
+        return peek.wrap(body.array(), body.position(), body.remaining());
+    }
+
+    /** T3: an expired program is told so, and never learns what has become of its objects. */
+    private boolean refuseIfFenced(int program, Link from) {
+        if (!state.collector.isFenced(program)) return false;
+        from.send(new ExpiredMessage(program).frame(out, shard));
+        return true;
+    }
+
+    /** Unless the frame is provisional, the leader has been confirmed since it came. */
+    private void due(int program, Link from, Reader body, boolean isProvisional) {
+        ClientConnection client = clients.get(program);
+        if (client != null) client.readsWaiting--;
+        read(program, from, body, isProvisional);
+    }
+
+    private void read(int program, Link from, Reader body, boolean isProvisional) {
+        if (refuseIfFenced(program, from)) return;
+        if (state.collector.horizon().lacksProgram(program)) {
+            // Q3: the reply may show a new object to an absent program, so the log must forget the horizon first.
+            if (collector.proposeToForgetHorizon()) readAfterApply(program, from, body, isProvisional);
+            return;
+        }
+        long number = readMessage.read(body).number();
+        if (isProvisional)
+            provisionalReply.set(group.term(), group.quorumPeers(), number).frame(out, shard);
+        else reply.set(number).frame(out, shard);
+        requests += interpreter.run(
+                body, false, out, number, collector.clientRoots(program), Integer.MAX_VALUE, Outcome.BUSY);
+        from.send(out);
+        out.reset(MAX_IDLE_BYTES);
+    }
+
+    private void readAfterApply(int program, Link from, Reader body, boolean isProvisional) {
+        if (!readAccount.tryTake(body.remaining(), Priority.BULK)) return;
+        byte[] frame = Arrays.copyOfRange(body.array(), body.position(), body.position() + body.remaining());
+        log.afterApply(() -> {
+            readAccount.giveBack(frame.length);
+            read(program, from, Reader.of(frame), isProvisional);
+        });
+    }
+
+    private void write(int program, Link from, Reader body) {
+        WriteMessage write = writeMessage.read(peekAt(body));
+        long number = write.number();
+        Interpreter.checkFraming(peek);
+        ClientConnection client = client(program, from);
+        ClientSession session = state.sessions.get(program);
+        if (session != null && number <= session.lastWrite) {
+            // Q3 again. Applying a repeat forgets the horizon, and then answers it.
+            if (state.collector.horizon().lacksProgram(program)) propose(program, client, body);
+            else state.sessions.resend(session, number, from);
+            return;
+        }
+        // Keep repeats, and frames that have overtaken another, out of the log. The program sends them again.
+        long last = Math.max(client.lastProposed, session == null ? 0 : session.lastWrite);
+        if (!Shard.isNext(write, last)) return;
+        // M2: even a frame that is wholly refused leaves a reply. A program that keeps to its window never has more.
+        int kept = session == null ? 0 : session.replies.countAfter(write.resolved());
+        if (kept + client.writesWaiting >= Message.MAX_WRITES_IN_FLIGHT) return;
+        if (propose(program, client, body)) client.lastProposed = number;
+    }
+
+    private boolean propose(int program, ClientConnection client, Reader body) {
+        if (client.writesWaiting == Message.MAX_WRITES_IN_FLIGHT) return false;
+        if (loggedMap != routes.map()) logPeers(routes.map());
+        Writer record = log.beginRecord(RecordKind.WRITE, 4 + body.remaining(), priority(client.writesWaiting, body));
+        if (record == null) return false;
+        record.i32(program).raw(body.array(), body.position(), body.remaining());
+        log.endRecord();
+        client.writesWaiting++;
+        return true;
+    }
+
+    /** T4: ahead of a write, which may be a migration to a shard that has just opened. */
+    private void logPeers(ClusterMap map) {
+        int[] news = map.shards().stream()
+                .filter(entry -> entry.open() && !state.peers.get(entry.id()))
+                .mapToInt(ClusterMap.ShardEntry::id)
+                .toArray();
+        if (news.length > 0) {
+            Writer record = log.beginRecord(RecordKind.PEERS, 2 * news.length, Priority.SMALL);
+            if (record == null) return;
+            for (int peer : news) record.u16(peer);
+            log.endRecord();
+        }
+        loggedMap = map;
+    }
+
+    private ClientConnection client(int program, Link from) {
+        ClientConnection client = clients.get(program);
+        if (client == null) {
+            if (clients.size() > 2 * clientsAfterTidying + 16) forgetExpiredClients();
+            client = new ClientConnection(from);
+            clients.put(program, client);
+        }
+        client.link = from;
+        return client;
+    }
+
+    private void forgetExpiredClients() {
+        for (int program : List.copyOf(clients.keySet()))
+            if (state.collector.isFenced(program)) clients.remove(program);
+        clientsAfterTidying = clients.size();
+    }
+
+    /** One of the program's WRITE frames is about to be applied. Returns where its reply should go. */
+    @Nullable
+    Link applying(int program) {
+        ClientConnection client = clients.get(program);
+        if (client == null) return null;
+        client.writesWaiting--;
+        return client.link;
+    }
+
+    ClientRootSet clientRoots(int program) {
+        return collector.clientRoots(program);
+    }
+
+    /** A frame of so many requests has been applied. */
+    void wrote(int count, LongArrayList channelsSentTo) {
+        requests += count;
+        collector.noteChange();
+        for (int i = 0; i < channelsSentTo.size(); i++) watches.wake(channelsSentTo.getLong(i));
+    }
+
+    private void mark(int program, Link from, MarkMessage mark) {
+        if (!log.admitsTask(Priority.SYSTEM)) return;
+        referrers.reported(program, mark.cycle(), mark.refs());
+        var ack = new MarkAckMessage(mark.cycle(), mark.token());
+        collector.receiveMarks(mark.cycle(), mark.refs(), mark.refs().length, () -> from.send(ack.frame(out, shard)));
+    }
+
+    private void notice(int program, Link from, RootUpdateMessage update) {
+        if (!log.admitsTask(Priority.SMALL)) return;
+        long sequence = update.sequence();
+        forgetLargeReplies(program, update.resolved());
+        collector.noteChange();
+        // L2. Were a deposed leader to acknowledge an export, the real one would never hear of it.
+        if (collector.clientRoots(program).update(update))
+            log.confirm(() -> from.send(new RootUpdateAckMessage(sequence).frame(out, shard)));
+    }
+
+    private void forgetLargeReplies(int program, long resolved) {
+        ClientSession session = state.sessions.get(program);
+        if (session == null || session.replies.bytesThrough(resolved) < WORTH_FORGETTING_BYTES) return;
+        Writer record = log.beginRecord(RecordKind.RESOLVED, 12, Priority.SMALL);
+        if (record == null) return;
+        record.i32(program).i64(resolved);
+        log.endRecord();
+    }
+
+    void endTurn() {
+        reads.flush();
+    }
+
+    void close() {
+        readAccount.giveBackAll();
+        watches.clear();
+    }
+}

@@ -1,0 +1,168 @@
+package io.driftwood.shard;
+
+import io.driftwood.gc.shard.LeaderCollector;
+import io.driftwood.platform.Alarm;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.platform.MemoryBudget.Use;
+import io.driftwood.raft.Group;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ShardMarkAckMessage;
+import io.driftwood.wire.message.ShardMarkMessage;
+import io.driftwood.wire.message.WhoLeadsMessage;
+import org.agrona.collections.IntHashSet;
+
+/** What a member does only while it leads. A new term starts with a new one, so nothing stale can linger. */
+final class ShardLeader {
+    /** While there are tickets the clock goes into the log this often, so that a failover loses little of it. */
+    private static final long CLOCK_PERIOD_MS = 5_000;
+
+    private static final int MAX_IDLE_BYTES = 64 << 10;
+
+    private final ShardState state;
+    private final Loop loop;
+    private final Routes routes;
+    private final long resendNs;
+    private final Alarm alarm;
+    private final Account loans;
+    private final long startNs;
+    private final long startClockMs;
+    private final Reader peek = new Reader();
+    private final ShardMarkMessage marks = new ShardMarkMessage();
+    private final Writer out = new Writer();
+    private long nextMoveCheckNs;
+    private long nextSearchNs;
+
+    final ProposalBatcher log;
+    final LeaderCollector collector;
+    final RequestHandler handler;
+
+    ShardLeader(Group group, ShardState state, Interpreter interpreter, ShardContext context) {
+        this.state = state;
+        this.loop = context.loop();
+        this.routes = context.routes();
+        this.resendNs = context.settings().resendNs();
+        this.alarm = new Alarm(loop);
+        this.startNs = loop.nanoTime();
+        this.startClockMs = state.clockMs;
+        this.nextMoveCheckNs = startNs;
+        this.nextSearchNs = startNs;
+        this.log = new ProposalBatcher(group, routes, this::clockMs, context.budget());
+        this.loans = context.budget().open(Use.LOANS);
+        this.collector = state.collector.startLeading(log, loans);
+        this.handler = new RequestHandler(group, state, interpreter, log, collector, context);
+        for (Move move : state.outgoing.all()) move.asked = false;
+    }
+
+    /** Gives back all that the term held of the node's budget. */
+    void close() {
+        log.close();
+        handler.close();
+        loans.giveBackAll();
+    }
+
+    private long clockMs() {
+        return startClockMs + (loop.nanoTime() - startNs) / 1_000_000;
+    }
+
+    void receive(Message type, Link from, Reader body) {
+        // The body itself stays where it is, since a migration's goes into the log whole.
+        peek.wrap(body.array(), body.position(), body.remaining());
+        switch (type) {
+            case SHARD_MARK -> marked(from, marks.read(peek));
+            case SHARD_MARK_ACK -> {
+                var ack = ShardMarkAckMessage.read(peek);
+                collector.marksAcknowledged(ack.destination(), ack.cycle(), ack.token());
+            }
+            case MOVE -> {
+                MoveMessage move = MoveMessage.read(peek);
+                move.checkRest(peek);
+                if (log.add(RecordKind.MOVE, body)) log.afterApply(() -> acknowledge(from, move));
+            }
+            case MOVE_ACK -> {
+                if (state.outgoing.awaits(MoveAckMessage.read(peek))) log.add(RecordKind.MOVE_ACK, body);
+            }
+            default -> throw new MalformedException(type + " is not for a shard");
+        }
+    }
+
+    private void marked(Link from, ShardMarkMessage marks) {
+        if (!log.admitsTask(Priority.SYSTEM)) return;
+        int source = marks.source();
+        var ack = new ShardMarkAckMessage(state.heap.shard(), marks.cycle(), marks.token());
+        collector.receiveMarks(marks.cycle(), marks.refs(), marks.count(), () -> from.send(ack.frame(out, source)));
+    }
+
+    private void acknowledge(Link to, MoveMessage move) {
+        long copy = state.incoming.copy(move.source(), move.id());
+        to.send(new MoveAckMessage(state.heap.shard(), move.id(), move.stage(), copy).frame(out, move.source()));
+    }
+
+    void endTurn() {
+        handler.endTurn();
+        log.flush();
+        if (!state.outgoing.all().isEmpty()) driveMoves(loop.nanoTime());
+        keepTime();
+    }
+
+    boolean slice() {
+        boolean worked = collector.slice();
+        return handler.referrers.slice() || worked;
+    }
+
+    /**
+     * Calls on the object wait for its move. A question may be large and goes into the peer's log, so it is seldom
+     * repeated. Instead the peer's members are asked who leads, and the question follows a new leader at once.
+     */
+    private void driveMoves(long nowNs) {
+        long checkNs = resendNs / 16;
+        if (state.outgoing.hasNews || nowNs - nextMoveCheckNs >= 0) {
+            state.outgoing.hasNews = false;
+            nextMoveCheckNs = nowNs + checkNs;
+            for (Move move : state.outgoing.all()) {
+                boolean isStale = nowNs - move.askedAtNs >= resendNs || move.askedNode != routes.leader(move.peer());
+                if (!move.asked || isStale) ask(move, nowNs);
+            }
+            if (nowNs - nextSearchNs >= 0) searchForLeaders(nowNs, checkNs);
+        }
+        alarm.ringWithin(nextMoveCheckNs - nowNs, nowNs);
+    }
+
+    private void ask(Move move, long nowNs) {
+        state.outgoing.writeQuestion(move, out);
+        Link link = routes.toLeader(move.peer());
+        if (link != null) link.send(out);
+        out.reset(MAX_IDLE_BYTES);
+        if (!move.asked) move.firstAskedAtNs = nowNs;
+        move.asked = true;
+        move.askedAtNs = nowNs;
+        move.askedNode = routes.leader(move.peer());
+    }
+
+    /** For the peers that are late; and less often once they have been late for longer than a failover takes. */
+    private void searchForLeaders(long nowNs, long checkNs) {
+        IntHashSet searched = new IntHashSet();
+        long gapNs = resendNs;
+        for (Move move : state.outgoing.all()) {
+            long lateNs = nowNs - move.firstAskedAtNs;
+            gapNs = Math.min(gapNs, lateNs / 32);
+            if (lateNs < 2 * checkNs || !searched.add(move.peer())) continue;
+            routes.sendToOthers(move.peer(), new WhoLeadsMessage().frame(out, move.peer()));
+        }
+        nextSearchNs = nowNs + Math.max(checkNs, gapNs);
+    }
+
+    private void keepTime() {
+        Pins.Ticket next = state.pins.nextToEnd();
+        if (next == null) return;
+        long leftMs = Math.min(next.endMs() + 1, state.clockMs + CLOCK_PERIOD_MS) - clockMs();
+        if (leftMs <= 0) log.proposeClock();
+        else alarm.ringWithin(leftMs * 1_000_000, loop.nanoTime());
+    }
+}
