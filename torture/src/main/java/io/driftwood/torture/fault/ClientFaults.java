@@ -5,9 +5,12 @@ import io.driftwood.torture.load.LargeObject;
 import io.driftwood.torture.machine.NodeProcess;
 import io.driftwood.torture.record.Loads;
 import io.driftwood.wire.ClusterStatus;
+import java.net.InetSocketAddress;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 
 /** Attacks by a {@link HostileClient}. It dials nodes directly, so no fault of the network spares them. */
 final class ClientFaults {
@@ -39,11 +42,17 @@ final class ClientFaults {
     private static void attack(
             Strike strike, String name, NodeProcess victim, int shard, Consumer<HostileClient> attack) {
         NodeProcess coordinator = find(strike, strike.watcher().last().coordinator());
+        ClusterStatus status = strike.watcher().last();
+        List<InetSocketAddress> members = Stream.concat(
+                        Stream.of(victim),
+                        status.shards().stream()
+                                .filter(group -> group.id() == shard)
+                                .flatMap(group -> Strike.members(strike.lab(), status, group).stream()))
+                .distinct()
+                .map(NodeProcess::realAddress)
+                .toList();
         HostileClient client = new HostileClient(
-                coordinator.realAddress(),
-                victim.realAddress(),
-                shard,
-                strike.access().programCredentials());
+                coordinator.realAddress(), members, shard, strike.access().programCredentials());
         attack.accept(client);
         strike.details().add("shard %d at %s: %s".formatted(shard, victim.name(), client.describe()));
         if (!client.landed())

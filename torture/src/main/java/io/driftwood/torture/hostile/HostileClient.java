@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
@@ -16,9 +17,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** One attack on one node. The sizes are those that once ended nodes, or larger. */
+/** One attack. The sizes are those that once ended nodes, or larger. */
 public final class HostileClient {
-    private static final int ATTACK_S = 8;
+    private static final int ATTACK_S = 12;
     private static final int OK = 0;
     private static final int STRANGERS = 4_500;
     private static final byte TLS_HANDSHAKE = 0x16;
@@ -29,6 +30,7 @@ public final class HostileClient {
 
     private final InetSocketAddress coordinator;
     private final InetSocketAddress victim;
+    private final List<InetSocketAddress> members;
     private final int shard;
     private final RawDialer dialer;
     private final Semaphore greetings = new Semaphore(GREETINGS_AT_ONCE);
@@ -41,12 +43,15 @@ public final class HostileClient {
     }
 
     /**
+     * @param members the victim, and then the other members of the shard
      * @param shard one that the victim leads, for the attacks that make requests
      * @param credentials a program's directory, or empty
      */
-    public HostileClient(InetSocketAddress coordinator, InetSocketAddress victim, int shard, String credentials) {
+    public HostileClient(
+            InetSocketAddress coordinator, List<InetSocketAddress> members, int shard, String credentials) {
         this.coordinator = coordinator;
-        this.victim = victim;
+        this.members = members;
+        victim = members.getFirst();
         this.shard = shard;
         dialer = new RawDialer(credentials);
     }
@@ -81,13 +86,13 @@ public final class HostileClient {
     /** Each reply must be kept until its program says that it has it, which these never do. */
     public void malformedRequests() {
         byte[] requests = RawRequests.malformed();
-        swarm(100, () -> writeAndNeverResolve(requests, 60));
+        swarm(100, () -> writeAndNeverResolve(requests));
     }
 
     /** Hundreds of programs, each with one write of {@code bytes} in flight. */
     public void largeWrites(long object, int bytes) {
         byte[] requests = RawRequests.setBytes(object, bytes);
-        swarm(600, () -> writeAndNeverResolve(requests, 60));
+        swarm(600, () -> writeAndNeverResolve(requests));
     }
 
     /** Each gets a few large replies that must be kept, and then asks for more than it ever takes from its socket. */
@@ -104,14 +109,25 @@ public final class HostileClient {
         });
     }
 
-    private void writeAndNeverResolve(byte[] requests, int frames) throws IOException {
+    /** The flood may unseat the leader. It then goes on at the next member, as a real client would. */
+    private void writeAndNeverResolve(byte[] requests) throws IOException {
         RawProgram program = join();
-        RawConnection leader = greet(victim);
-        awaitOthers();
-        for (int i = 0; i < frames; i++) {
-            program.write(leader, shard, requests);
-            countOutcome(leader);
-            blows.incrementAndGet();
+        boolean unanswered = false;
+        for (int turn = 0; dialer.isOpen(); turn++) {
+            try (RawConnection leader = greet(members.get(turn % members.size()))) {
+                if (turn == 0) awaitOthers();
+                while (dialer.isOpen()) {
+                    boolean again = unanswered;
+                    unanswered = true;
+                    if (again) program.writeAgain(leader, shard, requests);
+                    else program.write(leader, shard, requests);
+                    countOutcome(leader);
+                    unanswered = false;
+                    blows.incrementAndGet();
+                }
+            } catch (IOException turnedAway) {
+                Clock.sleepMs(100);
+            }
         }
     }
 

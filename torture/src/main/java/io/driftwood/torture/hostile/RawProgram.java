@@ -22,6 +22,7 @@ final class RawProgram {
     private final long key;
     private long number;
     private long lastWrite;
+    private long previousWrite;
 
     private RawProgram(int id, long key) {
         this.id = id;
@@ -42,8 +43,13 @@ final class RawProgram {
 
     /** @param requests each after its length */
     void write(RawConnection leader, int shard, byte[] requests) throws IOException {
-        leader.send(begin(WRITE, shard).i64(++number).i64(0).i64(lastWrite), requests);
-        lastWrite = number;
+        previousWrite = lastWrite;
+        lastWrite = ++number;
+        writeAgain(leader, shard, requests);
+    }
+
+    void writeAgain(RawConnection leader, int shard, byte[] requests) throws IOException {
+        leader.send(begin(WRITE, shard).i64(lastWrite).i64(0).i64(previousWrite), requests);
     }
 
     void read(RawConnection leader, int shard, byte[] requests) throws IOException {
