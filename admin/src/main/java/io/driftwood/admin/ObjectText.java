@@ -5,7 +5,7 @@ import io.driftwood.client.Operator;
 import io.driftwood.client.typed.Declaration.Component;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ClusterStatus;
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Verb;
 import java.nio.charset.StandardCharsets;
@@ -27,15 +27,15 @@ public final class ObjectText {
             byte[] image = image(operator, status, ref);
             long header = Bytes.i64(image, 0);
             text.append(Refs.format(ref));
-            int type = Image.type(header);
-            if (type != Image.FORWARDER) {
+            int type = ObjectLayout.type(header);
+            if (type != ObjectLayout.FORWARDER) {
                 List<Component> components = types.components(type);
                 return text + " is " + kind(types, type) + " of " + Units.bytes(image.length) + ", at "
                         + Leaders.address(status, Refs.shard(ref)) + ".\n"
                         + (components.isEmpty() ? fields(image, header) : named(components, image, header));
             }
             text.append(" has migrated.\n");
-            ref = Bytes.i64(image, Image.refOffset(0));
+            ref = Bytes.i64(image, ObjectLayout.refOffset(0));
         }
     }
 
@@ -47,10 +47,10 @@ public final class ObjectText {
 
     private static String kind(Types types, int type) {
         return switch (type) {
-            case Image.BLANK -> "a reserved blank";
-            case Image.CHANNEL -> "a channel (first cell, last cell; length, capacity)";
-            case Image.CELL -> "a cell of a channel (next cell, message; the message's type)";
-            case Image.MESSAGE -> "a message in a channel,";
+            case ObjectLayout.BLANK -> "a reserved blank";
+            case ObjectLayout.CHANNEL -> "a channel (first cell, last cell; length, capacity)";
+            case ObjectLayout.CELL -> "a cell of a channel (next cell, message; the message's type)";
+            case ObjectLayout.MESSAGE -> "a message in a channel,";
             default -> "an object of type " + Table.printable(types.name(type)) + ",";
         };
     }
@@ -66,10 +66,13 @@ public final class ObjectText {
         int field = component.number();
         String unset = "(added since this object was written)";
         if (Types.isReference(component))
-            return field < Image.refs(header) ? Refs.format(Bytes.i64(image, Image.refOffset(field))) : unset;
-        if (!type.isPrimitive()) return field < Image.blobs(header) ? blob(image, field, type == String.class) : unset;
-        if (field >= Image.longs(header)) return unset;
-        long bits = Bytes.i64(image, Image.longOffset(header, field));
+            return field < ObjectLayout.refs(header)
+                    ? Refs.format(Bytes.i64(image, ObjectLayout.refOffset(field)))
+                    : unset;
+        if (!type.isPrimitive())
+            return field < ObjectLayout.blobs(header) ? blob(image, field, type == String.class) : unset;
+        if (field >= ObjectLayout.longs(header)) return unset;
+        long bits = Bytes.i64(image, ObjectLayout.longOffset(header, field));
         if (type == boolean.class) return bits != 0;
         if (type == double.class) return Double.longBitsToDouble(bits);
         return bits;
@@ -77,9 +80,17 @@ public final class ObjectText {
 
     private static Table fields(byte[] image, long header) {
         var table = new Table("FIELD", "VALUE");
-        rows(table, "ref", Image.refs(header), field -> Refs.format(Bytes.i64(image, Image.refOffset(field))));
-        rows(table, "long", Image.longs(header), field -> Bytes.i64(image, Image.longOffset(header, field)));
-        rows(table, "bytes", Image.blobs(header), field -> blob(image, field, false));
+        rows(
+                table,
+                "ref",
+                ObjectLayout.refs(header),
+                field -> Refs.format(Bytes.i64(image, ObjectLayout.refOffset(field))));
+        rows(
+                table,
+                "long",
+                ObjectLayout.longs(header),
+                field -> Bytes.i64(image, ObjectLayout.longOffset(header, field)));
+        rows(table, "bytes", ObjectLayout.blobs(header), field -> blob(image, field, false));
         return table;
     }
 
@@ -90,8 +101,8 @@ public final class ObjectText {
     }
 
     private static String blob(byte[] image, int field, boolean isText) {
-        int start = Image.blobOffset(image, 0, field);
-        int length = Image.blobOffset(image, 0, field + 1) - start;
+        int start = ObjectLayout.blobOffset(image, 0, field);
+        int length = ObjectLayout.blobOffset(image, 0, field + 1) - start;
         int shown = Math.min(length, MAX_BYTES);
         String text = new String(image, start, shown, StandardCharsets.UTF_8);
         String value = isText || text.matches("\\p{Print}*")

@@ -3,7 +3,7 @@ package io.driftwood.admin;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Operator;
 import io.driftwood.wire.ClusterStatus;
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
@@ -107,10 +107,11 @@ public final class Why {
                         "program " + referrer.holder() + programName(referrer.holder()) + ", at its latest report";
                     case OBJECT ->
                         switch (referrer.type()) {
-                            case Image.FORWARDER -> "which has migrated to";
-                            case Image.CHANNEL -> "a channel, whose queue has";
-                            case Image.MESSAGE -> "a queued message, whose reference " + referrer.field() + " is";
-                            case Image.CELL ->
+                            case ObjectLayout.FORWARDER -> "which has migrated to";
+                            case ObjectLayout.CHANNEL -> "a channel, whose queue has";
+                            case ObjectLayout.MESSAGE ->
+                                "a queued message, whose reference " + referrer.field() + " is";
+                            case ObjectLayout.CELL ->
                                 "a place in a channel's queue, "
                                         + (referrer.field() == 0 ? "followed by" : "with the message");
                             default ->

@@ -3,8 +3,8 @@ package io.driftwood.client;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -162,7 +162,7 @@ class ClientCall extends Request implements Runnable {
 
     final View readView(long id, Reader in) {
         int at = in.position();
-        byte[] image = Arrays.copyOfRange(in.array(), at, at + Image.skip(in));
+        byte[] image = Arrays.copyOfRange(in.array(), at, at + ObjectLayout.skip(in));
         owner.engine.program.hold(owner.rootSet, id);
         owner.engine.program.holdEdges(owner.rootSet, image, 0);
         return new View(owner, id, shardOr(Refs.shard(id)), image, 0, Path.NONE);

@@ -1,7 +1,7 @@
 package io.driftwood.client;
 
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ public final class Draft {
 
     static int checkType(int type) {
         if (type < 0) throw new BadArgumentException("types are numbered from 0, not " + type);
-        if (type > Image.MAX_USER_TYPE) throw new BadArgumentException(Limit.TYPE_NUMBER.exceededBy(type));
+        if (type > ObjectLayout.MAX_USER_TYPE) throw new BadArgumentException(Limit.TYPE_NUMBER.exceededBy(type));
         return type;
     }
 
@@ -91,9 +91,9 @@ public final class Draft {
     /** Throws unless the heap would take it. */
     void check() {
         checkCounts(refs.length, longs.length, blobs.length);
-        long size = Image.dataOffset(header());
+        long size = ObjectLayout.dataOffset(header());
         for (byte[] blob : blobs) size += blob.length;
-        if (size > Image.MAX_BYTES) throw new BadArgumentException(Limit.OBJECT_BYTES.exceededBy(size));
+        if (size > ObjectLayout.MAX_BYTES) throw new BadArgumentException(Limit.OBJECT_BYTES.exceededBy(size));
     }
 
     void writeTo(ClientCall call) {
@@ -110,14 +110,14 @@ public final class Draft {
     }
 
     private long header() {
-        return Image.header(type, refs.length, longs.length, blobs.length);
+        return ObjectLayout.header(type, refs.length, longs.length, blobs.length);
     }
 
     private static void checkCounts(int refs, int longs, int blobs) {
         if ((refs | longs | blobs) < 0)
             throw new BadArgumentException(
                     "an object cannot have " + refs + " references, " + longs + " longs and " + blobs + " byte fields");
-        String excess = Image.tooManyFields(refs, longs, blobs);
+        String excess = ObjectLayout.tooManyFields(refs, longs, blobs);
         if (excess != null) throw new BadArgumentException(excess);
     }
 }

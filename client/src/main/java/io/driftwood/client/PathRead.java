@@ -3,7 +3,7 @@ package io.driftwood.client;
 import io.driftwood.client.internal.ProgramProtocol;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.rpc.Request;
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -87,7 +87,7 @@ final class PathRead implements Runnable {
 
         private View visit(long object, Path from, Reader in) {
             int at = in.position();
-            Image.skip(in);
+            ObjectLayout.skip(in);
             program.holdEdges(owner.rootSet, in.array(), at);
             View view = new View(owner, object, shardOr(0), in.array(), at, from);
             for (int edge = 0; edge < from.fields.length; edge++) {

@@ -1,7 +1,7 @@
 package io.driftwood.client;
 
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -54,24 +54,24 @@ public final class View {
     }
 
     public int type() {
-        return Image.type(header);
+        return ObjectLayout.type(header);
     }
 
     /** Whether it has been reserved and not yet filled. */
     public boolean isBlank() {
-        return type() == Image.BLANK;
+        return type() == ObjectLayout.BLANK;
     }
 
     public int refCount() {
-        return Image.refs(header);
+        return ObjectLayout.refs(header);
     }
 
     public int longCount() {
-        return Image.longs(header);
+        return ObjectLayout.longs(header);
     }
 
     public int bytesCount() {
-        return Image.blobs(header);
+        return ObjectLayout.blobs(header);
     }
 
     public @Nullable Ref getRef(int field) {
@@ -81,11 +81,11 @@ public final class View {
 
     /** The {@link Ref#id} of what a field points to, or 0 for null. */
     public long getId(int field) {
-        return Bytes.i64(bytes, at + Image.refOffset(checkField(field, refCount(), "reference")));
+        return Bytes.i64(bytes, at + ObjectLayout.refOffset(checkField(field, refCount(), "reference")));
     }
 
     public long getLong(int field) {
-        return Bytes.i64(bytes, at + Image.longOffset(header, checkField(field, longCount(), "long")));
+        return Bytes.i64(bytes, at + ObjectLayout.longOffset(header, checkField(field, longCount(), "long")));
     }
 
     /** A copy of a byte field. */
@@ -121,11 +121,11 @@ public final class View {
     }
 
     private int start(int field) {
-        return at + Image.blobOffset(bytes, at, checkField(field, bytesCount(), "byte"));
+        return at + ObjectLayout.blobOffset(bytes, at, checkField(field, bytesCount(), "byte"));
     }
 
     private int end(int field) {
-        return at + Image.blobOffset(bytes, at, field + 1);
+        return at + ObjectLayout.blobOffset(bytes, at, field + 1);
     }
 
     static int checkField(int field, int count, String kind) {

@@ -13,8 +13,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Stage.Sent;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Horizon;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /** What the program tells the global mark: G2, G4, T1 and Q1 to Q4. */
 class RootReportTest {
-    private static final Horizon WITHOUT_THREE = new Horizon(5, new int[] {3}, new int[0]);
+    private static final OutageBoundary WITHOUT_THREE = new OutageBoundary(5, new int[] {3}, new int[0]);
 
     private final Stage stage = new Stage();
     private final Scope scope = stage.heap.scope();
@@ -41,7 +41,7 @@ class RootReportTest {
         var write = scope.async().setRef(a, 0, argument);
         brief.close();
         Sent outstanding = stage.one(Message.WRITE);
-        ask(1, Horizon.NONE, 1, 2, 3);
+        ask(1, OutageBoundary.NONE, 1, 2, 3);
         stage.reply(outstanding, ok());
         assertNull(result(write));
         stage.none(Message.REPORTED);
@@ -53,7 +53,7 @@ class RootReportTest {
     void itMarksWhatComesBackToARequestThatWasOutstanding() {
         var swap = scope.async().swapRef(a, 0, null);
         Sent outstanding = stage.one(Message.WRITE);
-        ask(1, Horizon.NONE, 1, 2, 3);
+        ask(1, OutageBoundary.NONE, 1, 2, 3);
         acknowledgeMarks();
         stage.reply(outstanding, outcome(Outcome.OK, id(2, 4)));
         assertTrue(swap.isDone());
@@ -64,9 +64,9 @@ class RootReportTest {
 
     @Test
     void anAcknowledgementFromAnotherCycleCountsForNothing() {
-        ask(1, Horizon.NONE, 1, 2, 3);
+        ask(1, OutageBoundary.NONE, 1, 2, 3);
         Sent stale = stage.one(Message.MARK);
-        ask(2, Horizon.NONE, 1, 2, 3);
+        ask(2, OutageBoundary.NONE, 1, 2, 3);
         stage.deliver(1, frame(Message.MARK_ACK, 1).raw(stale.body(), 0, 16));
         stage.none(Message.REPORTED);
         acknowledgeMarks();
@@ -85,7 +85,7 @@ class RootReportTest {
             stage.reply(stage.one(Message.READ), ok(image(refs)));
             assertTrue(read.isDone());
         }
-        stage.receive(1, roots(1, Horizon.NONE, 1, 2, 3));
+        stage.receive(1, roots(1, OutageBoundary.NONE, 1, 2, 3));
         assertTrue(stage.oneTurn());
         stage.heap.scope().keep(slippery);
         oldest.close();
@@ -114,40 +114,40 @@ class RootReportTest {
         assertEquals(id(2, 0), result(first).get(0).id());
         assertEquals(id(2, 2), result(second).get(1).id());
         brief.close();
-        ask(1, Horizon.NONE, 2);
+        ask(1, OutageBoundary.NONE, 2);
         assertEquals(count - 3, acknowledgeMarks().size());
         stage.pass(1600);
-        ask(2, Horizon.NONE, 2);
+        ask(2, OutageBoundary.NONE, 2);
         assertEquals(Set.of(), acknowledgeMarks());
     }
 
     @Test
-    void aPartialReportIncludesAStuckWriteWithoutWaitingAndItsAnswerBreaksTheHorizon() {
+    void aPartialReportIncludesAStuckWriteWithoutWaitingAndItsAnswerBreaksTheBoundary() {
         Scope brief = stage.heap.scope();
         var write = scope.async().setRef(stage.lend(scope, id(3, 1)), 0, stage.lend(brief, id(2, 1)));
         brief.close();
         Sent stuck = stage.one(Message.WRITE);
-        assertEquals(5, horizonAfter(5));
+        assertEquals(5, boundaryAfter(5));
         ask(6, WITHOUT_THREE, 1, 2);
         assertEquals(Set.of(a.id(), id(2, 1)), acknowledgeMarks());
         stage.one(Message.REPORTED);
         stage.reply(stuck, ok());
         assertTrue(write.isDone());
-        assertEquals(0, horizonAfter(6));
-        assertEquals(0, horizonAfter(7));
+        assertEquals(0, boundaryAfter(6));
+        assertEquals(0, boundaryAfter(7));
     }
 
     @Test
-    void givingUpAReadKeepsTheHorizonButClosingOnAWriteDoesNot() {
+    void givingUpAReadKeepsTheBoundaryButClosingOnAWriteDoesNot() {
         Ref far = stage.lend(scope, id(3, 1));
         stage.down.add(3);
         var read = scope.async().getLong(far, 0);
         var write = scope.async().setRef(far, 0, a);
-        assertEquals(5, horizonAfter(5));
+        assertEquals(5, boundaryAfter(5));
         stage.pass(5100);
         failure(RefusedException.class, read);
         failure(OutcomeUnknownException.class, write);
-        assertEquals(5, horizonAfter(6));
+        assertEquals(5, boundaryAfter(6));
         var closed = stage.heap.closeAsync();
         assertEquals(0, stage.one(Message.LEAVE).number());
         stage.deliver(1, frame(Message.EXPIRED, 0).i32(Stage.PROGRAM));
@@ -162,7 +162,7 @@ class RootReportTest {
         Sent stuck = stage.one(Message.WRITE);
         stage.pass(100);
         var later = scope.async().setRef(far, 0, a);
-        ask(1, Horizon.NONE, 1, 2, 3);
+        ask(1, OutageBoundary.NONE, 1, 2, 3);
         acknowledgeMarks();
         stage.none(Message.DETOUR);
         stage.pass(420);
@@ -201,21 +201,21 @@ class RootReportTest {
         return frame(Message.DETOUR_BACK, 0).i32(Stage.PROGRAM).code(type).u16(3);
     }
 
-    private long horizonAfter(long cycle) {
+    private long boundaryAfter(long cycle) {
         ask(cycle, WITHOUT_THREE, 1, 2);
         acknowledgeMarks();
         return Bytes.i64(stage.one(Message.REPORTED).body(), 8);
     }
 
-    private static Writer roots(long cycle, Horizon horizon, int... shards) {
+    private static Writer roots(long cycle, OutageBoundary boundary, int... shards) {
         Writer roots = frame(Message.ROOTS, 0).i64(cycle);
-        horizon.write(roots);
+        boundary.write(roots);
         return roots.ints(shards);
     }
 
-    private void ask(long cycle, Horizon horizon, int... shards) {
+    private void ask(long cycle, OutageBoundary boundary, int... shards) {
         stage.turn();
-        stage.deliver(1, roots(cycle, horizon, shards));
+        stage.deliver(1, roots(cycle, boundary, shards));
     }
 
     private Set<Long> acknowledgeMarks() {

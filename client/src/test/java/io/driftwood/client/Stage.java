@@ -9,9 +9,9 @@ import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.ClusterMap;
-import io.driftwood.wire.Horizon;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -78,7 +78,7 @@ final class Stage implements Loop {
         one(Message.GET_MAP);
         openShards(3);
         Writer joined = frame(Message.JOINED, 0).i64(one(Message.JOIN).number());
-        Horizon.NONE.write(joined.i32(PROGRAM).i64(1234).i64(600_000));
+        OutageBoundary.NONE.write(joined.i32(PROGRAM).i64(1234).i64(600_000));
         deliver(1, joined);
         heap = result(embedded.connected());
     }
@@ -106,7 +106,7 @@ final class Stage implements Loop {
     }
 
     static Writer image(long... refs) {
-        Writer image = new Writer().i64(Image.header(0, refs.length, 0, 1));
+        Writer image = new Writer().i64(ObjectLayout.header(0, refs.length, 0, 1));
         for (long ref : refs) image.i64(ref);
         return image.i32(0);
     }

@@ -1,7 +1,7 @@
 package io.driftwood.directory;
 
 import io.driftwood.wire.ClusterMap;
-import io.driftwood.wire.Horizon;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -14,10 +14,10 @@ sealed interface Change {
 
     record Join(long nonce, String name, LeaseRange lease) implements Change {}
 
-    /** @param horizon the one that the program named when it closed, or 0 (Q4) */
-    record Expire(int program, long horizon) implements Change {}
+    /** @param boundary the one that the program named when it closed, or 0 (Q4) */
+    record Expire(int program, long boundary) implements Change {}
 
-    record BeginCycle(Horizon horizon) implements Change {}
+    record BeginCycle(OutageBoundary boundary) implements Change {}
 
     record CompleteCycle(long cycle, boolean full, long tookMs) implements Change {}
 
@@ -26,8 +26,8 @@ sealed interface Change {
             case Adopt adopt -> adopt.charter.write(out.u8(0));
             case SetMap set -> set.map.write(out.u8(1));
             case Join join -> join.lease.write(out.u8(2).i64(join.nonce).string(join.name));
-            case Expire expire -> out.u8(3).i32(expire.program).i64(expire.horizon);
-            case BeginCycle begin -> begin.horizon.write(out.u8(4));
+            case Expire expire -> out.u8(3).i32(expire.program).i64(expire.boundary);
+            case BeginCycle begin -> begin.boundary.write(out.u8(4));
             case CompleteCycle done -> out.u8(5).i64(done.cycle).bool(done.full).i64(done.tookMs);
         }
     }
@@ -39,7 +39,7 @@ sealed interface Change {
             case 1 -> new SetMap(ClusterMap.read(in));
             case 2 -> new Join(in.i64(), in.string(), LeaseRange.read(in));
             case 3 -> new Expire(in.i32(), in.i64());
-            case 4 -> new BeginCycle(Horizon.read(in));
+            case 4 -> new BeginCycle(OutageBoundary.read(in));
             case 5 -> new CompleteCycle(in.i64(), in.bool(), in.i64());
             default -> throw new IllegalStateException("the directory's log has a change of unknown kind " + code);
         };

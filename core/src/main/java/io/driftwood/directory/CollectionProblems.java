@@ -2,7 +2,7 @@ package io.driftwood.directory;
 
 import io.driftwood.wire.ClusterStatus.Program;
 import io.driftwood.wire.CycleStatus;
-import io.driftwood.wire.Horizon;
+import io.driftwood.wire.OutageBoundary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,7 +15,7 @@ final class CollectionProblems {
     private static final long SLOW_PHASE_MS = 2000;
     private static final int MAX_PROGRAMS = 5;
 
-    /** An outage begins with three that are not completed: one is abandoned, one opens the horizon, one is under way. */
+    /** An outage begins with three that are not completed: one is abandoned, one opens the outage boundary, one is under way. */
     private static final int MAX_UNFINISHED = 4;
 
     /** A program renews its lease twice a second. */
@@ -33,23 +33,23 @@ final class CollectionProblems {
             found.add("Cycle " + cycle.cycle() + " has waited " + Words.duration(cycle.phaseMs()) + " in "
                     + cycle.phase() + " for " + waiting + ".");
         }
-        Horizon horizon = progress.horizon();
+        OutageBoundary boundary = progress.boundary();
         Set<Integer> live = programs.stream().map(Program::id).collect(Collectors.toSet());
         String absent = parties(
-                horizon.absentShards(),
-                Arrays.stream(horizon.absentPrograms()).filter(live::contains).toArray());
+                boundary.absentShards(),
+                Arrays.stream(boundary.absentPrograms()).filter(live::contains).toArray());
         if (progress.unfinished() > MAX_UNFINISHED && progress.sinceMs() >= SLOW_PHASE_MS) {
             found.add("No cycle has been completed for " + Words.duration(progress.sinceMs()) + ", though "
                     + progress.unfinished() + " have begun, so garbage that spans shards is not being freed."
                     + (absent.isEmpty() ? "" : " The latest began without " + absent + "."));
         } else if (!absent.isEmpty()) {
-            found.add((progress.lastCompleted() > horizon.id()
+            found.add((progress.lastCompleted() > boundary.id()
                             ? "Cycles are going on without " + absent + "."
                             : "A cycle has begun without " + absent + ", and none such has been completed yet.")
-                    + " Garbage from before cycle " + horizon.id() + " stays until nobody is absent.");
+                    + " Garbage from before cycle " + boundary.id() + " stays until nobody is absent.");
         }
         programs.stream()
-                .filter(program -> horizon.lacksProgram(program.id()) && program.silentMs() >= MIN_SILENCE_MS)
+                .filter(program -> boundary.lacksProgram(program.id()) && program.silentMs() >= MIN_SILENCE_MS)
                 .sorted(Comparator.comparingLong(Program::silentMs).reversed())
                 .limit(MAX_PROGRAMS)
                 .forEach(program -> found.add(cost(program)));

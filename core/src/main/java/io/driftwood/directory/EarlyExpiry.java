@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.driftwood.directory.NodeReport.Member;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.CycleStatus;
-import io.driftwood.wire.Horizon;
+import io.driftwood.wire.OutageBoundary;
 import java.util.Arrays;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -57,7 +57,7 @@ final class EarlyExpiry {
         sample(nowNs);
 
         Set<Integer> overdue = leases.pastMinimum();
-        if (overdue.isEmpty() && ledger.horizon().absentPrograms().length == 0) forecast.forgetOutage();
+        if (overdue.isEmpty() && ledger.boundary().absentPrograms().length == 0) forecast.forgetOutage();
         else forecast.measureOutage(minLeaseNs);
         if (overdue.isEmpty() || isFutile(overdue)) return;
         // Where deaths come one after another, the next may come just before this decision, and put it off.
@@ -80,9 +80,9 @@ final class EarlyExpiry {
 
     /** Old garbage waits for every absent party, so nobody is expired for nothing while another must be waited for. */
     private boolean isFutile(Set<Integer> overdue) {
-        Horizon horizon = ledger.horizon();
-        return horizon.absentShards().length > 0
-                || Arrays.stream(horizon.absentPrograms())
+        OutageBoundary boundary = ledger.boundary();
+        return boundary.absentShards().length > 0
+                || Arrays.stream(boundary.absentPrograms())
                         .anyMatch(program -> ledger.programs.live(program) != null && !overdue.contains(program));
     }
 }

@@ -9,9 +9,9 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.CycleStatus;
-import io.driftwood.wire.Horizon;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.JoinMessage;
@@ -63,7 +63,7 @@ public final class Leadership {
                 ledger, census, leases, settings, () -> coordinator().hurry());
         commands = new Commands(ledger, editor, census, leases);
         desk = new StatusDesk(seat.loop(), this::outlook);
-        ledger.departuresKeptHorizon = false;
+        ledger.departuresKeptBoundary = false;
         seat.loop().schedule(0, this::tick);
     }
 
@@ -139,7 +139,7 @@ public final class Leadership {
         if (!leases.heard(program, from)) return;
         switch (type) {
             case RENEW -> leases.renew(program, from, RenewMessage.read(body).handles());
-            case LEAVE -> leases.leave(program, from, LeaveMessage.read(body).horizon());
+            case LEAVE -> leases.leave(program, from, LeaveMessage.read(body).boundary());
             case REPORTED -> coordinator().reported(program, ReportedMessage.read(body));
             default -> throw new MalformedException(type + " is not for the directory");
         }
@@ -181,7 +181,7 @@ public final class Leadership {
                 ledger.cycles(),
                 cycle(),
                 new CycleProgress(
-                        ledger.horizon(), lastCompleted, unfinished, (clock.getAsLong() - completedAtNs) / 1_000_000),
+                        ledger.boundary(), lastCompleted, unfinished, (clock.getAsLong() - completedAtNs) / 1_000_000),
                 leases.list(),
                 leases.hasFullToken());
     }
@@ -231,21 +231,21 @@ public final class Leadership {
         }
 
         @Override
-        public void beginCycle(Horizon horizon, LongConsumer begun) {
+        public void beginCycle(OutageBoundary boundary, LongConsumer begun) {
             unfinished++;
             proposals.commit(
-                    new Change.BeginCycle(horizon),
+                    new Change.BeginCycle(boundary),
                     () -> begun.accept(ledger.cycles().begun()));
         }
 
         @Override
-        public boolean departuresKeptHorizon() {
-            return ledger.departuresKeptHorizon;
+        public boolean departuresKeptBoundary() {
+            return ledger.departuresKeptBoundary;
         }
 
         @Override
         public void forgetDepartures() {
-            ledger.departuresKeptHorizon = true;
+            ledger.departuresKeptBoundary = true;
         }
 
         @Override

@@ -112,7 +112,7 @@ final class Leases {
             count(lease, to);
         }
         long key = seat.keyOf(program.id());
-        send(to, new JoinedMessage(nonce, program.id(), key, program.lease().minMs(), ledger.horizon()));
+        send(to, new JoinedMessage(nonce, program.id(), key, program.lease().minMs(), ledger.boundary()));
     }
 
     private void refuse(Link to, long nonce, String reason) {
@@ -166,9 +166,9 @@ final class Leases {
         send(from, new RenewedMessage(ledger.map().version()));
     }
 
-    void leave(int program, Link from, long horizon) {
+    void leave(int program, Link from, long boundary) {
         lease(program).link = from;
-        end(program, horizon);
+        end(program, boundary);
     }
 
     void evict(int program, Runnable done) {
@@ -176,11 +176,11 @@ final class Leases {
         end(program, 0);
     }
 
-    private void end(int program, long horizon) {
+    private void end(int program, long boundary) {
         Lease lease = lease(program);
         if (lease.ending) return;
         lease.ending = true;
-        proposals.commit(new Change.Expire(program, horizon), () -> {
+        proposals.commit(new Change.Expire(program, boundary), () -> {
             leases.remove(program);
             if (lease.token != null) usersOfToken.merge(lease.token, -1, Integer::sum);
             if (lease.link != null) sendExpired(program, lease.link);

@@ -2,8 +2,8 @@ package io.driftwood.directory;
 
 import io.driftwood.gc.coordinator.DirectoryView;
 import io.driftwood.wire.ClusterMap;
-import io.driftwood.wire.Horizon;
 import io.driftwood.wire.Invariants;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -20,10 +20,10 @@ final class Ledger {
     final Programs programs = new Programs();
     private Charter charter = Charter.NONE;
     private CycleCounts cycles = CycleCounts.NONE;
-    private Horizon horizon = Horizon.NONE;
+    private OutageBoundary boundary = OutageBoundary.NONE;
 
     /** Not replicated: it is only asked about departures within one term (Q4). */
-    boolean departuresKeptHorizon;
+    boolean departuresKeptBoundary;
 
     Charter charter() {
         return charter;
@@ -37,8 +37,8 @@ final class Ledger {
         return cycles;
     }
 
-    Horizon horizon() {
-        return horizon;
+    OutageBoundary boundary() {
+        return boundary;
     }
 
     void apply(Change change) {
@@ -50,13 +50,13 @@ final class Ledger {
             }
             case Change.Join(long nonce, String name, LeaseRange lease) -> programs.join(nonce, name, lease);
             case Change.Expire(int program, long named) -> {
-                if (programs.expire(program) && !horizon.lacksProgram(program))
-                    departuresKeptHorizon &= !horizon.isNone() && named == horizon.id();
+                if (programs.expire(program) && !boundary.lacksProgram(program))
+                    departuresKeptBoundary &= !boundary.isNone() && named == boundary.id();
             }
-            case Change.BeginCycle(Horizon next) -> {
+            case Change.BeginCycle(OutageBoundary next) -> {
                 cycles = cycles.begin(cycles.begun() + 1);
-                horizon = next.id() == DirectoryView.NEW_HORIZON
-                        ? new Horizon(cycles.begun(), next.absentShards(), next.absentPrograms())
+                boundary = next.id() == DirectoryView.NEW_BOUNDARY
+                        ? new OutageBoundary(cycles.begun(), next.absentShards(), next.absentPrograms())
                         : next;
             }
             case Change.CompleteCycle(long cycle, boolean full, long tookMs) ->
@@ -73,20 +73,20 @@ final class Ledger {
         long highest = Math.max(programs.highest(), epoch << PROGRAM_EPOCH_SHIFT) + LOST_IDS;
         programs.skipTo((int) Math.min(highest, Integer.MAX_VALUE));
         cycles = cycles.begin(Math.max(cycles.begun(), epoch << CYCLE_EPOCH_SHIFT) + LOST_IDS);
-        horizon = Horizon.NONE;
+        boundary = OutageBoundary.NONE;
     }
 
     void write(Writer out) {
         charter.write(out);
         cycles.write(out);
-        horizon.write(out);
+        boundary.write(out);
         programs.write(out);
     }
 
     void restore(Reader in) {
         charter = Charter.read(in);
         cycles = CycleCounts.read(in);
-        horizon = Horizon.read(in);
+        boundary = OutageBoundary.read(in);
         programs.restore(in);
     }
 }

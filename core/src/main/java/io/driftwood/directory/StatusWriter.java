@@ -11,7 +11,7 @@ import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
 import io.driftwood.wire.ClusterStatus.NodeState;
 import io.driftwood.wire.CycleStatus;
-import io.driftwood.wire.Horizon;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.ProcessStats;
 import io.driftwood.wire.ShardStats;
 import java.util.ArrayList;
@@ -20,7 +20,8 @@ import java.util.List;
 
 /** Puts a map and a census together into a {@link ClusterStatus}. */
 public final class StatusWriter {
-    private static final CycleStatus NO_CYCLE = new CycleStatus(0, "IDLE", 0, new int[0], new int[0], Horizon.NONE, 0);
+    private static final CycleStatus NO_CYCLE =
+            new CycleStatus(0, "IDLE", 0, new int[0], new int[0], OutageBoundary.NONE, 0);
 
     private final ClusterMap map;
     private final Census census;
@@ -39,7 +40,7 @@ public final class StatusWriter {
         boolean settled =
                 ready && isAtRest(directory, map.directoryGroup()) && isEveryShardAtRest(shards) && outlook.isPlanned();
         Problems problems = new Problems(
-                map, census, "The coordinator", !outlook.progress().horizon().isNone());
+                map, census, "The coordinator", !outlook.progress().boundary().isNone());
         CollectionProblems.of(outlook.cycle(), outlook.progress(), outlook.programs())
                 .forEach(problems::add);
         problems.ofPrograms(outlook.programs().size(), outlook.aTokenIsFull());

@@ -5,8 +5,8 @@ import static io.driftwood.wire.Invariants.check;
 import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.ChunkedBuffer;
 import io.driftwood.heap.Heap;
-import io.driftwood.wire.Horizon;
 import io.driftwood.wire.LongQueue;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.nio.LongBuffer;
@@ -40,16 +40,16 @@ public final class CycleState {
     /** Since TRACE. These are not scanned either. */
     private final Bitmap allocatedBlack = new Bitmap();
 
-    /** The horizon that this shard has taken and not forgotten (Q1, Q3). */
-    private Horizon horizon = Horizon.NONE;
+    /** The outage boundary that this shard has taken and not forgotten (Q1, Q3). */
+    private OutageBoundary boundary = OutageBoundary.NONE;
 
-    /** Whether this cycle opens a horizon, and so frees nothing. */
+    /** Whether this cycle opens an outage boundary, and so frees nothing. */
     private boolean opening;
 
-    /** Whether it goes on under a horizon that an earlier one opened. */
+    /** Whether it goes on under an outage boundary that an earlier one opened. */
     private boolean partial;
 
-    /** Q1: the post-outage generation: what was allocated since the SWEEP of the cycle that opened the horizon. */
+    /** Q1: the post-outage generation: what was allocated since the SWEEP of the cycle that opened the outage boundary. */
     private final Bitmap postOutage = new Bitmap();
 
     public CycleState(Heap heap, int maxRemoteSatb) {
@@ -69,8 +69,8 @@ public final class CycleState {
         return expired;
     }
 
-    public Horizon horizon() {
-        return horizon;
+    public OutageBoundary boundary() {
+        return boundary;
     }
 
     public boolean isOpening() {
@@ -101,8 +101,8 @@ public final class CycleState {
         expired = expired.and(more);
     }
 
-    public void forgetHorizon() {
-        horizon = Horizon.NONE;
+    public void forgetBoundary() {
+        boundary = OutageBoundary.NONE;
     }
 
     public void beginTracing() {
@@ -122,7 +122,7 @@ public final class CycleState {
     }
 
     public void onAllocate(int slot) {
-        if (!horizon.isNone() && !(opening && phase != Phase.SWEPT)) postOutage.set(slot);
+        if (!boundary.isNone() && !(opening && phase != Phase.SWEPT)) postOutage.set(slot);
         if (phase.isOver()) return;
         allocatedInCycle.set(slot);
         // G1. A deposed leader may have acknowledged a mark for this object, taking it for stale.
@@ -143,10 +143,10 @@ public final class CycleState {
         cycle = start.cycle();
         present = new BitSet();
         for (int shard : start.shards()) present.set(shard);
-        Horizon given = start.horizon();
+        OutageBoundary given = start.boundary();
         opening = given.id() == cycle;
-        if (opening || given.id() != horizon.id()) {
-            horizon = opening ? given : Horizon.NONE;
+        if (opening || given.id() != boundary.id()) {
+            boundary = opening ? given : OutageBoundary.NONE;
             postOutage.clearAll();
         }
         partial = !given.isNone() && !opening;
@@ -196,7 +196,7 @@ public final class CycleState {
         // It is only ever added to at its end, so these stay as they are.
         for (LongBuffer chunk : remoteSatb.chunks()) out.share(chunk);
         expired.write(out.next());
-        horizon.write(out.next());
+        boundary.write(out.next());
         for (Bitmap bits : List.of(markRoots, allocatedInCycle, allocatedBlack, postOutage)) bits.write(out);
     }
 
@@ -210,7 +210,7 @@ public final class CycleState {
         remoteSatb.restartAt(in.i64());
         for (int left = in.count(8); left > 0; left--) remoteSatb.add(in.i64());
         expired = ExpiredPrograms.read(in);
-        horizon = Horizon.read(in);
+        boundary = OutageBoundary.read(in);
         for (Bitmap bits : List.of(markRoots, allocatedInCycle, allocatedBlack, postOutage)) bits.read(in);
     }
 }

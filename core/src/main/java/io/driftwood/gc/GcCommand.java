@@ -1,7 +1,7 @@
 package io.driftwood.gc;
 
-import io.driftwood.wire.Horizon;
 import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -14,7 +14,7 @@ public sealed interface GcCommand {
     record Open(ExpiredPrograms fence) implements GcCommand {}
 
     /** G1. The shards are those that take part; marks for any other are dropped (Q2). */
-    record BarrierOn(long cycle, Horizon horizon, int[] shards) implements GcCommand {}
+    record BarrierOn(long cycle, OutageBoundary boundary, int[] shards) implements GcCommand {}
 
     /** G3. */
     record Trace(long cycle, ExpiredPrograms fence) implements GcCommand {}
@@ -27,7 +27,7 @@ public sealed interface GcCommand {
             case Poll _ -> out.u8(0);
             case Open open -> open.fence().write(out.u8(1));
             case BarrierOn start ->
-                start.horizon().write(out.u8(2).i64(start.cycle()).ints(start.shards()));
+                start.boundary().write(out.u8(2).i64(start.cycle()).ints(start.shards()));
             case Trace trace -> trace.fence().write(out.u8(3).i64(trace.cycle()));
             case Sweep sweep -> out.u8(4).i64(sweep.cycle());
         }
@@ -40,7 +40,7 @@ public sealed interface GcCommand {
             case 2 -> {
                 long cycle = in.i64();
                 int[] shards = in.ints();
-                yield new BarrierOn(cycle, Horizon.read(in), shards);
+                yield new BarrierOn(cycle, OutageBoundary.read(in), shards);
             }
             case 3 -> new Trace(in.i64(), ExpiredPrograms.read(in));
             case 4 -> new Sweep(in.i64());

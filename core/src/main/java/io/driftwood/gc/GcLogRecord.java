@@ -18,7 +18,7 @@ public enum GcLogRecord implements Coded {
     END(3),
     /** {@code ref...}: what a local collection found. */
     FREE(4),
-    /** Q3: the horizon is broken. */
+    /** Q3: the outage boundary is broken. */
     FORGET(5),
     /** {@code cycle:i64 position:i64}: so much of the remote SATB queue has been acknowledged (G9). */
     SATB_TRIM(6);

@@ -1,7 +1,7 @@
 package io.driftwood.gc;
 
 import io.driftwood.heap.Heap;
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,7 @@ public final class SatbBarrier {
     }
 
     public void onDeleteAll(int holder) {
-        for (int field = Image.refs(heap.header(holder)) - 1; field >= 0; field--) {
+        for (int field = ObjectLayout.refs(heap.header(holder)) - 1; field >= 0; field--) {
             onDelete(holder, heap.getRef(holder, field));
         }
     }

@@ -8,7 +8,7 @@ import io.driftwood.wire.Writer;
  *
  * @param work changes whenever this leader does marking work
  * @param passive nothing is grey, and every mark sent or owed up to the latest work is acknowledged
- * @param horizon the one that the shard still keeps, or 0 (Q4)
+ * @param boundary the one that the shard still keeps, or 0 (Q4)
  */
 public record ShardGcStatus(
         int shard,
@@ -17,7 +17,7 @@ public record ShardGcStatus(
         Phase phase,
         long activityCount,
         boolean passive,
-        long horizon,
+        long boundary,
         long objects,
         long bytes,
         long allocated) {
@@ -28,7 +28,7 @@ public record ShardGcStatus(
                 .code(phase)
                 .i64(activityCount)
                 .bool(passive)
-                .i64(horizon);
+                .i64(boundary);
         out.i64(objects).i64(bytes).i64(allocated);
     }
 

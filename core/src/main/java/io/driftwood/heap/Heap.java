@@ -3,8 +3,8 @@ package io.driftwood.heap;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -124,7 +124,7 @@ public final class Heap {
     }
 
     public int type(int slot) {
-        return Image.type(header(slot));
+        return ObjectLayout.type(header(slot));
     }
 
     public long getRef(int slot, int field) {
@@ -137,13 +137,14 @@ public final class Heap {
 
     private long refAddress(int slot, int field) {
         long address = address(slot);
-        return address + Image.refOffset(below(Image.refs(Memory.getLong(address)), field, "reference field"));
+        return address
+                + ObjectLayout.refOffset(below(ObjectLayout.refs(Memory.getLong(address)), field, "reference field"));
     }
 
     private long longAddress(int slot, int field) {
         long address = address(slot);
         long header = Memory.getLong(address);
-        return address + Image.longOffset(header, below(Image.longs(header), field, "long field"));
+        return address + ObjectLayout.longOffset(header, below(ObjectLayout.longs(header), field, "long field"));
     }
 
     static int below(int limit, int index, String what) {
@@ -151,11 +152,11 @@ public final class Heap {
         return index;
     }
 
-    /** As {@link Image#blobOffset}. */
+    /** As {@link ObjectLayout#blobOffset}. */
     public int blobOffset(int slot, int blob) {
         long address = address(slot);
         long header = Memory.getLong(address);
-        return blobOffset(address, header, below(Image.blobs(header) + 1, blob, "byte field"));
+        return blobOffset(address, header, below(ObjectLayout.blobs(header) + 1, blob, "byte field"));
     }
 
     public int imageBytes(int slot) {
@@ -164,11 +165,12 @@ public final class Heap {
 
     private static int imageBytesAt(long address) {
         long header = Memory.getLong(address);
-        return blobOffset(address, header, Image.blobs(header));
+        return blobOffset(address, header, ObjectLayout.blobs(header));
     }
 
     private static int blobOffset(long address, long header, int blob) {
-        return Image.dataOffset(header) + (blob == 0 ? 0 : Memory.getInt(address + Image.endOffset(header, blob - 1)));
+        return ObjectLayout.dataOffset(header)
+                + (blob == 0 ? 0 : Memory.getInt(address + ObjectLayout.endOffset(header, blob - 1)));
     }
 
     public void copyImage(int slot, Writer out) {
@@ -213,10 +215,14 @@ public final class Heap {
     /** Returns the old type. A blank object has no cell of its own, so it takes a new image to make or unmake one. */
     public int setType(int slot, int type) {
         long header = header(slot);
-        if (Image.type(header) == Image.BLANK || type == Image.BLANK)
+        if (ObjectLayout.type(header) == ObjectLayout.BLANK || type == ObjectLayout.BLANK)
             throw new HeapAccessException("a change of type to or from blank");
-        swap(slot, address(slot), Image.header(type, Image.refs(header), Image.longs(header), Image.blobs(header)));
-        return Image.type(header);
+        swap(
+                slot,
+                address(slot),
+                ObjectLayout.header(
+                        type, ObjectLayout.refs(header), ObjectLayout.longs(header), ObjectLayout.blobs(header)));
+        return ObjectLayout.type(header);
     }
 
     private long swap(int slot, long address, long value) {
@@ -229,11 +235,12 @@ public final class Heap {
     /** Gives the object a new image. */
     public void replace(int slot, byte[] image, int at, int size) {
         long entry = liveEntry(slot);
-        if (!Image.isValid(image, at, size)) throw new HeapAccessException("a malformed image of " + size + " bytes");
+        if (!ObjectLayout.isValid(image, at, size))
+            throw new HeapAccessException("a malformed image of " + size + " bytes");
         beforeChange(slot);
         layoutVersion++;
         long place = entry >>> Slots.PLACE_SHIFT;
-        int cellBytes = Image.type(Bytes.i64(image, at)) == Image.BLANK ? 0 : Pages.cellBytes(size);
+        int cellBytes = ObjectLayout.type(Bytes.i64(image, at)) == ObjectLayout.BLANK ? 0 : Pages.cellBytes(size);
         if (cellBytes != pages.cellBytesAt(place)) {
             pages.free(place);
             place = cellBytes == 0 ? Pages.BLANK : pages.allocate(cellBytes);
@@ -366,7 +373,7 @@ public final class Heap {
         long entry = in.i32() & Slots.REPLICATED;
         if (slot < 0 || slot >= slots.end() || slots.live.get(slot)) throw new MalformedException("bad slot " + slot);
         slots.restore(slot, entry);
-        if ((entry & Slots.LIVE) != 0) replace(slot, in.array(), in.position(), Image.skip(in));
+        if ((entry & Slots.LIVE) != 0) replace(slot, in.array(), in.position(), ObjectLayout.skip(in));
     }
 
     /** One past the highest slot ever used. */

@@ -2,7 +2,7 @@ package io.driftwood.heap;
 
 import static io.driftwood.wire.Invariants.check;
 
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.collections.IntArrayList;
@@ -24,10 +24,10 @@ final class Pages {
     private static final int PAGE_BYTES = 64 << 10;
     private static final int LARGEST_SMALL_BYTES = 8 << 10;
     private static final int PAGES_PER_SLICE = 1024;
-    private static final long BLANK_ADDRESS = Memory.allocate(Image.HEADER_BYTES + SLACK_BYTES);
+    private static final long BLANK_ADDRESS = Memory.allocate(ObjectLayout.HEADER_BYTES + SLACK_BYTES);
 
     static {
-        Memory.putLong(BLANK_ADDRESS, Image.header(Image.BLANK, 0, 0, 0));
+        Memory.putLong(BLANK_ADDRESS, ObjectLayout.header(ObjectLayout.BLANK, 0, 0, 0));
     }
 
     private @Nullable Page[] pages = new Page[8];

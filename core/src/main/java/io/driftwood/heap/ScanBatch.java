@@ -1,6 +1,6 @@
 package io.driftwood.heap;
 
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 
 /**
  * The references of some objects, for a trace. It finds them all at once, so that their cache misses overlap, and then
@@ -23,7 +23,7 @@ public final class ScanBatch {
         size = 0;
         for (int i = 0; i < count; i++) addresses[i] = slots[i];
         heap.fetchSlots(addresses, count);
-        for (int i = 0; i < count; i++) refCounts[i] = Image.refs(Memory.getLong(addresses[i]));
+        for (int i = 0; i < count; i++) refCounts[i] = ObjectLayout.refs(Memory.getLong(addresses[i]));
         size = count;
         layoutVersion = heap.layoutVersion();
     }
@@ -35,6 +35,6 @@ public final class ScanBatch {
     public long ref(int index, int field) {
         if (layoutVersion != heap.layoutVersion()) throw new HeapAccessException("a batch that is out of date");
         return Memory.getLong(
-                addresses[index] + Image.refOffset(Heap.below(refCount(index), field, "reference field")));
+                addresses[index] + ObjectLayout.refOffset(Heap.below(refCount(index), field, "reference field")));
     }
 }

@@ -1,6 +1,6 @@
 package io.driftwood.heap;
 
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ public final class UndoLog {
 
     private static final Change[] CHANGES = Change.values();
     private static final byte[] BLANK =
-            new Writer().i64(Image.header(Image.BLANK, 0, 0, 0)).toArray();
+            new Writer().i64(ObjectLayout.header(ObjectLayout.BLANK, 0, 0, 0)).toArray();
 
     private final Heap heap;
 
@@ -65,7 +65,7 @@ public final class UndoLog {
 
     public void replace(int slot, byte[] image, int at, int size) {
         // Every allocation comes here, and all blank objects are alike, so theirs is not copied.
-        if (heap.type(slot) == Image.BLANK) {
+        if (heap.type(slot) == ObjectLayout.BLANK) {
             heap.replace(slot, image, at, size);
             add(Change.FILL, slot, 0, 0);
             return;

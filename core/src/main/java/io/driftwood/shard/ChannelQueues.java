@@ -1,7 +1,7 @@
 package io.driftwood.shard;
 
 import io.driftwood.heap.Heap;
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -35,21 +35,21 @@ final class ChannelQueues {
 
     void open(long blank, int capacity) {
         if (capacity <= 0) throw new RequestFailure("a channel's capacity must be positive");
-        mutator.setLong(mutator.fill(blank, Image.CHANNEL, 2, 2), CAPACITY, capacity);
+        mutator.setLong(mutator.fill(blank, ObjectLayout.CHANNEL, 2, 2), CAPACITY, capacity);
     }
 
     void send(long ref, long message) {
         int channel = channel(ref);
         int body = mutator.writable(message);
-        if (heap.type(body) > Image.MAX_USER_TYPE)
+        if (heap.type(body) > ObjectLayout.MAX_USER_TYPE)
             throw new RequestFailure(Refs.format(message) + " cannot be a message");
         long length = heap.getLong(channel, LENGTH);
         if (length == heap.getLong(channel, CAPACITY)) throw new RequestFailure(Outcome.CHANNEL_FULL, length);
         long newLast = mutator.create();
-        int cell = mutator.fill(newLast, Image.CELL, 2, 1);
+        int cell = mutator.fill(newLast, ObjectLayout.CELL, 2, 1);
         mutator.setRef(cell, MESSAGE, message);
         mutator.setLong(cell, MESSAGE_TYPE, heap.type(body));
-        mutator.setType(body, Image.MESSAGE);
+        mutator.setType(body, ObjectLayout.MESSAGE);
         if (length == 0) mutator.setRef(channel, FIRST, newLast);
         else mutator.setRef(part(channel, LAST), NEXT, newLast);
         mutator.setRef(channel, LAST, newLast);
@@ -73,19 +73,19 @@ final class ChannelQueues {
 
     /** The image that programs are shown: the longs without the references. */
     void writePublicImage(int channel, Writer out) {
-        out.i64(Image.header(Image.CHANNEL, 0, 2, 0));
+        out.i64(ObjectLayout.header(ObjectLayout.CHANNEL, 0, 2, 0));
         out.i64(heap.getLong(channel, LENGTH)).i64(heap.getLong(channel, CAPACITY));
     }
 
     /** Whether there is anything to wait for: true only of a channel that is empty. */
     boolean isEmpty(long ref) {
         int slot = Refs.slot(ref);
-        return heap.contains(ref) && heap.type(slot) == Image.CHANNEL && heap.getLong(slot, LENGTH) == 0;
+        return heap.contains(ref) && heap.type(slot) == ObjectLayout.CHANNEL && heap.getLong(slot, LENGTH) == 0;
     }
 
     private int channel(long ref) {
         int slot = mutator.readable(ref);
-        if (heap.type(slot) != Image.CHANNEL) throw new RequestFailure(Refs.format(ref) + " is not a channel");
+        if (heap.type(slot) != ObjectLayout.CHANNEL) throw new RequestFailure(Refs.format(ref) + " is not a channel");
         return slot;
     }
 

@@ -2,7 +2,7 @@ package io.driftwood.shard;
 
 import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -37,7 +37,7 @@ final class IncomingMigrations {
         int shard = move.source();
         long id = move.id();
         // Q3: the answer may tell the absent shard of a new object.
-        if (collector.horizon().lacksShard(shard)) collector.forgetHorizon();
+        if (collector.boundary().lacksShard(shard)) collector.forgetBoundary();
         Source source = sources.computeIfAbsent(shard, _ -> new Source());
         source.oldest = Math.max(source.oldest, move.oldest());
         while (!source.arrivals.isEmpty() && source.arrivals.firstKey() < source.oldest) {
@@ -61,7 +61,7 @@ final class IncomingMigrations {
     private Arrival save(Reader image) {
         try {
             long copy = mutator.create();
-            mutator.fill(Refs.slot(copy), image.array(), image.position(), Image.skip(image));
+            mutator.fill(Refs.slot(copy), image.array(), image.position(), ObjectLayout.skip(image));
             collector.export(copy);
             return new Arrival(copy, true);
         } catch (RequestFailure full) {
@@ -75,7 +75,7 @@ final class IncomingMigrations {
     /** A compare-and-set, so that a late repeat cannot undo a later move's shortening. */
     static void shorten(Heap heap, ShardCollector collector, long home, long from, long to) {
         int slot = Refs.slot(home);
-        if (!heap.contains(home) || heap.type(slot) != Image.FORWARDER) return;
+        if (!heap.contains(home) || heap.type(slot) != ObjectLayout.FORWARDER) return;
         if (heap.getRef(slot, 0) != from) return;
         collector.barrier().onDelete(slot, from);
         heap.setRef(slot, 0, to);

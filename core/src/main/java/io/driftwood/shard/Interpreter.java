@@ -3,10 +3,10 @@ package io.driftwood.shard;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.HeapAccessException;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Presence;
@@ -207,8 +207,9 @@ final class Interpreter {
         long ref = operands.target(in);
         int slot = mutator.writable(ref);
         int type = heap.type(slot);
-        if (type == Image.BLANK) throw new RequestFailure(Refs.format(ref) + " is reserved, and has not been filled");
-        if (type > Image.MAX_USER_TYPE) throw new RequestFailure(Refs.format(ref) + " is a channel");
+        if (type == ObjectLayout.BLANK)
+            throw new RequestFailure(Refs.format(ref) + " is reserved, and has not been filled");
+        if (type > ObjectLayout.MAX_USER_TYPE) throw new RequestFailure(Refs.format(ref) + " is a channel");
         return slot;
     }
 
@@ -226,20 +227,20 @@ final class Interpreter {
     /** T2: the references in the runtime's own objects are not for programs. */
     private int visibleRefs(int slot) {
         long header = heap.header(slot);
-        return Image.type(header) > Image.MAX_USER_TYPE ? 0 : Image.refs(header);
+        return ObjectLayout.type(header) > ObjectLayout.MAX_USER_TYPE ? 0 : ObjectLayout.refs(header);
     }
 
     private void image(int slot) {
-        if (heap.type(slot) == Image.CHANNEL) state.channels.writePublicImage(slot, results.plain());
+        if (heap.type(slot) == ObjectLayout.CHANNEL) state.channels.writePublicImage(slot, results.plain());
         else results.image(slot);
     }
 
     private int longField(int slot) {
-        return field(slot, Image.longs(heap.header(slot)), "long");
+        return field(slot, ObjectLayout.longs(heap.header(slot)), "long");
     }
 
     private int blobField(int slot) {
-        return field(slot, Image.blobs(heap.header(slot)), "byte");
+        return field(slot, ObjectLayout.blobs(heap.header(slot)), "byte");
     }
 
     private long nextRef(int slot) {
@@ -257,7 +258,7 @@ final class Interpreter {
     private void expectType(int slot, int expected) {
         int type = heap.type(slot);
         if (type == expected) return;
-        String found = type == Image.BLANK ? "reserved and not yet filled" : "of type " + type;
+        String found = type == ObjectLayout.BLANK ? "reserved and not yet filled" : "of type " + type;
         throw new RequestFailure(
                 Outcome.WRONG_TYPE,
                 "expected type " + expected + ", but " + Refs.format(heap.refAt(slot)) + " is " + found);
@@ -289,7 +290,7 @@ final class Interpreter {
         int slot = Refs.slot(ref);
         Writer out = results.plain();
         if (!heap.contains(ref)) out.code(Presence.GONE).i64(Refs.NULL);
-        else if (heap.type(slot) == Image.FORWARDER)
+        else if (heap.type(slot) == ObjectLayout.FORWARDER)
             out.code(Presence.FORWARDED).i64(heap.getRef(slot, 0));
         else out.code(heap.isFrozen(slot) ? Presence.MOVING : Presence.HERE).i64(ref);
     }
@@ -300,14 +301,14 @@ final class Interpreter {
     }
 
     private void grow(int slot, int refs, int longs, int blobs) {
-        String excess = Image.tooManyFields(refs, longs, blobs);
+        String excess = ObjectLayout.tooManyFields(refs, longs, blobs);
         if (excess != null) throw new RequestFailure(excess);
         long old = heap.header(slot);
-        long header = Image.header(
-                Image.type(old),
-                Math.max(refs, Image.refs(old)),
-                Math.max(longs, Image.longs(old)),
-                Math.max(blobs, Image.blobs(old)));
+        long header = ObjectLayout.header(
+                ObjectLayout.type(old),
+                Math.max(refs, ObjectLayout.refs(old)),
+                Math.max(longs, ObjectLayout.longs(old)),
+                Math.max(blobs, ObjectLayout.blobs(old)));
         if (header != old) mutator.grow(slot, header);
     }
 

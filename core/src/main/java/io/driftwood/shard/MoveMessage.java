@@ -1,7 +1,7 @@
 package io.driftwood.shard;
 
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.MessageBody;
@@ -30,7 +30,7 @@ record MoveMessage(int source, long id, Move.Stage stage, long oldest) implement
 
     /** Checks what comes after it, so that nothing in the log is malformed. */
     void checkRest(Reader in) {
-        if (stage == Move.Stage.SAVE) Image.skip(in);
+        if (stage == Move.Stage.SAVE) ObjectLayout.skip(in);
         if (stage == Move.Stage.SHORTEN) Shortcut.read(in);
     }
 

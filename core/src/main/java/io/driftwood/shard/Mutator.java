@@ -4,8 +4,8 @@ import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.UndoLog;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -48,12 +48,12 @@ final class Mutator {
         int slot = existing(ref);
         int type = heap.type(slot);
         if (isReadable(type)) return slot;
-        if (type == Image.FORWARDER) throw new RequestFailure(Outcome.MOVED, ref, heap.getRef(slot, 0));
+        if (type == ObjectLayout.FORWARDER) throw new RequestFailure(Outcome.MOVED, ref, heap.getRef(slot, 0));
         throw new RequestFailure(Refs.format(ref) + " is part of a channel");
     }
 
     static boolean isReadable(int type) {
-        return type <= Image.MAX_USER_TYPE || type == Image.BLANK || type == Image.CHANNEL;
+        return type <= ObjectLayout.MAX_USER_TYPE || type == ObjectLayout.BLANK || type == ObjectLayout.CHANNEL;
     }
 
     int existing(long ref) {
@@ -86,7 +86,7 @@ final class Mutator {
      * reference. To fill it again would drop its references past the barrier.
      */
     void fill(int slot, byte[] image, int at, int size) {
-        if (heap.type(slot) != Image.BLANK)
+        if (heap.type(slot) != ObjectLayout.BLANK)
             throw new RequestFailure(Refs.format(heap.refAt(slot)) + " has been filled already");
         replace(slot, image, at, size);
     }
@@ -98,7 +98,7 @@ final class Mutator {
 
     /** Makes one of the runtime's own objects, with two references and two longs at most, all zero. */
     int fill(long blank, int type, int refs, int longs) {
-        scratch.truncate(0).i64(Image.header(type, refs, longs, 0));
+        scratch.truncate(0).i64(ObjectLayout.header(type, refs, longs, 0));
         for (int i = 0; i < refs + longs; i++) scratch.i64(0);
         fill(Refs.slot(blank), scratch.array(), 0, scratch.length());
         return Refs.slot(blank);
@@ -126,8 +126,8 @@ final class Mutator {
         byte[] image = beginRewrite(slot);
         long header = Bytes.i64(image, 0);
         scratch.raw(image, 0, from).raw(bytes, at, length).raw(image, to, before.length() - to);
-        for (int later = blob; later < Image.blobs(header); later++) {
-            int end = Image.endOffset(header, later);
+        for (int later = blob; later < ObjectLayout.blobs(header); later++) {
+            int end = ObjectLayout.endOffset(header, later);
             Bytes.putI32(scratch.array(), end, Bytes.i32(scratch.array(), end) + length - (to - from));
         }
         endRewrite(slot);
@@ -137,14 +137,14 @@ final class Mutator {
     void grow(int slot, long newHeader) {
         byte[] image = beginRewrite(slot);
         long header = Bytes.i64(image, 0);
-        int dataBytes = before.length() - Image.dataOffset(header);
-        scratch.i64(newHeader).raw(image, Image.refOffset(0), 8 * Image.refs(header));
-        for (int i = Image.refs(header); i < Image.refs(newHeader); i++) scratch.i64(Refs.NULL);
-        scratch.raw(image, Image.longOffset(header, 0), 8 * Image.longs(header));
-        for (int i = Image.longs(header); i < Image.longs(newHeader); i++) scratch.i64(0);
-        scratch.raw(image, Image.endOffset(header, 0), 4 * Image.blobs(header));
-        for (int i = Image.blobs(header); i < Image.blobs(newHeader); i++) scratch.i32(dataBytes);
-        scratch.raw(image, Image.dataOffset(header), dataBytes);
+        int dataBytes = before.length() - ObjectLayout.dataOffset(header);
+        scratch.i64(newHeader).raw(image, ObjectLayout.refOffset(0), 8 * ObjectLayout.refs(header));
+        for (int i = ObjectLayout.refs(header); i < ObjectLayout.refs(newHeader); i++) scratch.i64(Refs.NULL);
+        scratch.raw(image, ObjectLayout.longOffset(header, 0), 8 * ObjectLayout.longs(header));
+        for (int i = ObjectLayout.longs(header); i < ObjectLayout.longs(newHeader); i++) scratch.i64(0);
+        scratch.raw(image, ObjectLayout.endOffset(header, 0), 4 * ObjectLayout.blobs(header));
+        for (int i = ObjectLayout.blobs(header); i < ObjectLayout.blobs(newHeader); i++) scratch.i32(dataBytes);
+        scratch.raw(image, ObjectLayout.dataOffset(header), dataBytes);
         endRewrite(slot);
     }
 
@@ -159,7 +159,7 @@ final class Mutator {
     private void endRewrite(int slot) {
         int size = scratch.length();
         workBytes += Math.max(size, before.length());
-        if (size > Image.MAX_BYTES) throw new RequestFailure(Limit.OBJECT_BYTES.exceededBy(size));
+        if (size > ObjectLayout.MAX_BYTES) throw new RequestFailure(Limit.OBJECT_BYTES.exceededBy(size));
         replace(slot, scratch.array(), 0, size);
     }
 

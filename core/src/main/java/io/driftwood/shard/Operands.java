@@ -2,8 +2,8 @@ package io.driftwood.shard;
 
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.util.Arrays;
@@ -89,14 +89,14 @@ final class Operands {
     /** Gives a blank object the image that comes next in the request. */
     void fill(int slot, Reader in) {
         int at = in.position();
-        int size = Image.skip(in);
+        int size = ObjectLayout.skip(in);
         byte[] image = in.array();
         long header = Bytes.i64(image, at);
-        if (Image.type(header) > Image.MAX_USER_TYPE)
-            throw new RequestFailure("type " + Image.type(header) + " is the runtime's");
+        if (ObjectLayout.type(header) > ObjectLayout.MAX_USER_TYPE)
+            throw new RequestFailure("type " + ObjectLayout.type(header) + " is the runtime's");
         mutator.fill(slot, image, at, size);
-        for (int field = 0; field < Image.refs(header); field++) {
-            long given = Bytes.i64(image, at + Image.refOffset(field));
+        for (int field = 0; field < ObjectLayout.refs(header); field++) {
+            long given = Bytes.i64(image, at + ObjectLayout.refOffset(field));
             long ref = resolve(given);
             if (ref != given) mutator.setRef(slot, field, ref);
         }

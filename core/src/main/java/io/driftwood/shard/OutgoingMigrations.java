@@ -2,8 +2,8 @@ package io.driftwood.shard;
 
 import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -44,7 +44,7 @@ final class OutgoingMigrations {
         heap.setFrozen(slot, true);
         collector.departing(slot);
         // The copy will point to these from another shard, and no program will send a notice of that.
-        for (int field = Image.refs(heap.header(slot)) - 1; field >= 0; field--)
+        for (int field = ObjectLayout.refs(heap.header(slot)) - 1; field >= 0; field--)
             collector.export(heap.getRef(slot, field));
         hasNews = true;
     }
@@ -83,7 +83,7 @@ final class OutgoingMigrations {
         Move move = moves.get(ack.id());
         if (move == null || move.stage != ack.stage()) return;
         // Q3: until now the frozen body held what the absent shard was told of.
-        if (collector.horizon().lacksShard(ack.sender())) collector.forgetHorizon();
+        if (collector.boundary().lacksShard(ack.sender())) collector.forgetBoundary();
         move.asked = false;
         hasNews = true;
         switch (move.stage) {
@@ -103,8 +103,9 @@ final class OutgoingMigrations {
         }
         // G1. The copy may have been allocated since TRACE, and then nothing else would lead the mark to these.
         collector.barrier().onDeleteAll(slot);
-        Writer forwarder =
-                new Writer().i64(Image.header(Image.FORWARDER, 1, 0, 0)).i64(copy);
+        Writer forwarder = new Writer()
+                .i64(ObjectLayout.header(ObjectLayout.FORWARDER, 1, 0, 0))
+                .i64(copy);
         heap.replace(slot, forwarder.array(), 0, forwarder.length());
         move.copy = copy;
         if (heap.isLocal(move.home)) IncomingMigrations.shorten(heap, collector, move.home, move.object, copy);

@@ -2,8 +2,8 @@ package io.driftwood.shard;
 
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -83,9 +83,10 @@ final class Prefetcher {
     /** The references that it stores will be checked. */
     private void addImage(Reader request) {
         int at = request.position();
-        Image.skip(request);
-        int stored = Image.refs(Bytes.i64(request.array(), at));
-        for (int field = 0; field < stored; field++) note(Bytes.i64(request.array(), at + Image.refOffset(field)));
+        ObjectLayout.skip(request);
+        int stored = ObjectLayout.refs(Bytes.i64(request.array(), at));
+        for (int field = 0; field < stored; field++)
+            note(Bytes.i64(request.array(), at + ObjectLayout.refOffset(field)));
     }
 
     private short note(long ref) {
@@ -125,6 +126,6 @@ final class Prefetcher {
     private long edge(long parent, int field) {
         if (!heap.contains(parent)) return Refs.NULL;
         int slot = Refs.slot(parent);
-        return field < Image.refs(heap.header(slot)) ? heap.getRef(slot, field) : Refs.NULL;
+        return field < ObjectLayout.refs(heap.header(slot)) ? heap.getRef(slot, field) : Refs.NULL;
     }
 }

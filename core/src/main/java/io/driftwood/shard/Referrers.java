@@ -1,7 +1,7 @@
 package io.driftwood.shard;
 
 import io.driftwood.heap.Heap;
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Referrer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -86,14 +86,15 @@ final class Referrers {
                 break;
             }
             long header = heap.header(slot);
-            if (field >= Image.refs(header)) {
+            if (field >= ObjectLayout.refs(header)) {
                 slot++;
                 field = 0;
                 continue;
             }
             long ref = heap.getRef(slot, field);
             if (isWanted(ref))
-                found.add(new Referrer(ref, Referrer.Kind.OBJECT, heap.refAt(slot), field, Image.type(header), ""));
+                found.add(new Referrer(
+                        ref, Referrer.Kind.OBJECT, heap.refAt(slot), field, ObjectLayout.type(header), ""));
             field++;
         }
         return true;

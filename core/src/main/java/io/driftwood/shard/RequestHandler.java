@@ -139,9 +139,10 @@ final class RequestHandler {
 
     private void read(int program, Link from, Reader body, boolean isProvisional) {
         if (refuseIfFenced(program, from)) return;
-        if (state.collector.horizon().lacksProgram(program)) {
-            // Q3: the reply may show a new object to an absent program, so the log must forget the horizon first.
-            if (collector.proposeToForgetHorizon()) readAfterApply(program, from, body, isProvisional);
+        if (state.collector.boundary().lacksProgram(program)) {
+            // Q3: the reply may show a new object to an absent program, so the log must forget the outage boundary
+            // first.
+            if (collector.proposeToForgetBoundary()) readAfterApply(program, from, body, isProvisional);
             return;
         }
         long number = readMessage.read(body).number();
@@ -170,8 +171,8 @@ final class RequestHandler {
         ClientConnection client = client(program, from);
         ClientSession session = state.sessions.get(program);
         if (session != null && number <= session.lastWrite) {
-            // Q3 again. Applying a repeat forgets the horizon, and then answers it.
-            if (state.collector.horizon().lacksProgram(program)) propose(program, client, body);
+            // Q3 again. Applying a repeat forgets the outage boundary, and then answers it.
+            if (state.collector.boundary().lacksProgram(program)) propose(program, client, body);
             else state.sessions.resend(session, number, from);
             return;
         }

@@ -3,8 +3,8 @@ package io.driftwood.shard;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
@@ -88,8 +88,8 @@ final class Results {
         heap.copyImage(slot, out);
         if (clientRoots == null) return;
         byte[] image = out.array();
-        for (int field = Image.refs(Bytes.i64(image, at)) - 1; field >= 0; field--) {
-            clientRoots.add(Bytes.i64(image, at + Image.refOffset(field)), number);
+        for (int field = ObjectLayout.refs(Bytes.i64(image, at)) - 1; field >= 0; field--) {
+            clientRoots.add(Bytes.i64(image, at + ObjectLayout.refOffset(field)), number);
         }
     }
 

@@ -6,8 +6,8 @@ import io.driftwood.heap.Bitmap;
 import io.driftwood.platform.Link;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.StateMachine;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
@@ -120,7 +120,7 @@ public final class Shard implements StateMachine {
         // G3: the fence may have been logged while this frame waited. The program is told when it asks again.
         if (state.collector.isFenced(program)) return;
         // Q3: the reply may show a new object to an absent program.
-        if (state.collector.horizon().lacksProgram(program)) state.collector.forgetHorizon();
+        if (state.collector.boundary().lacksProgram(program)) state.collector.forgetBoundary();
         RequestHandler handler = leader == null ? null : leader.handler;
         Link link = handler == null ? null : handler.applying(program);
         ClientSessions sessions = state.sessions;
@@ -208,7 +208,7 @@ public final class Shard implements StateMachine {
     /** The object's reference fields, nulls included. None if it is not here. */
     public long[] edges(long ref) {
         if (!contains(ref)) return new long[0];
-        long[] edges = new long[Image.refs(state.heap.header(Refs.slot(ref)))];
+        long[] edges = new long[ObjectLayout.refs(state.heap.header(Refs.slot(ref)))];
         Arrays.setAll(edges, field -> state.heap.getRef(Refs.slot(ref), field));
         return edges;
     }

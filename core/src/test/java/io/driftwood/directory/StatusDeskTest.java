@@ -7,7 +7,7 @@ import io.driftwood.platform.Loop;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.CycleStatus;
-import io.driftwood.wire.Horizon;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Verb;
 import java.util.ArrayDeque;
@@ -53,7 +53,7 @@ class StatusDeskTest {
     private Outlook outlook() {
         outlooks++;
         var settings = DirectorySettings.DEFAULT;
-        var idle = new CycleStatus(cycle, "IDLE", 0, new int[0], new int[0], Horizon.NONE, 0);
+        var idle = new CycleStatus(cycle, "IDLE", 0, new int[0], new int[0], OutageBoundary.NONE, 0);
         Census census = Census.of(ClusterMap.EMPTY, List.of(), settings);
         return new Outlook(
                 1,

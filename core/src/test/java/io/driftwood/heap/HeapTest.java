@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -26,7 +26,7 @@ class HeapTest {
     }
 
     private long add(int longs, long value) {
-        Writer image = new Writer().i64(Image.header(0, 0, longs, 0));
+        Writer image = new Writer().i64(ObjectLayout.header(0, 0, longs, 0));
         for (int i = 0; i < longs; i++) image.i64(value);
         long ref = heap.create();
         heap.replace(Refs.slot(ref), image.array(), 0, image.length());
@@ -52,16 +52,16 @@ class HeapTest {
         int blank = Refs.slot(heap.create());
         int free = Refs.slot(add(2, 7));
         heap.free(free);
-        byte[] lie = new Writer().i64(Image.header(0, 0, 100, 0)).i64(0).toArray();
+        byte[] lie = new Writer().i64(ObjectLayout.header(0, 0, 100, 0)).i64(0).toArray();
         byte[] backwards =
-                new Writer().i64(Image.header(0, 0, 0, 2)).i32(99).i32(0).toArray();
-        byte[] empty = new byte[Image.HEADER_BYTES];
+                new Writer().i64(ObjectLayout.header(0, 0, 0, 2)).i32(99).i32(0).toArray();
+        byte[] empty = new byte[ObjectLayout.HEADER_BYTES];
         List<Executable> mistakes = new ArrayList<>(List.of(
                 () -> heap.setRef(slot, 0, 1),
                 () -> heap.setLong(blank, 0, 1),
                 () -> heap.setLong(free, 0, 1),
                 () -> heap.setType(blank, 0),
-                () -> heap.setType(slot, Image.BLANK),
+                () -> heap.setType(slot, ObjectLayout.BLANK),
                 () -> heap.setFrozen(free, true),
                 () -> heap.replace(free, empty, 0, empty.length),
                 () -> heap.replace(slot, empty, 1, empty.length),
@@ -87,7 +87,8 @@ class HeapTest {
     @Test
     void aBatchDoesNotReadWhereAnObjectUsedToBe() {
         int slot = Refs.slot(heap.create());
-        byte[] image = new Writer().i64(Image.header(0, 1, 1, 0)).i64(5).i64(6).toArray();
+        byte[] image =
+                new Writer().i64(ObjectLayout.header(0, 1, 1, 0)).i64(5).i64(6).toArray();
         heap.replace(slot, image, 0, image.length);
         ScanBatch batch = new ScanBatch(heap, 2);
         batch.fetch(new int[] {slot}, 1);
@@ -106,11 +107,11 @@ class HeapTest {
         UndoLog undo = new UndoLog(heap);
         for (int round = 0; round < 10_000; round++) {
             for (int left = random.nextInt(12); left > 0; left--) {
-                int longs = Image.longs(heap.header(slot));
+                int longs = ObjectLayout.longs(heap.header(slot));
                 if (longs > 0 && random.nextInt(4) == 0) undo.setType(slot, random.nextInt(9));
                 if (longs > 0) undo.setLong(slot, random.nextInt(longs), random.nextLong());
                 int next = random.nextInt(1 << random.nextInt(12));
-                Writer image = new Writer().i64(Image.header(next == 0 ? Image.BLANK : 0, 0, next, 0));
+                Writer image = new Writer().i64(ObjectLayout.header(next == 0 ? ObjectLayout.BLANK : 0, 0, next, 0));
                 image.reserve(8 * next);
                 if (random.nextBoolean()) undo.replace(slot, image.array(), 0, image.length());
             }

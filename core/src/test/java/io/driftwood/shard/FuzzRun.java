@@ -11,8 +11,8 @@ import io.driftwood.gc.Phase;
 import io.driftwood.gc.ShardGcStatus;
 import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -183,7 +183,7 @@ final class FuzzRun implements ShardObserver {
         assertEquals(state.bytes(), rig.leader.sizeBytes(), "bytes");
         state.objects.forEach((ref, object) -> {
             // How a queue is linked is the shard's own business.
-            if (object.type() == Image.CHANNEL || object.type() == Image.CELL) return;
+            if (object.type() == ObjectLayout.CHANNEL || object.type() == ObjectLayout.CELL) return;
             Writer image = new Writer();
             rig.leader.copyImage(ref, image);
             assertArrayEquals(object.write(new Writer()).toArray(), image.toArray(), () -> Refs.format(ref));
@@ -218,7 +218,9 @@ final class FuzzRun implements ShardObserver {
         long copy = random.nextInt(5) == 0 ? Refs.NULL : Refs.of(Rig.OTHER_SHARD, (int) id, 1);
         Move.Stage next = move.stage() == Move.Stage.SHORTEN ? Move.Stage.UNPIN : null;
         if (move.stage() == Move.Stage.SAVE && copy != Refs.NULL) {
-            state.put(move.object(), ModelObject.empty(Image.FORWARDER, 1, 0).withRef(0, copy));
+            state.put(
+                    move.object(),
+                    ModelObject.empty(ObjectLayout.FORWARDER, 1, 0).withRef(0, copy));
             next = Refs.shard(move.home()) == Rig.SHARD ? Move.Stage.UNPIN : Move.Stage.SHORTEN;
             count(Event.MOVED_OUT);
         }

@@ -1,6 +1,6 @@
 package io.driftwood.shard;
 
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -23,7 +23,7 @@ final class HostileRequests {
         4095,
         4097,
         65_535,
-        Image.MAX_REFS,
+        ObjectLayout.MAX_REFS,
         1 << 18,
         1 << 28,
         1 << 29,
@@ -77,7 +77,7 @@ final class HostileRequests {
 
     private void prepareFor(Op op) {
         boolean needsChannel = op == Op.SEND || op == Op.TAKE;
-        if (needsChannel && Refs.isName(existing(type -> type == Image.CHANNEL))) {
+        if (needsChannel && Refs.isName(existing(type -> type == ObjectLayout.CHANNEL))) {
             add(Op.OPEN_CHANNEL);
             out.code(Op.SWAP_ROOT).string("channel").i64(Refs.name(allocated - 1));
         }
@@ -132,11 +132,11 @@ final class HostileRequests {
     }
 
     private Writer userObject() {
-        return target(type -> type <= Image.MAX_USER_TYPE);
+        return target(type -> type <= ObjectLayout.MAX_USER_TYPE);
     }
 
     private Writer channel() {
-        target = isWild() ? anyRef() : existing(type -> type == Image.CHANNEL);
+        target = isWild() ? anyRef() : existing(type -> type == ObjectLayout.CHANNEL);
         return out.i64(target);
     }
 
@@ -147,7 +147,7 @@ final class HostileRequests {
 
     private void fill() {
         boolean guesses = named > allocated && random.nextBoolean();
-        target = guesses ? model.state.predict(allocated) : existing(type -> type == Image.BLANK);
+        target = guesses ? model.state.predict(allocated) : existing(type -> type == ObjectLayout.BLANK);
         out.i64(isWild() ? anyRef() : target);
         object(allocated).write(out);
     }
@@ -178,7 +178,7 @@ final class HostileRequests {
             case 3 -> existing(_ -> true) ^ 1L << random.nextInt(64);
             case 4 -> existing(_ -> true) - 1;
             case 5 -> number(2);
-            default -> existing(type -> type > Image.MAX_USER_TYPE);
+            default -> existing(type -> type > ObjectLayout.MAX_USER_TYPE);
         };
     }
 
@@ -202,7 +202,7 @@ final class HostileRequests {
     }
 
     private ModelObject object(int madeSoFar) {
-        int type = isWild() ? Image.MAX_USER_TYPE + random.nextInt(8) : random.nextInt(3);
+        int type = isWild() ? ObjectLayout.MAX_USER_TYPE + random.nextInt(8) : random.nextInt(3);
         var object = new ModelObject(type, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         // Or each object that is made to answer a name would, on average, name another.
         for (int left = count(); left > 0; left--) object.refs().add(madeSoFar > 8 ? Refs.NULL : value());

@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.StateMachine;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -85,8 +85,8 @@ class LimitsTest {
                 new Writer()
                         .code(Op.GROW)
                         .i64(small)
-                        .i32(Image.MAX_REFS)
-                        .i32(Image.MAX_LONGS)
+                        .i32(ObjectLayout.MAX_REFS)
+                        .i32(ObjectLayout.MAX_LONGS)
                         .i32(0));
         for (int i = 0; i < failures.size(); i++) {
             write(2, i + 1, i, Collections.nCopies(100, failures.get(i)));

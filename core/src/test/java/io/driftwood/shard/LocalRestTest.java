@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommand;
-import io.driftwood.wire.Horizon;
+import io.driftwood.wire.OutageBoundary;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -40,10 +40,10 @@ class LocalRestTest {
     }
 
     @Test
-    void norDoesOneThatOnlyOpensAHorizon() {
+    void norDoesOneThatOnlyOpensABoundary() {
         moveTo(0.9);
-        var horizon = new Horizon(1, new int[] {Rig.OTHER_SHARD}, new int[0]);
-        rig.command(new GcCommand.BarrierOn(1, horizon, new int[] {Rig.SHARD}), 0);
+        var boundary = new OutageBoundary(1, new int[] {Rig.OTHER_SHARD}, new int[0]);
+        rig.command(new GcCommand.BarrierOn(1, boundary, new int[] {Rig.SHARD}), 0);
         rig.command(new GcCommand.Trace(1, ExpiredPrograms.NONE), 0);
         rig.command(new GcCommand.Sweep(1), rig.term);
         assertCollectsAt(1);

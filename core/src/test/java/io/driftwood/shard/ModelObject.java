@@ -1,6 +1,6 @@
 package io.driftwood.shard;
 
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -15,12 +15,13 @@ record ModelObject(int type, List<Long> refs, List<Long> longs, List<byte[]> blo
     }
 
     static ModelObject read(Reader from) {
-        Reader in = new Reader().wrap(from.array(), from.position(), Image.skip(from));
+        Reader in = new Reader().wrap(from.array(), from.position(), ObjectLayout.skip(from));
         long header = in.i64();
-        var object = new ModelObject(Image.type(header), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-        for (int i = 0; i < Image.refs(header); i++) object.refs.add(in.i64());
-        for (int i = 0; i < Image.longs(header); i++) object.longs.add(in.i64());
-        int[] ends = new int[Image.blobs(header) + 1];
+        var object =
+                new ModelObject(ObjectLayout.type(header), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        for (int i = 0; i < ObjectLayout.refs(header); i++) object.refs.add(in.i64());
+        for (int i = 0; i < ObjectLayout.longs(header); i++) object.longs.add(in.i64());
+        int[] ends = new int[ObjectLayout.blobs(header) + 1];
         for (int i = 1; i < ends.length; i++) ends[i] = in.i32();
         for (int i = 1; i < ends.length; i++)
             object.blobs.add(new Reader().slice(in, ends[i] - ends[i - 1]).rest());
@@ -28,7 +29,7 @@ record ModelObject(int type, List<Long> refs, List<Long> longs, List<byte[]> blo
     }
 
     Writer write(Writer out) {
-        out.i64(Image.header(type, refs.size(), longs.size(), blobs.size()));
+        out.i64(ObjectLayout.header(type, refs.size(), longs.size(), blobs.size()));
         refs.forEach(out::i64);
         longs.forEach(out::i64);
         int end = 0;
@@ -47,11 +48,11 @@ record ModelObject(int type, List<Long> refs, List<Long> longs, List<byte[]> blo
     }
 
     boolean isReadable() {
-        return type != Image.FORWARDER && type != Image.CELL && type != Image.MESSAGE;
+        return type != ObjectLayout.FORWARDER && type != ObjectLayout.CELL && type != ObjectLayout.MESSAGE;
     }
 
     ModelObject publicImage() {
-        return type == Image.CHANNEL ? new ModelObject(type, List.of(), longs, blobs) : this;
+        return type == ObjectLayout.CHANNEL ? new ModelObject(type, List.of(), longs, blobs) : this;
     }
 
     ModelObject withType(int newType) {

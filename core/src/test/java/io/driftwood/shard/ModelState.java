@@ -2,7 +2,7 @@ package io.driftwood.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;
 import java.util.ArrayDeque;
@@ -89,7 +89,7 @@ final class ModelState {
         if (slots.cursor == slots.generations.size()) slots.generations.add(0);
         slots.generations.set(slots.cursor, Refs.generation(ref));
         liveSlots.set(slots.cursor);
-        objects.put(ref, ModelObject.empty(Image.BLANK, 0, 0));
+        objects.put(ref, ModelObject.empty(ObjectLayout.BLANK, 0, 0));
         return ref;
     }
 
@@ -129,7 +129,7 @@ final class ModelState {
     private static int cellBytes(ModelObject object) {
         int size = object.bytes();
         int step = size <= 256 || size > 8192 ? 8 : Integer.highestOneBit(size - 1) / 16;
-        return object.type() == Image.BLANK ? 0 : Math.max(16, Math.ceilDiv(size, step) * step);
+        return object.type() == ObjectLayout.BLANK ? 0 : Math.max(16, Math.ceilDiv(size, step) * step);
     }
 
     boolean isFrozen(long ref) {

@@ -7,10 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.Phase;
-import io.driftwood.wire.Horizon;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -93,7 +93,7 @@ class RacesTest {
         // Only a migration can bring in a local reference unchecked. This one names the slot, but not the object.
         Writer save =
                 new Writer().u16(Rig.OTHER_SHARD).i64(1).code(Move.Stage.SAVE).i64(0);
-        save.i64(Image.header(0, 1, 0, 0)).i64(object + 1);
+        save.i64(ObjectLayout.header(0, 1, 0, 0)).i64(object + 1);
         rig.leader.fromNode(Message.MOVE, rig.otherShard, Reader.of(save.toArray()));
         rig.barrierOn(1);
         rig.trace(1);
@@ -108,20 +108,20 @@ class RacesTest {
 
     @Test
     void q2AStaleEdgeInOldGarbageKeepsNoNewObject() {
-        Horizon horizon = new Horizon(1, new int[0], new int[] {9});
+        OutageBoundary boundary = new OutageBoundary(1, new int[0], new int[] {9});
         int[] shards = {Rig.SHARD, Rig.OTHER_SHARD};
         long nextSlot = rig.allocate() + (2L << Refs.GENERATION_BITS);
         Writer save =
                 new Writer().u16(Rig.OTHER_SHARD).i64(1).code(Move.Stage.SAVE).i64(0);
-        save.i64(Image.header(0, 1, 0, 0)).i64(nextSlot + 1);
+        save.i64(ObjectLayout.header(0, 1, 0, 0)).i64(nextSlot + 1);
         rig.leader.fromNode(Message.MOVE, rig.otherShard, Reader.of(save.toArray()));
-        rig.command(new GcCommand.BarrierOn(1, horizon, shards), 0);
+        rig.command(new GcCommand.BarrierOn(1, boundary, shards), 0);
         rig.otherShard.frames.clear();
         rig.trace(1);
         rig.command(new GcCommand.Sweep(1), 0);
         long fresh = rig.allocate();
         assertEquals(nextSlot, fresh);
-        rig.command(new GcCommand.BarrierOn(2, horizon, shards), 0);
+        rig.command(new GcCommand.BarrierOn(2, boundary, shards), 0);
         rig.trace(2);
         sweep(2);
         assertFalse(rig.leader.contains(fresh));

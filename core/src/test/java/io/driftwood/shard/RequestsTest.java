@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.StateMachine;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -54,7 +54,7 @@ class RequestsTest {
     void anObjectThatWasFilledByItsGuessedReferenceCannotBeAllocatedAgain() {
         long guessed = Refs.of(Rig.SHARD, 1, 1);
         Writer request = Rig.allocation(new Writer(), Refs.name(1));
-        request.code(Op.FILL).i64(guessed).i64(Image.header(0, 0, 1, 0)).i64(7);
+        request.code(Op.FILL).i64(guessed).i64(ObjectLayout.header(0, 0, 1, 0)).i64(7);
         request.code(Op.SET_LONG).i64(guessed).i32(0).i64(0);
         assertEquals(Outcome.BAD_ARGUMENT, Outcome.read(rig.write(Rig.allocation(request))));
         assertEquals(0, rig.leader.objects().length);
@@ -77,12 +77,13 @@ class RequestsTest {
         }
         Reader shown = rig.results(new Writer().code(Op.READ).i64(channel));
         assertEquals(
-                List.of(Image.header(Image.CHANNEL, 0, 2, 0), 1L, 4L), List.of(shown.i64(), shown.i64(), shown.i64()));
+                List.of(ObjectLayout.header(ObjectLayout.CHANNEL, 0, 2, 0), 1L, 4L),
+                List.of(shown.i64(), shown.i64(), shown.i64()));
 
         Reader taken = rig.results(new Writer().code(Op.TAKE).i64(channel));
         assertEquals(message, taken.i64());
         assertTrue(taken.bool());
-        assertEquals(List.of(Image.header(0, 1, 1, 0), Rig.REMOTE), List.of(taken.i64(), taken.i64()));
+        assertEquals(List.of(ObjectLayout.header(0, 1, 1, 0), Rig.REMOTE), List.of(taken.i64(), taken.i64()));
     }
 
     @Test
@@ -139,8 +140,8 @@ class RequestsTest {
             Refs.name(1),
             0,
             Rig.REMOTE,
-            Image.header(0, 1, 0, 0),
-            Image.header(0, 0, 0, 1)
+            ObjectLayout.header(0, 1, 0, 0),
+            ObjectLayout.header(0, 0, 0, 1)
         };
         for (int i = 0; i < 100_000; i++) {
             Writer request = new Writer();

@@ -11,10 +11,10 @@ import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.raft.Group;
 import io.driftwood.wire.ClusterMap;
-import io.driftwood.wire.Horizon;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -152,7 +152,7 @@ final class Rig implements AutoCloseable {
     }
 
     static Writer allocation(Writer request, long... refs) {
-        request.code(Op.ALLOCATE).i64(Image.header(0, refs.length, 1, 0));
+        request.code(Op.ALLOCATE).i64(ObjectLayout.header(0, refs.length, 1, 0));
         for (long ref : refs) request.i64(ref);
         return request.i64(0);
     }
@@ -191,7 +191,7 @@ final class Rig implements AutoCloseable {
     }
 
     void barrierOn(long cycle) {
-        command(new GcCommand.BarrierOn(cycle, Horizon.NONE, new int[] {SHARD, OTHER_SHARD}), 0);
+        command(new GcCommand.BarrierOn(cycle, OutageBoundary.NONE, new int[] {SHARD, OTHER_SHARD}), 0);
     }
 
     void trace(long cycle) {

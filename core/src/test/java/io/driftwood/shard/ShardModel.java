@@ -2,8 +2,8 @@ package io.driftwood.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import io.driftwood.wire.Image;
 import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Presence;
@@ -152,7 +152,7 @@ final class ShardModel {
 
     private long readable(long ref) {
         ModelObject object = state.get(existing(ref));
-        if (object.type() == Image.FORWARDER)
+        if (object.type() == ObjectLayout.FORWARDER)
             throw new RequestFailure(Outcome.MOVED, ref, object.refs().getFirst());
         require(object.isReadable());
         return ref;
@@ -165,7 +165,7 @@ final class ShardModel {
 
     private long writable() {
         long ref = unfrozen(target());
-        require(state.get(ref).type() <= Image.MAX_USER_TYPE);
+        require(state.get(ref).type() <= ObjectLayout.MAX_USER_TYPE);
         return ref;
     }
 
@@ -199,7 +199,7 @@ final class ShardModel {
     private long follow(int visit, int field) {
         require(visit < visits.size());
         long from = visits.get(visit);
-        boolean hasRefs = from != Refs.NULL && state.get(from).type() <= Image.MAX_USER_TYPE;
+        boolean hasRefs = from != Refs.NULL && state.get(from).type() <= ObjectLayout.MAX_USER_TYPE;
         List<Long> refs = hasRefs ? state.get(from).refs() : List.of();
         return show(field >= 0 && field < refs.size() ? refs.get(field) : Refs.NULL);
     }
@@ -215,7 +215,7 @@ final class ShardModel {
     private Writer probe(long ref) {
         ModelObject object = state.objects.get(ref);
         if (object == null) return out.code(Presence.GONE).i64(Refs.NULL);
-        if (object.type() == Image.FORWARDER)
+        if (object.type() == ObjectLayout.FORWARDER)
             return out.code(Presence.FORWARDED).i64(object.refs().getFirst());
         return out.code(state.isFrozen(ref) ? Presence.MOVING : Presence.HERE).i64(ref);
     }
@@ -234,7 +234,7 @@ final class ShardModel {
 
     private long fill(long blank) {
         ModelObject given = ModelObject.read(in);
-        require(given.type() <= Image.MAX_USER_TYPE && state.get(blank).type() == Image.BLANK);
+        require(given.type() <= ObjectLayout.MAX_USER_TYPE && state.get(blank).type() == ObjectLayout.BLANK);
         state.put(blank, given);
         List<Long> refs = new ArrayList<>();
         for (long ref : given.refs()) refs.add(value(ref));
@@ -242,13 +242,13 @@ final class ShardModel {
     }
 
     private long grow(long ref, int refs, int longs, int blobs) {
-        require(refs <= Image.MAX_REFS && longs <= Image.MAX_LONGS && blobs <= Image.MAX_BLOBS);
+        require(refs <= ObjectLayout.MAX_REFS && longs <= ObjectLayout.MAX_LONGS && blobs <= ObjectLayout.MAX_BLOBS);
         return rewrite(ref, state.get(ref).grown(refs, longs, blobs));
     }
 
     private long rewrite(long ref, ModelObject object) {
         workBytes += object.bytes() + state.get(ref).bytes();
-        require(object.bytes() <= Image.MAX_BYTES);
+        require(object.bytes() <= ObjectLayout.MAX_BYTES);
         return state.put(ref, object);
     }
 
@@ -302,13 +302,13 @@ final class ShardModel {
     }
 
     private Writer openChannel(long blank, int capacity) {
-        require(capacity > 0 && state.get(blank).type() == Image.BLANK);
-        state.put(blank, ModelObject.empty(Image.CHANNEL, 2, 2).withLong(1, capacity));
+        require(capacity > 0 && state.get(blank).type() == ObjectLayout.BLANK);
+        state.put(blank, ModelObject.empty(ObjectLayout.CHANNEL, 2, 2).withLong(1, capacity));
         return out.i64(blank);
     }
 
     private long channel(long ref) {
-        require(state.get(readable(ref)).type() == Image.CHANNEL);
+        require(state.get(readable(ref)).type() == ObjectLayout.CHANNEL);
         return ref;
     }
 
@@ -317,13 +317,13 @@ final class ShardModel {
         long message = target(name);
         long channel = channel(target);
         ModelObject body = state.get(message);
-        require(body.type() <= Image.MAX_USER_TYPE);
+        require(body.type() <= ObjectLayout.MAX_USER_TYPE);
         var queue = new ArrayList<>(state.queue(channel));
         if (queue.size() == state.get(channel).longs().get(1))
             throw new RequestFailure(Outcome.CHANNEL_FULL, queue.size());
-        long cell = state.put(state.create(), ModelObject.empty(Image.CELL, 2, 1));
+        long cell = state.put(state.create(), ModelObject.empty(ObjectLayout.CELL, 2, 1));
         if (!queue.isEmpty()) existing(queue.getLast().cell());
-        state.put(message, body.withType(Image.MESSAGE));
+        state.put(message, body.withType(ObjectLayout.MESSAGE));
         queue.add(new ModelState.Queued(cell, message, body));
         return state.setQueue(channel, queue);
     }

@@ -8,9 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.GcCommand;
 import io.driftwood.raft.StateMachine;
-import io.driftwood.wire.Horizon;
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -139,7 +139,7 @@ class SlicesTest {
     void largeObjectsAreFreedAFewAtATime(boolean locally) {
         try (Rig usual = new Rig(1 << 30)) {
             int longs = 1 << 14;
-            Writer request = new Writer().code(Op.ALLOCATE).i64(Image.header(0, 0, longs, 0));
+            Writer request = new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, longs, 0));
             for (int i = 0; i < longs; i++) request.i64(0);
             for (int i = 0; i < 101; i++) usual.results(request);
             if (!locally) {
@@ -165,7 +165,7 @@ class SlicesTest {
     void aCheckpointShowsAPartialCycleAsItWasWhenItBegan() {
         long old = rig.allocate(Rig.REMOTE);
         long[] others = allocate(100);
-        rig.command(new GcCommand.BarrierOn(2, new Horizon(1, new int[] {3}, new int[0]), new int[] {1, 2}), 0);
+        rig.command(new GcCommand.BarrierOn(2, new OutageBoundary(1, new int[] {3}, new int[0]), new int[] {1, 2}), 0);
         rig.setRef(old, 0, others[0]);
         long digest = rig.leader.digest();
         StateMachine.Checkpoint checkpoint = rig.leader.beginCheckpoint();

@@ -12,8 +12,8 @@ import org.agrona.collections.LongArrayList;
 
 /** Judges the cycles of a clean outage. Old objects, and the absent shard's, may wait; new garbage may not. */
 final class OutageCheck implements Cluster.CycleListener {
-    /** Parties may be found absent one by one, and the storm may have left a horizon behind. */
-    private static final int MAX_HORIZONS = 4;
+    /** Parties may be found absent one by one, and the storm may have left an outage boundary behind. */
+    private static final int MAX_BOUNDARIES = 4;
 
     private final World world;
     private final Cluster cluster;
@@ -23,8 +23,8 @@ final class OutageCheck implements Cluster.CycleListener {
     private final OpenReads reads;
     private ReclamationCheck reclamation;
     private LongArrayList old = new LongArrayList();
-    private long horizon;
-    private int horizons;
+    private long boundary;
+    private int boundaries;
     private int fullCycles;
     private long sweptBefore;
 
@@ -49,12 +49,14 @@ final class OutageCheck implements Cluster.CycleListener {
         // An eviction from the storm may arrive late, and end the absent program's outage. Nothing else may.
         if (full && absent.shard() == 0 && cluster.hasExpired(absent.program())) fullCycles++;
         CycleStatus cycle = cluster.cycle();
-        if (full || cycle == null || cycle.horizon().isNone()) return;
-        // The cycle that has completed was under the horizon before. What is old under this one is not settled yet.
-        if (cycle.horizon().id() == cycle.cycle()) return;
-        if (cycle.horizon().id() != horizon) {
-            horizon = cycle.horizon().id();
-            if (++horizons > MAX_HORIZONS) world.fail("horizons keep breaking in a clean outage", cluster.describe());
+        if (full || cycle == null || cycle.boundary().isNone()) return;
+        // The cycle that has completed was under the outage boundary before. What is old under this one is not settled
+        // yet.
+        if (cycle.boundary().id() == cycle.cycle()) return;
+        if (cycle.boundary().id() != boundary) {
+            boundary = cycle.boundary().id();
+            if (++boundaries > MAX_BOUNDARIES)
+                world.fail("boundaries keep breaking in a clean outage", cluster.describe());
             reclamation = new ReclamationCheck(world, oracle, "partial");
             old = shadows.objects();
             sweptBefore = oracle.swept();

@@ -129,7 +129,7 @@ public final class Simulation {
         return clean && programs.stream().noneMatch(SimulatedProgram::hasExpired);
     }
 
-    /** Q1 to Q4: with a party absent, cycles go on, and garbage born since the horizon goes as promptly as ever. */
+    /** Q1 to Q4: with a party absent, cycles go on, and garbage born since the outage boundary goes as promptly as ever. */
     private void cleanOutage() {
         if (world.violation() != null) return;
         world.log("A CLEAN OUTAGE BEGINS");

@@ -243,7 +243,7 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching("io\\.driftwood\\.(client\\.internal\\..*|platform\\..*|wire\\."
-                        + "(?!ClusterStatus|CycleStatus|ShardStats|ProcessStats|Horizon|Verb).*)")
+                        + "(?!ClusterStatus|CycleStatus|ShardStats|ProcessStats|OutageBoundary|Verb).*)")
                 .allowEmptyShould(true)
                 .check(CLASSES);
     }

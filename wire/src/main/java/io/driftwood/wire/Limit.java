@@ -7,11 +7,11 @@ import java.util.Locale;
  * limit and the value, in the words of docs/limits.md. A test holds that table to this list.
  */
 public enum Limit {
-    OBJECT_BYTES(Image.MAX_BYTES, "bytes in an object"),
-    REF_FIELDS(Image.MAX_REFS, "reference fields in an object"),
-    LONG_FIELDS(Image.MAX_LONGS, "long fields in an object"),
-    BYTE_FIELDS(Image.MAX_BLOBS, "byte fields in an object"),
-    TYPE_NUMBER(Image.MAX_USER_TYPE, "for a type's number"),
+    OBJECT_BYTES(ObjectLayout.MAX_BYTES, "bytes in an object"),
+    REF_FIELDS(ObjectLayout.MAX_REFS, "reference fields in an object"),
+    LONG_FIELDS(ObjectLayout.MAX_LONGS, "long fields in an object"),
+    BYTE_FIELDS(ObjectLayout.MAX_BLOBS, "byte fields in an object"),
+    TYPE_NUMBER(ObjectLayout.MAX_USER_TYPE, "for a type's number"),
     DECLARED_TYPES(4064, "declared types in a heap"),
 
     /** A frame's, less room for its header. */

@@ -31,7 +31,7 @@ public enum Verb {
     RECOVER(true),
     /** {@code SHARD REF...}, asked of the shard's leader: answers a list of {@link Referrer}. It scans the shard. */
     REFERRERS(true),
-    /** {@code SHARD REF}, asked of the shard's leader: answers the object's {@link Image}, without holding it. */
+    /** {@code SHARD REF}, asked of the shard's leader: answers the object's {@link ObjectLayout}, without holding it. */
     OBJECT(true);
 
     private final boolean operatorsOnly;

@@ -113,9 +113,9 @@ public final class ProgramProtocol implements Actor {
 
     /** Fails all its work, lets go of everything, and tells the directory. */
     public void close(CallFailure why, Runnable then) {
-        long horizon = roots.report().horizonToLeave();
+        long boundary = roots.report().boundaryToLeave();
         end(why);
-        lease.leave(why, horizon, then);
+        lease.leave(why, boundary, then);
     }
 
     /** The time when the current piece of the turn began. */

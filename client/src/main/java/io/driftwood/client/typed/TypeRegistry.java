@@ -5,8 +5,8 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.WrongTypeException;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Utf8;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,7 +20,7 @@ final class TypeRegistry {
     static final String ROOT = "driftwood/types";
 
     /** The few numbers below this, from 0xF000, are the collections' and the registry's own. */
-    static final int FIRST_NUMBER = Image.MAX_USER_TYPE + 1 - Limit.DECLARED_TYPES.max();
+    static final int FIRST_NUMBER = ObjectLayout.MAX_USER_TYPE + 1 - Limit.DECLARED_TYPES.max();
 
     private static final int TYPE = FIRST_NUMBER - 1;
 

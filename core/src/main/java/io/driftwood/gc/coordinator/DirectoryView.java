@@ -1,7 +1,7 @@
 package io.driftwood.gc.coordinator;
 
 import io.driftwood.gc.ExpiredPrograms;
-import io.driftwood.wire.Horizon;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Writer;
 import java.util.function.LongConsumer;
 
@@ -26,20 +26,20 @@ public interface DirectoryView {
     void open(int[] shards, Runnable done);
 
     /**
-     * Commits a new cycle number, higher than any before, with the horizon that joining programs are to take from now
+     * Commits a new cycle number, higher than any before, with the outage boundary that joining programs are to take from now
      * on (Q1).
      *
-     * @param horizon NONE, the current one, or one with the id {@link #NEW_HORIZON}, which is replaced by the number
+     * @param boundary NONE, the current one, or one with the id {@link #NEW_BOUNDARY}, which is replaced by the number
      */
-    void beginCycle(Horizon horizon, LongConsumer begun);
+    void beginCycle(OutageBoundary boundary, LongConsumer begun);
 
-    long NEW_HORIZON = -1;
+    long NEW_BOUNDARY = -1;
 
     /**
      * Whether every program that has expired or closed since the latest {@link #forgetDepartures} was either absent
-     * from the current horizon or closed naming it (Q4). As last applied; it need not outlive this term.
+     * from the current outage boundary or closed naming it (Q4). As last applied; it need not outlive this term.
      */
-    boolean departuresKeptHorizon();
+    boolean departuresKeptBoundary();
 
     void forgetDepartures();
 

@@ -7,7 +7,7 @@ import io.driftwood.gc.Phase;
 import io.driftwood.gc.ShardGcStatus;
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.CycleStatus;
-import io.driftwood.wire.Horizon;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.message.ReportedMessage;
 import java.util.Arrays;
 import java.util.Collection;
@@ -28,7 +28,7 @@ public final class GcCoordinator {
     private final ShardStatusTracker tracker;
     private final CyclePacer pacer;
 
-    private Horizon horizon = Horizon.NONE;
+    private OutageBoundary boundary = OutageBoundary.NONE;
     private @Nullable GcCycle cycle;
     private long latestCycle;
     private long idleSinceNs;
@@ -129,32 +129,33 @@ public final class GcCoordinator {
                 .toArray();
         int[] absentPrograms =
                 IntStream.of(programs.live()).filter(tracker::isProgramAbsent).toArray();
-        // Q4: the horizon lasts only while the same parties are absent. One that has expired no longer counts.
-        int[] wereAbsent = IntStream.of(horizon.absentPrograms())
+        // Q4: the outage boundary lasts only while the same parties are absent. One that has expired no longer counts.
+        int[] wereAbsent = IntStream.of(boundary.absentPrograms())
                 .filter(program -> !programs.excludes(program))
                 .toArray();
         if (absentShards.length + absentPrograms.length == 0) {
-            horizon = Horizon.NONE;
-        } else if (!Arrays.equals(absentShards, horizon.absentShards()) || !Arrays.equals(absentPrograms, wereAbsent)) {
-            horizon = new Horizon(DirectoryView.NEW_HORIZON, absentShards, absentPrograms);
+            boundary = OutageBoundary.NONE;
+        } else if (!Arrays.equals(absentShards, boundary.absentShards())
+                || !Arrays.equals(absentPrograms, wereAbsent)) {
+            boundary = new OutageBoundary(DirectoryView.NEW_BOUNDARY, absentShards, absentPrograms);
         }
         isPreparing = true;
         pacer.begun();
         begunAtNs = loop.nanoTime();
-        directory.beginCycle(horizon, this::begun);
+        directory.beginCycle(boundary, this::begun);
     }
 
     private void begun(long number) {
         isPreparing = false;
         latestCycle = number;
-        if (horizon.id() == DirectoryView.NEW_HORIZON) {
-            horizon = new Horizon(number, horizon.absentShards(), horizon.absentPrograms());
+        if (boundary.id() == DirectoryView.NEW_BOUNDARY) {
+            boundary = new OutageBoundary(number, boundary.absentShards(), boundary.absentPrograms());
             LOG.info(
                     "Collecting without shards {} and programs {}, which are silent",
-                    horizon.absentShards(),
-                    horizon.absentPrograms());
+                    boundary.absentShards(),
+                    boundary.absentPrograms());
         }
-        cycle = new GcCycle(number, horizon, directory, tracker, loop, settings.resendNs(), new GcCycle.Listener() {
+        cycle = new GcCycle(number, boundary, directory, tracker, loop, settings.resendNs(), new GcCycle.Listener() {
             @Override
             public void onBarrierOn(Map<Integer, ShardGcStatus> answers) {
                 pacer.onBarrierOn(answers, begunAtNs);
@@ -177,15 +178,15 @@ public final class GcCoordinator {
         idleSinceNs = loop.nanoTime();
         pacer.ended(answers, rootsNs, idleSinceNs - Objects.requireNonNull(cycle).stageSinceNs, idleSinceNs);
         cycle = null;
-        if (horizon.id() != latestCycle)
-            directory.completeCycle(latestCycle, horizon.isNone(), pacer.lastCycleNs() / 1_000_000);
+        if (boundary.id() != latestCycle)
+            directory.completeCycle(latestCycle, boundary.isNone(), pacer.lastCycleNs() / 1_000_000);
         rest();
     }
 
     private void failed(String why) {
         LOG.debug("Cycle {} is abandoned: {}", latestCycle, why);
         cycle = null;
-        horizon = Horizon.NONE;
+        boundary = OutageBoundary.NONE;
         idleSinceNs = loop.nanoTime();
         nextCycleNs = idleSinceNs + pacer.retryNs(directory.openShards().length);
         pacer.hurry();
@@ -193,7 +194,7 @@ public final class GcCoordinator {
 
     /** Takes the body of a REPORTED frame. */
     public void reported(int program, ReportedMessage report) {
-        if (cycle != null) cycle.reported(program, report.cycle(), report.horizon());
+        if (cycle != null) cycle.reported(program, report.cycle(), report.boundary());
     }
 
     /** Starts a cycle soon, after any that is under way. */
@@ -203,7 +204,7 @@ public final class GcCoordinator {
 
     public CycleStatus status() {
         long lastCycleMs = pacer.lastCycleNs() / 1_000_000;
-        Horizon shown = horizon.id() == DirectoryView.NEW_HORIZON ? Horizon.NONE : horizon;
+        OutageBoundary shown = boundary.id() == DirectoryView.NEW_BOUNDARY ? OutageBoundary.NONE : boundary;
         if (cycle == null)
             return new CycleStatus(
                     latestCycle,

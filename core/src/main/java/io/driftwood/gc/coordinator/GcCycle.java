@@ -5,7 +5,7 @@ import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.Phase;
 import io.driftwood.gc.ShardGcStatus;
 import io.driftwood.platform.Loop;
-import io.driftwood.wire.Horizon;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.RootsMessage;
@@ -41,7 +41,7 @@ final class GcCycle {
     }
 
     final long number;
-    final Horizon horizon;
+    final OutageBoundary boundary;
     final int[] shards;
     private final int[] openAtStart;
     private final DirectoryView directory;
@@ -65,17 +65,17 @@ final class GcCycle {
 
     GcCycle(
             long number,
-            Horizon horizon,
+            OutageBoundary boundary,
             DirectoryView directory,
             ShardStatusTracker tracker,
             Loop loop,
             long resendNs,
             Listener listener) {
         this.number = number;
-        this.horizon = horizon;
+        this.boundary = boundary;
         this.openAtStart = directory.openShards();
         this.shards = IntStream.of(openAtStart)
-                .filter(shard -> !horizon.lacksShard(shard))
+                .filter(shard -> !boundary.lacksShard(shard))
                 .toArray();
         this.directory = directory;
         this.tracker = tracker;
@@ -84,24 +84,24 @@ final class GcCycle {
         this.listener = listener;
     }
 
-    boolean opensHorizon() {
-        return horizon.id() == number;
+    boolean opensBoundary() {
+        return boundary.id() == number;
     }
 
     void start() {
         enter(Stage.BARRIER_ON);
-        ask(new GcCommand.BarrierOn(number, horizon, shards), shards, this::onBarrierOn);
+        ask(new GcCommand.BarrierOn(number, boundary, shards), shards, this::onBarrierOn);
     }
 
     private void onBarrierOn(Map<Integer, ShardGcStatus> answers) {
         for (ShardGcStatus answer : answers.values())
-            if (!keepsHorizon(answer.horizon(), "shard " + answer.shard())) return;
+            if (!keepsBoundary(answer.boundary(), "shard " + answer.shard())) return;
         listener.onBarrierOn(answers);
         enter(Stage.ROOTS);
         // G2: only now. A program that joins later can hold only what it reads from shards whose barrier is on.
         confirm(() -> {
             unreported = IntStream.of(directory.programs().live())
-                    .filter(program -> !horizon.lacksProgram(program))
+                    .filter(program -> !boundary.lacksProgram(program))
                     .boxed()
                     .collect(Collectors.toCollection(TreeSet::new));
             askPrograms(unreported);
@@ -111,18 +111,18 @@ final class GcCycle {
 
     private void askPrograms(Set<Integer> programs) {
         programsAskedAtNs = loop.nanoTime();
-        Writer question = new RootsMessage(number, horizon, shards).frame(new Writer(), Refs.DIRECTORY);
+        Writer question = new RootsMessage(number, boundary, shards).frame(new Writer(), Refs.DIRECTORY);
         for (int program : programs) directory.sendToProgram(program, question);
     }
 
-    void reported(int program, long cycle, long keptHorizon) {
+    void reported(int program, long cycle, long keptBoundary) {
         if (isOver || cycle != number || unreported == null || !unreported.remove(program)) return;
-        if (keepsHorizon(keptHorizon, "program " + program)) traceIfAllReported();
+        if (keepsBoundary(keptBoundary, "program " + program)) traceIfAllReported();
     }
 
     /** Q4: whoever has had contact with an absent party may have shown it a new object. */
-    private boolean keepsHorizon(long kept, String who) {
-        if (horizon.isNone() || kept == horizon.id()) return true;
+    private boolean keepsBoundary(long kept, String who) {
+        if (boundary.isNone() || kept == boundary.id()) return true;
         fail(who + " has had contact with an absent party");
         return false;
     }
@@ -134,8 +134,8 @@ final class GcCycle {
         unreported.removeIf(fence::excludes);
         if (!unreported.isEmpty()) return;
         // Q4. Those that the opening cycle fences can never see a new object, so only later departures matter.
-        if (opensHorizon()) directory.forgetDepartures();
-        if (!horizon.isNone() && !directory.departuresKeptHorizon()) {
+        if (opensBoundary()) directory.forgetDepartures();
+        if (!boundary.isNone() && !directory.departuresKeptBoundary()) {
             fail("a program has gone that may have had contact with an absent party");
             return;
         }
@@ -145,7 +145,7 @@ final class GcCycle {
     }
 
     private void traced() {
-        if (opensHorizon()) {
+        if (opensBoundary()) {
             sweep();
             return;
         }

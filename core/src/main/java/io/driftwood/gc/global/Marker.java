@@ -63,7 +63,7 @@ public final class Marker implements Tracer.Policy {
         outbox = new MarkOutbox(
                 heap.shard(), state.cycle(), context, counters, context.loop().nanoTime());
         filter.clear();
-        tracer.setScansGarbage(!state.horizon().isNone());
+        tracer.setScansGarbage(!state.boundary().isNone());
         tracer.begin(state.isOpening() ? null : roots.walkPins());
         satbQueued = state.remoteSatb().start();
         // G5. The last leader may have done work whose marks it never sent, so all of owed is due again.
@@ -73,7 +73,7 @@ public final class Marker implements Tracer.Policy {
     /** G8 lets a leader start from the replicated state at any time, and so take each word of it at a different one. */
     @Override
     public long grey(int word) {
-        // Q1: a cycle that opens a horizon frees nothing, so it has nothing to trace.
+        // Q1: a cycle that opens an outage boundary frees nothing, so it has nothing to trace.
         return state.isOpening() ? 0 : state.markRoots().word(word) | state.preOutage(word);
     }
 

@@ -124,7 +124,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
                 state.phase(),
                 marker.activityCount(),
                 marker.isPassive(),
-                state.horizon().id(),
+                state.boundary().id(),
                 heap.objects(),
                 heap.bytes(),
                 heap.allocated());
@@ -148,8 +148,8 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         local.noteChange();
     }
 
-    /** Q3: asks the log to forget the horizon. Returns false if there is no room just now. */
-    public boolean proposeToForgetHorizon() {
+    /** Q3: asks the log to forget the outage boundary. Returns false if there is no room just now. */
+    public boolean proposeToForgetBoundary() {
         if (GcLogRecord.FORGET.begin(log, 0) == null) return false;
         log.endRecord();
         return true;

@@ -15,7 +15,7 @@ import io.driftwood.gc.SatbBarrier;
 import io.driftwood.heap.ChunkedBuffer;
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.MemoryBudget.Account;
-import io.driftwood.wire.Horizon;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.ShardStats;
@@ -83,19 +83,19 @@ public final class ShardCollector {
         return state.expired().excludes(program);
     }
 
-    /** The horizon that this shard keeps. It must be forgotten before a party that it lacks is answered (Q3). */
-    public Horizon horizon() {
-        return state.horizon();
+    /** The outage boundary that this shard keeps. It must be forgotten before a party that it lacks is answered (Q3). */
+    public OutageBoundary boundary() {
+        return state.boundary();
     }
 
     /** Only while applying an entry. */
-    public void forgetHorizon() {
-        state.forgetHorizon();
+    public void forgetBoundary() {
+        state.forgetBoundary();
     }
 
     /** G7: a forced recovery may have lost part of the cycle's state. */
     public void giveUpCycle() {
-        forgetHorizon();
+        forgetBoundary();
         end(Phase.GAVE_UP);
     }
 
@@ -110,7 +110,7 @@ public final class ShardCollector {
                 if (record.i64() == state.cycle() && !state.phase().isOver()) end(Phase.read(record));
             }
             case FREE -> freeLocally(record);
-            case FORGET -> forgetHorizon();
+            case FORGET -> forgetBoundary();
             case SATB_TRIM -> satbTrimmed(record);
         }
         // A follower does this aside, where it keeps no request waiting.

@@ -3,8 +3,8 @@ package io.driftwood.simulator.fuzz;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -170,7 +170,7 @@ final class HostileProgram implements Actor {
                 }
                 default -> {
                     int type = random.nextInt(8) == 0 ? 0xFFFF - random.nextInt(16) : 0;
-                    out.i64(Image.header(type, 2, 1, 1)).i64(random.nextBoolean() ? 0 : ref(random, shard));
+                    out.i64(ObjectLayout.header(type, 2, 1, 1)).i64(random.nextBoolean() ? 0 : ref(random, shard));
                     out.i64(0).i64(7).i32(2).u16(0);
                 }
             }

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.admin.local.LocalCluster;
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -45,13 +45,15 @@ class PoisonedLogTest extends ClusterCase {
 
     /** Undoing its SET_LONGs used to write 800 KB of the sender's bytes after the one shared image of a blank object. */
     private static Writer poison(long guessed) {
-        Writer request =
-                new Writer().code(Op.ALLOCATE).i64(Image.header(0, 1, 0, 0)).i64(Refs.name(1));
-        request.code(Op.FILL).i64(guessed).i64(Image.header(0, 0, LONGS, 0));
+        Writer request = new Writer()
+                .code(Op.ALLOCATE)
+                .i64(ObjectLayout.header(0, 1, 0, 0))
+                .i64(Refs.name(1));
+        request.code(Op.FILL).i64(guessed).i64(ObjectLayout.header(0, 0, LONGS, 0));
         for (int field = 0; field < LONGS; field++) request.i64(0x4141414141414141L);
         for (int field = 0; field < LONGS; field++)
             request.code(Op.SET_LONG).i64(guessed).i32(field).i64(0);
-        request.code(Op.ALLOCATE).i64(Image.header(0, 0, 0, 0));
+        request.code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, 0, 0));
         return request.code(Op.EXPECT_LONG).i64(guessed).i32(0).i64(1);
     }
 }

@@ -1,18 +1,19 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Horizon;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
 /**
  * Gives a program its id, its secret key and its lease.
  *
- * @param horizon the latest (Q1)
+ * @param boundary the latest (Q1)
  */
-public record JoinedMessage(long nonce, int program, long key, long leaseMs, Horizon horizon) implements MessageBody {
+public record JoinedMessage(long nonce, int program, long key, long leaseMs, OutageBoundary boundary)
+        implements MessageBody {
     public static JoinedMessage read(Reader in) {
-        return new JoinedMessage(in.i64(), in.i32(), in.i64(), in.i64(), Horizon.read(in));
+        return new JoinedMessage(in.i64(), in.i32(), in.i64(), in.i64(), OutageBoundary.read(in));
     }
 
     @Override
@@ -23,6 +24,6 @@ public record JoinedMessage(long nonce, int program, long key, long leaseMs, Hor
     @Override
     public void write(Writer out) {
         out.i64(nonce).i32(program).i64(key).i64(leaseMs);
-        horizon.write(out);
+        boundary.write(out);
     }
 }

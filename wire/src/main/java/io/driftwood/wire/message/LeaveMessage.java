@@ -7,9 +7,9 @@ import io.driftwood.wire.Writer;
 /**
  * The program is closing. It is answered by EXPIRED.
  *
- * @param horizon the one that it leaves behind, or 0 (Q4)
+ * @param boundary the one that it leaves behind, or 0 (Q4)
  */
-public record LeaveMessage(long horizon) implements MessageBody {
+public record LeaveMessage(long boundary) implements MessageBody {
     public static LeaveMessage read(Reader in) {
         return new LeaveMessage(in.i64());
     }
@@ -21,6 +21,6 @@ public record LeaveMessage(long horizon) implements MessageBody {
 
     @Override
     public void write(Writer out) {
-        out.i64(horizon);
+        out.i64(boundary);
     }
 }

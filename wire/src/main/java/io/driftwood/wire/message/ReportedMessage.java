@@ -7,9 +7,9 @@ import io.driftwood.wire.Writer;
 /**
  * Every mark of the program's report is acknowledged (G2).
  *
- * @param horizon the one that it keeps, or 0 (Q4)
+ * @param boundary the one that it keeps, or 0 (Q4)
  */
-public record ReportedMessage(long cycle, long horizon) implements MessageBody {
+public record ReportedMessage(long cycle, long boundary) implements MessageBody {
     public static ReportedMessage read(Reader in) {
         return new ReportedMessage(in.i64(), in.i64());
     }
@@ -21,6 +21,6 @@ public record ReportedMessage(long cycle, long horizon) implements MessageBody {
 
     @Override
     public void write(Writer out) {
-        out.i64(cycle).i64(horizon);
+        out.i64(cycle).i64(boundary);
     }
 }

@@ -1,7 +1,7 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Horizon;
 import io.driftwood.wire.Message;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -10,9 +10,9 @@ import io.driftwood.wire.Writer;
  *
  * @param shards those that take part. Marks for any other are dropped, and requests there are not waited for (Q2)
  */
-public record RootsMessage(long cycle, Horizon horizon, int[] shards) implements MessageBody {
+public record RootsMessage(long cycle, OutageBoundary boundary, int[] shards) implements MessageBody {
     public static RootsMessage read(Reader in) {
-        return new RootsMessage(in.i64(), Horizon.read(in), in.ints());
+        return new RootsMessage(in.i64(), OutageBoundary.read(in), in.ints());
     }
 
     @Override
@@ -23,7 +23,7 @@ public record RootsMessage(long cycle, Horizon horizon, int[] shards) implements
     @Override
     public void write(Writer out) {
         out.i64(cycle);
-        horizon.write(out);
+        boundary.write(out);
         out.ints(shards);
     }
 }

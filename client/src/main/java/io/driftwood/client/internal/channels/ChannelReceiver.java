@@ -10,9 +10,9 @@ import io.driftwood.client.internal.roots.RootSet;
 import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.ShardSession;
-import io.driftwood.wire.Image;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -252,7 +252,7 @@ final class ChannelReceiver {
             boolean empty = in.i64() == Refs.NULL;
             if (!empty && !in.bool()) throw new MalformedException("a message has no body");
             int at = in.position();
-            byte[] image = empty ? NOTHING : Arrays.copyOfRange(in.array(), at, at + Image.skip(in));
+            byte[] image = empty ? NOTHING : Arrays.copyOfRange(in.array(), at, at + ObjectLayout.skip(in));
             end();
             if (empty) {
                 lastEmptyTake = Math.max(lastEmptyTake, number);

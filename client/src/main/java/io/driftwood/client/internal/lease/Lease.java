@@ -44,7 +44,7 @@ public final class Lease {
     private long nonce;
     private int id;
 
-    private long horizonLeft;
+    private long boundaryLeft;
     private @Nullable Caller<Void> joining;
     private @Nullable Runnable leaving;
     private long giveUpNs;
@@ -123,7 +123,7 @@ public final class Lease {
                 renewNs = loop.now() + (leaseMs > 0 ? Math.min(RENEW_NS, leaseMs * MS / 4) : RENEW_NS);
                 send(node, new RenewMessage(roots.handles()));
             }
-            case LEAVING -> send(node, new LeaveMessage(horizonLeft));
+            case LEAVING -> send(node, new LeaveMessage(boundaryLeft));
             case OUTSIDE, GONE -> {}
         }
     }
@@ -148,7 +148,7 @@ public final class Lease {
 
     public void joined(Link from, JoinedMessage joined) {
         if (joined.nonce() != nonce || state != State.JOINING) return;
-        roots.report().joined(joined.horizon());
+        roots.report().joined(joined.boundary());
         id = joined.program();
         encoder.identify(id, joined.key());
         leaseMs = Math.min(joined.leaseMs(), Integer.MAX_VALUE);
@@ -169,7 +169,7 @@ public final class Lease {
     }
 
     /** Runs the task when the directory has agreed, or has been out of reach too long; then the lease will run out. */
-    public void leave(CallFailure why, long horizon, Runnable then) {
+    public void leave(CallFailure why, long boundary, Runnable then) {
         failJoining(why);
         Runnable earlier = leaving;
         leaving = earlier == null
@@ -180,7 +180,7 @@ public final class Lease {
                 };
         if (state == State.JOINED) {
             state = State.LEAVING;
-            horizonLeft = horizon;
+            boundaryLeft = boundary;
             giveUpNs = loop.now() + LEAVE_NS;
             speak();
         } else if (state != State.LEAVING) {

@@ -6,7 +6,7 @@ import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.RequestListener;
 import io.driftwood.client.internal.rpc.ShardSessions;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Image;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,8 +42,8 @@ public final class ProgramRoots implements RequestListener {
 
     /** Holds all that an image points to. */
     public void holdEdges(RootSet rootSet, byte[] bytes, int imageAt) {
-        for (int field = Image.refs(Bytes.i64(bytes, imageAt)) - 1; field >= 0; field--) {
-            long ref = Bytes.i64(bytes, imageAt + Image.refOffset(field));
+        for (int field = ObjectLayout.refs(Bytes.i64(bytes, imageAt)) - 1; field >= 0; field--) {
+            long ref = Bytes.i64(bytes, imageAt + ObjectLayout.refOffset(field));
             if (ref != Refs.NULL) hold(rootSet, ref);
         }
     }

@@ -8,8 +8,8 @@ import io.driftwood.client.internal.rpc.RequestFrame;
 import io.driftwood.client.internal.rpc.ShardSession;
 import io.driftwood.client.internal.rpc.ShardSessions;
 import io.driftwood.platform.Link;
-import io.driftwood.wire.Horizon;
 import io.driftwood.wire.Invariants;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.MarkAckMessage;
 import io.driftwood.wire.message.ReportedMessage;
@@ -18,7 +18,7 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The program's root scan for a global mark (G2), and the horizon that it keeps during an outage (Q1 to Q4).
+ * The program's root scan for a global mark (G2), and the outage boundary that it keeps during an outage (Q1 to Q4).
  *
  * <p>It marks all that it held when it was asked, and all that comes back in replies to frames that were outstanding
  * then. Without the latter, a swap that ran before ARM could hand it the only reference to an object after it had
@@ -30,7 +30,7 @@ public final class RootReport implements RootTable.Scanner {
     private final ShardSessions sessions;
     private final ByShard<ShardReport> parts = new ByShard<>();
     private long cycle;
-    private Horizon kept = Horizon.NONE;
+    private OutageBoundary kept = OutageBoundary.NONE;
     private final BitSet present = new BitSet();
 
     /** Every mark that passes it is waited for, so dropping a repeat is safe even while the first is pending (G4). */
@@ -53,8 +53,8 @@ public final class RootReport implements RootTable.Scanner {
         return cycle;
     }
 
-    /** Q1: a program that joins during an outage takes its horizon before the first request. */
-    public void joined(Horizon latest) {
+    /** Q1: a program that joins during an outage takes its outage boundary before the first request. */
+    public void joined(OutageBoundary latest) {
         kept = latest;
     }
 
@@ -62,14 +62,14 @@ public final class RootReport implements RootTable.Scanner {
         long asked = question.cycle();
         if (asked < cycle) return;
         asker = from;
-        if (asked > cycle) begin(asked, question.horizon(), question.shards());
+        if (asked > cycle) begin(asked, question.boundary(), question.shards());
         else if (awaited == 0) answer();
     }
 
-    private void begin(long next, Horizon horizon, int[] shards) {
+    private void begin(long next, OutageBoundary boundary, int[] shards) {
         cycle = next;
-        // Q1: only the opening cycle gives a horizon, and only once. One that has been broken stays broken.
-        if (horizon.id() == next) kept = horizon;
+        // Q1: only the opening cycle gives an outage boundary, and only once. One that has been broken stays broken.
+        if (boundary.id() == next) kept = boundary;
         present.clear();
         for (int shard : shards) present.set(shard & 0xFFFF);
         marked = new RefFilter(12);
@@ -109,7 +109,7 @@ public final class RootReport implements RootTable.Scanner {
 
     void beginReply(int shard, RequestFrame frame) {
         // Q3: the program is about to let go of a request to an absent shard, which may now know of new objects.
-        if (kept.lacksShard(shard)) kept = Horizon.NONE;
+        if (kept.lacksShard(shard)) kept = OutageBoundary.NONE;
         markingReply = frame.inReport;
     }
 
@@ -139,7 +139,7 @@ public final class RootReport implements RootTable.Scanner {
     }
 
     /** Q3, Q4: closing lets go of every request, and an unanswered write may have reached an absent shard. */
-    public long horizonToLeave() {
+    public long boundaryToLeave() {
         for (ShardReport part : parts.all())
             if (part.session.hasUnansweredWrites() && kept.lacksShard(part.session.shard)) return 0;
         return kept.id();

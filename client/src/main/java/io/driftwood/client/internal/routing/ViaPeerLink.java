@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * G11: the way to the coordinator through another node. Without it, a program that reached only shards would be taken
- * for absent, and break every horizon (Q3), so that no cycle could end.
+ * for absent, and break every outage boundary (Q3), so that no cycle could end.
  */
 public final class ViaPeerLink implements Link {
     private static final long PATIENCE_NS = 1000 * MS;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * A blob is a variable-length byte field. Each kind of field is numbered from 0. Offsets are from the header.
  */
-public final class Image {
+public final class ObjectLayout {
     public static final int HEADER_BYTES = 8;
     public static final int MAX_BYTES = 2 << 20;
     public static final int MAX_REFS = (1 << 18) - 1;
@@ -40,7 +40,7 @@ public final class Image {
     /** An object that is waiting in a channel. Its cell remembers its own type, which it gets back when it is taken. */
     public static final int MESSAGE = 0xFFF4;
 
-    private Image() {}
+    private ObjectLayout() {}
 
     public static long header(int type, int refs, int longs, int blobs) {
         return (long) type << 48 | (long) blobs << 36 | (long) longs << 18 | refs;

@@ -9,8 +9,8 @@ import java.util.Arrays;
  * @param absentShards in order
  * @param absentPrograms in order
  */
-public record Horizon(long id, int[] absentShards, int[] absentPrograms) {
-    public static final Horizon NONE = new Horizon(0, new int[0], new int[0]);
+public record OutageBoundary(long id, int[] absentShards, int[] absentPrograms) {
+    public static final OutageBoundary NONE = new OutageBoundary(0, new int[0], new int[0]);
 
     public boolean isNone() {
         return id == 0;
@@ -28,7 +28,7 @@ public record Horizon(long id, int[] absentShards, int[] absentPrograms) {
         out.i64(id).ints(absentShards).ints(absentPrograms);
     }
 
-    public static Horizon read(Reader in) {
-        return new Horizon(in.i64(), in.ints(), in.ints());
+    public static OutageBoundary read(Reader in) {
+        return new OutageBoundary(in.i64(), in.ints(), in.ints());
     }
 }
