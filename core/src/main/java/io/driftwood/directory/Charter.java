@@ -32,7 +32,7 @@ public record Charter(byte[] secret, ClusterMap map) {
         return charter;
     }
 
-    private boolean isWhole() {
+    boolean isWhole() {
         IntHashSet nodes = new IntHashSet(2 * map.nodes().size());
         for (NodeEntry node : map.nodes()) {
             if (node.id() <= 0 || !nodes.add(node.id())) return false;

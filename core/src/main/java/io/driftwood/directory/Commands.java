@@ -1,5 +1,7 @@
 package io.driftwood.directory;
 
+import static io.driftwood.directory.DirectorySettings.REPLICATION_FACTOR;
+
 import io.driftwood.directory.Observations.Liveness;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
@@ -46,7 +48,7 @@ final class Commands {
                 .filter(other -> other.id() != node.id() && !other.draining())
                 .filter(other -> census.liveness(other.id()) != Liveness.DEAD)
                 .count();
-        if (draining && others < Layout.MEMBERS) {
+        if (draining && others < REPLICATION_FACTOR) {
             ask.refuse("Draining node " + node.id() + " would leave " + others
                     + " nodes for three copies. Add one first.");
             return;

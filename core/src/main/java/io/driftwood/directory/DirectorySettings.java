@@ -12,6 +12,9 @@ package io.driftwood.directory;
  */
 public record DirectorySettings(
         int shardsPerNode, long shardCapBytes, long heartbeatNs, long graceNs, LeaseRange lease, int programsPerToken) {
+    /** How many members each shard has. */
+    public static final int REPLICATION_FACTOR = 3;
+
     public static final DirectorySettings DEFAULT =
             new DirectorySettings(1, 3L << 30, 250_000_000, 30_000_000_000L, LeaseRange.DEFAULT, 5000);
 

@@ -1,5 +1,8 @@
 package io.driftwood.directory;
 
+import static io.driftwood.directory.DirectorySettings.REPLICATION_FACTOR;
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.directory.Observations.Liveness;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
@@ -14,15 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A map that can be edited, joined with what has been observed: the planner's drawing board. */
 final class Layout {
-    static final int MEMBERS = 3;
-
     /** A node. */
     static final class Site {
         final NodeEntry entry;
         final Liveness liveness;
         final long incarnation;
         final Machine host;
-        final List<Placed> shards = new ArrayList<>(MEMBERS + 1);
+        final List<Placed> shards = new ArrayList<>(REPLICATION_FACTOR + 1);
         /** How many of its shards it should lead. */
         int homes;
         /** How many groups are being copied to it. */
@@ -76,7 +77,7 @@ final class Layout {
     /** A group. Its first member is its home, which should lead it. */
     static final class Placed {
         final int id;
-        final List<Site> members = new ArrayList<>(MEMBERS);
+        final List<Site> members = new ArrayList<>(REPLICATION_FACTOR);
         int[] voters = {};
         boolean open;
         /** Made by this plan, so nobody has heard of it and its members can be changed for nothing. */
@@ -199,6 +200,7 @@ final class Layout {
     }
 
     void add(Placed group, Site site) {
+        check(!group.members.contains(site), "a node has at most one member of a group");
         group.members.add(site);
         if (group.isLed() && !group.votes(site)) site.incoming++;
         if (group.id == Refs.DIRECTORY) return;
@@ -233,6 +235,7 @@ final class Layout {
     }
 
     void giveUp(Placed shard) {
+        check(!shard.open, "only a shard that holds nothing is given up");
         while (!shard.members.isEmpty()) remove(shard, shard.members.getLast());
         shards.remove(shard);
     }

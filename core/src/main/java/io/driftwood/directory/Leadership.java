@@ -1,5 +1,7 @@
 package io.driftwood.directory;
 
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.coordinator.DirectoryView;
 import io.driftwood.gc.coordinator.GcCoordinator;
@@ -250,6 +252,7 @@ public final class Leadership {
 
         @Override
         public void completeCycle(long cycle, boolean full, long tookMs) {
+            check(cycle > lastCompleted && cycle <= ledger.cycles().begun(), "cycles are completed once, and in order");
             lastCompleted = cycle;
             completedAtNs = clock.getAsLong();
             unfinished = 0;

@@ -6,9 +6,7 @@ import io.driftwood.platform.Loop;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
-import io.driftwood.wire.Writer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -139,7 +137,7 @@ final class MapEditor {
         @Override
         public void run() {
             next = Planner.plan(next, seen, settings, calm);
-            changesNothing = areSame(next, current);
+            changesNothing = Planner.areSame(next, current);
         }
     }
 
@@ -153,12 +151,31 @@ final class MapEditor {
             batch.forEach(edit -> edit.done.run());
             return;
         }
+        checkSuccessor(plan.next);
         logMoves(plan.next);
         proposals.commit(new Change.SetMap(plan.next.withVersion(plan.next.version() + 1)), () -> {
             committing = false;
             follow();
             batch.forEach(edit -> edit.done.run());
         });
+    }
+
+    /** Before it is proposed: in the log, a bad map would stop every member, and again at each restart. */
+    private void checkSuccessor(ClusterMap next) {
+        ClusterMap current = ledger.map();
+        check(new Charter(ledger.charter().secret(), next).isWhole(), "groups have members, all on listed nodes");
+        check(next.cluster() == current.cluster(), "a cluster keeps its id");
+        check(
+                next.highestNode() >= current.highestNode() && next.highestShard() >= current.highestShard(),
+                "no id is given out twice");
+        Map<Integer, ShardEntry> after = new HashMap<>();
+        for (ShardEntry shard : next.shards()) after.put(shard.id(), shard);
+        for (ShardEntry shard : current.shards()) {
+            ShardEntry kept = after.get(shard.id());
+            check(
+                    !shard.open() || (kept != null && kept.open() && kept.epoch() >= shard.epoch()),
+                    "an open shard stays open, in its epoch or a later one");
+        }
     }
 
     private void logMoves(ClusterMap next) {
@@ -192,16 +209,6 @@ final class MapEditor {
 
     boolean isEditing() {
         return committing || !edits.isEmpty() || !applicants.isEmpty();
-    }
-
-    static boolean areSame(ClusterMap one, ClusterMap other) {
-        return Arrays.equals(encode(one), encode(other));
-    }
-
-    private static byte[] encode(ClusterMap map) {
-        Writer out = new Writer(128 * map.nodes().size());
-        map.write(out);
-        return out.toArray();
     }
 
     private ClusterMap admitApplicants(long now) {

@@ -28,6 +28,6 @@ public record Outlook(
 
     /** Whether the planner had nothing left to do. */
     boolean isPlanned() {
-        return !editing && MapEditor.areSame(map, Planner.plan(map, census, settings, true));
+        return !editing && Planner.areSame(map, Planner.plan(map, census, settings, true));
     }
 }

@@ -1,9 +1,14 @@
 package io.driftwood.directory;
 
+import static io.driftwood.directory.DirectorySettings.REPLICATION_FACTOR;
+
 import io.driftwood.directory.Layout.Placed;
 import io.driftwood.directory.Layout.Site;
 import io.driftwood.directory.Observations.Liveness;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -30,7 +35,7 @@ final class Planner {
     private Planner(Layout layout, DirectorySettings settings) {
         this.layout = layout;
         this.settings = settings;
-        steps = Math.clamp(LOOKS / Math.max(1, layout.sites.size()), Layout.MEMBERS, MOST_NEW_SHARDS);
+        steps = Math.clamp(LOOKS / Math.max(1, layout.sites.size()), REPLICATION_FACTOR, MOST_NEW_SHARDS);
     }
 
     /** @param calm false while nodes are still arriving: then only repairs are made, as the rest would be redone */
@@ -50,6 +55,48 @@ final class Planner {
         }
         MemoryShares.assign(layout, settings.shardCapBytes());
         return layout.toMap();
+    }
+
+    /** The shards that could replace a dead or draining member, if any node could take one. */
+    static int[] strandedShards(ClusterMap map, Observations seen) {
+        Layout layout = new Layout(map, seen);
+        return layout.shards.stream()
+                .filter(shard ->
+                        shard.open && shard.isLed() && shard.members.stream().anyMatch(Site::isLeaving))
+                .filter(shard -> layout.usable.stream()
+                        .noneMatch(site -> !shard.members.contains(site) && site.freeBytes() >= shard.bytes))
+                .mapToInt(shard -> shard.id)
+                .toArray();
+    }
+
+    /** The nodes for a group that is forced on: every survivor, so that it can compare their logs, and others to make three. */
+    static int[] placeRecovered(ClusterMap map, List<Integer> survivors, Observations seen) {
+        Layout layout = new Layout(map, seen);
+        List<Site> chosen = new ArrayList<>();
+        for (int survivor : survivors)
+            layout.sites.stream().filter(site -> site.id() == survivor).forEach(chosen::add);
+        Comparator<Site> best = Comparator.<Site, Boolean>comparing(
+                        site -> chosen.stream().anyMatch(other -> other.host == site.host))
+                .thenComparingInt(Site::load);
+        while (chosen.size() < REPLICATION_FACTOR) {
+            Site next = layout.usable.stream()
+                    .filter(site -> !chosen.contains(site))
+                    .min(best)
+                    .orElse(null);
+            if (next == null) break;
+            chosen.add(next);
+        }
+        return chosen.stream().mapToInt(Site::id).toArray();
+    }
+
+    static boolean areSame(ClusterMap one, ClusterMap other) {
+        return Arrays.equals(encode(one), encode(other));
+    }
+
+    private static byte[] encode(ClusterMap map) {
+        Writer out = new Writer(128 * map.nodes().size());
+        map.write(out);
+        return out.toArray();
     }
 
     /** A shard that has not opened holds nothing, so it is dropped rather than repaired. Its id is never used again. */
@@ -84,7 +131,7 @@ final class Planner {
 
     /** A drain is allowed only while three other nodes are left. If they no longer are, a third copy matters more. */
     private @Nullable Site lastResort(Placed group) {
-        if (layout.usable.size() >= Layout.MEMBERS || group.members.size() > Layout.MEMBERS) return null;
+        if (layout.usable.size() >= REPLICATION_FACTOR || group.members.size() > REPLICATION_FACTOR) return null;
         if (!group.members.containsAll(layout.usable)) return null;
         return layout.sites.stream()
                 .filter(site -> site.liveness == Liveness.UP && !group.members.contains(site) && canTake(site, group))
@@ -125,12 +172,13 @@ final class Planner {
         Site stuck = repair(directory);
         // After a power cut a group waits for all its members (R4), so a dead one is worse than none.
         boolean nobodyElse = directory.members.containsAll(layout.usable);
-        if (stuck != null && nobodyElse && directory.members.size() > Layout.MEMBERS) layout.remove(directory, stuck);
+        if (stuck != null && nobodyElse && directory.members.size() > REPLICATION_FACTOR)
+            layout.remove(directory, stuck);
     }
 
     private void growDirectory() {
         Placed directory = layout.directory;
-        int wanted = layout.usable.size() >= DIRECTORY_MEMBERS ? DIRECTORY_MEMBERS : Layout.MEMBERS;
+        int wanted = layout.usable.size() >= DIRECTORY_MEMBERS ? DIRECTORY_MEMBERS : REPLICATION_FACTOR;
         if (directory.members.size() >= wanted || !directory.isAtRest()) return;
         Site newcomer = layout.usable.stream()
                 .filter(site -> !directory.members.contains(site))
@@ -142,8 +190,8 @@ final class Planner {
 
     /** A forced recovery takes every survivor and whatever nodes there are, which may not come to three. */
     private void resize(Placed shard) {
-        if (shard.members.size() == Layout.MEMBERS || !shard.isAtRest()) return;
-        if (shard.members.size() > Layout.MEMBERS) {
+        if (shard.members.size() == REPLICATION_FACTOR || !shard.isAtRest()) return;
+        if (shard.members.size() > REPLICATION_FACTOR) {
             layout.remove(shard, shard.members.getLast());
             return;
         }
@@ -154,15 +202,15 @@ final class Planner {
     /** Returns whether the cluster now has all the shards that it should. */
     private boolean placeNewShards() {
         int nodes = layout.usable.size();
-        if (nodes < Layout.MEMBERS) return true;
+        if (nodes < REPLICATION_FACTOR) return true;
         int wanted = Math.max(nodes * settings.shardsPerNode(), layout.shards.size() + outgrown());
-        int fairLoad = Math.ceilDiv(wanted * Layout.MEMBERS, nodes);
-        steps -= steps % Layout.MEMBERS; // Stop between trios rather than in the middle of one.
+        int fairLoad = Math.ceilDiv(wanted * REPLICATION_FACTOR, nodes);
+        steps -= steps % REPLICATION_FACTOR; // Stop between trios rather than in the middle of one.
         while (layout.shards.size() < wanted && layout.hasShardIds()) {
             if (steps == 0) return false;
             steps--;
             Placed shard = layout.newShard(bestHome(fairLoad));
-            while (shard.members.size() < Layout.MEMBERS) layout.add(shard, bestFollower(shard, fairLoad));
+            while (shard.members.size() < REPLICATION_FACTOR) layout.add(shard, bestFollower(shard, fairLoad));
         }
         return true;
     }

@@ -1,5 +1,6 @@
 package io.driftwood.directory;
 
+import static io.driftwood.directory.DirectorySettings.REPLICATION_FACTOR;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.driftwood.directory.NodeReport.Member;
@@ -150,7 +151,7 @@ final class Problems {
                 .filter(member -> !settled || member.state() != MemberState.SILENT)
                 .toList();
         int copies = group.members().size() - doubtful.size();
-        if (copies >= Layout.MEMBERS) return;
+        if (copies >= REPLICATION_FACTOR) return;
         String others = doubtful.stream()
                 .map(member -> "node " + member.node() + describe(member.state()))
                 .collect(Collectors.joining(", "));
@@ -184,18 +185,10 @@ final class Problems {
         };
     }
 
-    /** Groups that could replace a dead or draining member, if any node could take one. */
     private void ofStranded(List<ClusterStatus.Node> nodes) {
         if (nodes.stream().noneMatch(node -> node.state() == NodeState.DEAD || node.state() == NodeState.DRAINING))
             return;
-        Layout layout = new Layout(map, census);
-        int[] stranded = layout.shards.stream()
-                .filter(shard ->
-                        shard.open && shard.isLed() && shard.members.stream().anyMatch(Layout.Site::isLeaving))
-                .filter(shard -> layout.usable.stream()
-                        .noneMatch(site -> !shard.members.contains(site) && site.freeBytes() >= shard.bytes))
-                .mapToInt(shard -> shard.id)
-                .toArray();
+        int[] stranded = Planner.strandedShards(map, census);
         if (stranded.length > 0)
             add("No other node has room for a member of " + Words.list("shard", stranded)
                     + ", of those that are heard from. Add a node.");
@@ -220,6 +213,6 @@ final class Problems {
                 .distinct()
                 .count();
         add("Members share a host in " + Words.list("shard", sharing) + ", so losing that host could lose data."
-                + (hosts < Layout.MEMBERS ? " Three hosts are needed, and the cluster has " + hosts + "." : ""));
+                + (hosts < REPLICATION_FACTOR ? " Three hosts are needed, and the cluster has " + hosts + "." : ""));
     }
 }

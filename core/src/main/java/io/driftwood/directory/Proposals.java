@@ -1,5 +1,7 @@
 package io.driftwood.directory;
 
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.raft.Group;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
@@ -43,6 +45,7 @@ final class Proposals {
     }
 
     void applied() {
+        check(!proposed.isEmpty(), "a leader applies only what it has proposed");
         proposed.remove().run();
     }
 }

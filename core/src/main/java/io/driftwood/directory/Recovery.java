@@ -1,6 +1,5 @@
 package io.driftwood.directory;
 
-import io.driftwood.directory.Layout.Site;
 import io.driftwood.directory.NodeReport.Member;
 import io.driftwood.directory.Observations.Liveness;
 import io.driftwood.raft.MemberStatus;
@@ -9,7 +8,6 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Refs;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -36,7 +34,8 @@ public final class Recovery {
     /** Returns what to commit, or null if it has answered instead: with a refusal, or because this is a dry run. */
     public static @Nullable Plan plan(ClusterMap map, ShardEntry group, Census census, Ask ask) {
         List<Member> survivors = survivors(group, census);
-        int[] nodes = choose(map, survivors, census);
+        int[] nodes =
+                Planner.placeRecovered(map, survivors.stream().map(Member::node).toList(), census);
         String objection = objection(group, census, survivors, nodes);
         if (objection != null) {
             ask.refuse(Words.capital(Words.group(group.id())) + " " + objection);
@@ -64,26 +63,6 @@ public final class Recovery {
                         && member.status().lastIndex() > 0)
                 .sorted(best.reversed())
                 .toList();
-    }
-
-    /** Every survivor, so that the group itself can compare their logs, and then others to make three. */
-    private static int[] choose(ClusterMap map, List<Member> survivors, Census census) {
-        Layout layout = new Layout(map, census);
-        List<Site> chosen = new ArrayList<>();
-        for (Member survivor : survivors)
-            layout.sites.stream().filter(site -> site.id() == survivor.node()).forEach(chosen::add);
-        Comparator<Site> best = Comparator.<Site, Boolean>comparing(
-                        site -> chosen.stream().anyMatch(other -> other.host == site.host))
-                .thenComparingInt(Site::load);
-        while (chosen.size() < Layout.MEMBERS) {
-            Site next = layout.usable.stream()
-                    .filter(site -> !chosen.contains(site))
-                    .min(best)
-                    .orElse(null);
-            if (next == null) break;
-            chosen.add(next);
-        }
-        return chosen.stream().mapToInt(Site::id).toArray();
     }
 
     private static @Nullable String objection(ShardEntry group, Census census, List<Member> survivors, int[] nodes) {

@@ -2,10 +2,9 @@ package io.driftwood.node;
 
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.NodeReport;
-import io.driftwood.directory.Note;
+import io.driftwood.node.MembershipMessage.Heartbeat;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Writer;
 import java.util.function.Supplier;
 
 /** When to report to the coordinator, and which node that is thought to be. */
@@ -56,10 +55,7 @@ final class Heartbeats {
         if (self.routes.leader(Refs.DIRECTORY) == self.id()) self.routes.suspect(Refs.DIRECTORY);
         awaited = self.routes.leader(Refs.DIRECTORY);
         Link link = self.routes.toNode(awaited);
-        if (link == null) return;
-        Writer out = Note.HEARTBEAT.begin();
-        report.get().write(out);
-        link.send(out);
+        if (link != null) link.send(new Heartbeat(report.get()).frame());
     }
 
     void heard(long term, int coordinator) {

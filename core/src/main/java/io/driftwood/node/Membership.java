@@ -3,7 +3,15 @@ package io.driftwood.node;
 import io.driftwood.directory.Charter;
 import io.driftwood.directory.Leadership;
 import io.driftwood.directory.NodeReport;
-import io.driftwood.directory.Note;
+import io.driftwood.node.MembershipMessage.Announcement;
+import io.driftwood.node.MembershipMessage.Heartbeat;
+import io.driftwood.node.MembershipMessage.HeartbeatAck;
+import io.driftwood.node.MembershipMessage.Introduction;
+import io.driftwood.node.MembershipMessage.MapUpdate;
+import io.driftwood.node.MembershipMessage.ReportReply;
+import io.driftwood.node.MembershipMessage.ReportRequest;
+import io.driftwood.node.MembershipMessage.Unformed;
+import io.driftwood.node.MembershipMessage.WrongCluster;
 import io.driftwood.platform.Link;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.MemberStatus;
@@ -23,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the cluster and keeps up with its map: every {@link Note} is sent and taken here. Maps pass between any two
+ * Finds the cluster and keeps up with its map: every {@link MembershipMessage} is taken here. Maps pass between any two
  * nodes, so the directory's own members can find each other, and recover (R4), with no directory to ask.
  */
 final class Membership {
@@ -144,24 +152,22 @@ final class Membership {
     }
 
     private void hello(Link to) {
-        Writer out = Note.HELLO.begin();
-        self.entry().write(out);
-        to.send(out.i64(self.incarnation).i64(self.map().version()));
+        to.send(new Introduction(self.entry(), self.incarnation, self.map().version()).frame());
     }
 
     /** Takes a frame from a node whose cluster is not this one's. One of the two may just not know its cluster yet. */
     void receiveStray(Message type, long cluster, Link from, Reader body) {
-        Note note = type == Message.MEMBERSHIP ? Note.read(body) : null;
+        MembershipMessage message = type == Message.MEMBERSHIP ? MembershipMessage.read(body) : null;
         if (cluster == 0) {
-            if (note == Note.HELLO) receive(note, from, body);
+            if (message instanceof Introduction) receive(from, message);
         } else if (self.charter().isNone()) {
-            if (note == Note.WELCOME || note == Note.NEWS) receive(note, from, body);
+            if (message instanceof MapUpdate || message instanceof Announcement) receive(from, message);
             else if (mayAnswerStray()) hello(from); // It knows this address, so this node has lost its disk.
-        } else if (note == Note.REFUSED) {
-            refused(body.string(), cluster);
-        } else if (note == Note.HELLO || note == Note.HEARTBEAT) {
+        } else if (message instanceof WrongCluster refuser) {
+            refused(refuser.address(), cluster);
+        } else if (message instanceof Introduction || message instanceof Heartbeat) {
             LOG.debug("Refusing a node of cluster {}", cluster);
-            from.send(Note.REFUSED.begin().string(self.settings.address()));
+            from.send(new WrongCluster(self.settings.address()).frame());
         }
     }
 
@@ -184,25 +190,23 @@ final class Membership {
         LOG.error("{}", refusal);
     }
 
-    void receive(Note note, Link from, Reader body) {
-        switch (note) {
-            case HELLO -> greeted(from, NodeEntry.read(body), body.i64(), body.i64());
-            case UNFORMED -> {
-                // An answer to an earlier incarnation may be from before the cluster formed.
-                if (body.i64() == self.incarnation) unformed(Formation.Seed.read(body));
+    void receive(Link from, MembershipMessage message) {
+        switch (message) {
+            case Introduction introduction -> greeted(from, introduction);
+            case Unformed unformed -> {
+                if (unformed.askerIncarnation() == self.incarnation) unformed(unformed.seed());
             }
-            case WELCOME -> learn(Charter.read(body));
-            case REFUSED -> {}
-            case HEARTBEAT -> heartbeat(from, NodeReport.read(body));
-            case HEARD -> heard(body.i64(), body.i32());
-            case NEWS -> news(body.i64(), body.i32(), Charter.read(body));
-            case SURVEY -> {
-                offerMap(from, body.i64());
-                Writer out = Note.REPORT.begin();
-                report().write(out);
-                from.send(out);
+            case MapUpdate update -> learn(update.cluster());
+            case WrongCluster _ -> {} // It counts only from another cluster.
+            case Heartbeat heartbeat -> heartbeat(from, heartbeat.report());
+            case HeartbeatAck ack -> heard(ack.term(), ack.coordinator());
+            case Announcement announcement ->
+                news(announcement.term(), announcement.coordinator(), announcement.cluster());
+            case ReportRequest request -> {
+                offerMap(from, request.mapVersion());
+                from.send(new ReportReply(report()).frame());
             }
-            case REPORT -> survey.reported(NodeReport.read(body));
+            case ReportReply reply -> survey.reported(reply.report());
         }
     }
 
@@ -211,17 +215,15 @@ final class Membership {
         takeSeat();
     }
 
-    private void greeted(Link from, NodeEntry node, long incarnation, long mapVersion) {
+    private void greeted(Link from, Introduction peer) {
         if (self.charter().isNone()) {
-            Writer out = Note.UNFORMED.begin().i64(incarnation);
             Group directory = members == null ? null : members.replication.group(Refs.DIRECTORY);
-            self.asSeed(directory == null ? 0 : directory.term()).write(out);
-            from.send(out);
-        } else if (mapVersion > self.map().version()) {
+            from.send(new Unformed(peer.incarnation(), self.asSeed(directory == null ? 0 : directory.term())).frame());
+        } else if (peer.mapVersion() > self.map().version()) {
             hello(from);
         } else {
-            offerMap(from, mapVersion);
-            if (node.id() == 0) survey.noteApplicant(node, incarnation);
+            offerMap(from, peer.mapVersion());
+            if (peer.node().id() == 0) survey.noteApplicant(peer.node(), peer.incarnation());
         }
     }
 
@@ -239,10 +241,7 @@ final class Membership {
     }
 
     private void offerMap(Link to, long itsVersion) {
-        if (itsVersion >= self.map().version()) return;
-        Writer out = Note.WELCOME.begin();
-        self.charter().write(out);
-        to.send(out);
+        if (itsVersion < self.map().version()) to.send(new MapUpdate(self.charter()).frame());
     }
 
     private void heartbeat(Link from, NodeReport report) {
@@ -252,7 +251,7 @@ final class Membership {
             redirect(from, Refs.DIRECTORY);
         } else {
             leadership.heartbeat(report);
-            from.send(Note.HEARD.begin().i64(leadership.term()).i32(self.id()));
+            from.send(new HeartbeatAck(leadership.term(), self.id()).frame());
         }
     }
 
@@ -288,8 +287,7 @@ final class Membership {
         List<NodeEntry> nodes = self.map().nodes();
         int first = (place + 1) * FAN_OUT;
         if (first >= nodes.size()) return;
-        Writer out = Note.NEWS.begin().i64(term).i32(coordinator);
-        self.charter().write(out);
+        Writer out = new Announcement(term, coordinator, self.charter()).frame();
         for (int child = first; child < Math.min(first + FAN_OUT, nodes.size()); child++) {
             if (nodes.get(child).id() == self.id()) passOnOnce(term, coordinator, child);
             else self.stamps.link(nodes.get(child).address()).send(out);

@@ -5,7 +5,6 @@ import io.driftwood.directory.Census;
 import io.driftwood.directory.Directory;
 import io.driftwood.directory.Leadership;
 import io.driftwood.directory.NodeReport;
-import io.driftwood.directory.Note;
 import io.driftwood.directory.Outlook;
 import io.driftwood.directory.StatusWriter;
 import io.driftwood.directory.Words;
@@ -182,7 +181,7 @@ public final class Node implements Actor {
     private void fromNode(Message type, int group, Link from, Reader body) {
         Members members = membership.members();
         switch (type) {
-            case MEMBERSHIP -> membership.receive(Note.read(body), from, body);
+            case MEMBERSHIP -> membership.receive(from, MembershipMessage.read(body));
             case REDIRECT -> {
                 RedirectMessage redirect = RedirectMessage.read(body);
                 if (group == Refs.DIRECTORY) membership.heartbeats.pointTo(redirect.term(), redirect.leader());

@@ -1,5 +1,7 @@
 package io.driftwood.node;
 
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.directory.Charter;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
@@ -62,6 +64,7 @@ final class Self {
     }
 
     void takeSeedsId() {
+        check(charter.isNone(), "only a node in no cluster helps to form one");
         id = formation.id();
     }
 
@@ -123,7 +126,9 @@ final class Self {
         stamps.setCluster(map().cluster());
         routes.update(map());
         NodeEntry listed = map().nodeAt(settings.address());
-        if (listed != null) id = listed.id();
+        if (listed == null) return;
+        check(id == 0 || id == listed.id(), "a node keeps its id while it runs");
+        id = listed.id();
     }
 
     void sendMap(Link to) {

@@ -4,9 +4,10 @@ import io.driftwood.directory.Ask;
 import io.driftwood.directory.Census;
 import io.driftwood.directory.Charter;
 import io.driftwood.directory.NodeReport;
-import io.driftwood.directory.Note;
 import io.driftwood.directory.Recovery;
 import io.driftwood.directory.StatusWriter;
+import io.driftwood.node.MembershipMessage.MapUpdate;
+import io.driftwood.node.MembershipMessage.ReportRequest;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ProcessStats;
@@ -71,7 +72,7 @@ final class Survey {
             finish();
             return;
         }
-        Writer out = Note.SURVEY.begin().i64(self.map().version());
+        Writer out = new ReportRequest(self.map().version()).frame();
         for (int i = 0; i < Math.min(nodes.size(), ASKED_EACH_TICK); i++) {
             nextToAsk = (nextToAsk + 1) % nodes.size();
             NodeEntry node = nodes.get(nextToAsk);
@@ -103,8 +104,7 @@ final class Survey {
         if (plan == null) return;
         LOG.warn("An operator forces a recovery. {}", plan.account());
         self.learn(new Charter(self.charter().secret(), Recovery.forceDirectory(map, plan.group(), self.id())));
-        Writer out = Note.WELCOME.begin();
-        self.charter().write(out);
+        Writer out = new MapUpdate(self.charter()).frame();
         for (int node : plan.group().nodes()) {
             NodeEntry entry = map.node(node);
             if (entry != null && node != self.id())

@@ -1,0 +1,32 @@
+package io.driftwood.directory;
+
+import io.driftwood.wire.Coded;
+import io.driftwood.wire.Codes;
+import io.driftwood.wire.Reader;
+
+/** The first byte of a {@link Change}. */
+enum DirectoryRecordType implements Coded {
+    ADOPT_CLUSTER(0),
+    SET_MAP(1),
+    ADD_PROGRAM(2),
+    EXPIRE_PROGRAM(3),
+    BEGIN_CYCLE(4),
+    COMPLETE_CYCLE(5);
+
+    private static final Codes<DirectoryRecordType> CODES = Codes.of(DirectoryRecordType.class);
+
+    private final int code;
+
+    DirectoryRecordType(int code) {
+        this.code = code;
+    }
+
+    static DirectoryRecordType read(Reader in) {
+        return CODES.read(in);
+    }
+
+    @Override
+    public int code() {
+        return code;
+    }
+}

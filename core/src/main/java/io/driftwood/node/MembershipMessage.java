@@ -1,0 +1,111 @@
+package io.driftwood.node;
+
+import io.driftwood.directory.Charter;
+import io.driftwood.directory.NodeReport;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.Message;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.MessageBody;
+
+/** What nodes say to each other to find the cluster, and to stay in touch with it. Any may be lost or repeated. */
+sealed interface MembershipMessage extends MessageBody {
+    /** To a seed or a peer, from a node that is not in touch with a coordinator: who it is, and how new its map is. */
+    record Introduction(NodeEntry node, long incarnation, long mapVersion) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            node.write(out.code(MembershipMessageType.INTRODUCTION));
+            out.i64(incarnation).i64(mapVersion);
+        }
+    }
+
+    /**
+     * Answers an introduction: this node has no map either.
+     *
+     * @param askerIncarnation since an answer to an earlier one may be from before the cluster formed
+     */
+    record Unformed(long askerIncarnation, Formation.Seed seed) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            seed.write(out.code(MembershipMessageType.UNFORMED).i64(askerIncarnation));
+        }
+    }
+
+    /** To a node whose map is older. */
+    record MapUpdate(Charter cluster) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            cluster.write(out.code(MembershipMessageType.MAP_UPDATE));
+        }
+    }
+
+    /** The node at this address belongs to another cluster than the receiver. */
+    record WrongCluster(String address) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            out.code(MembershipMessageType.WRONG_CLUSTER).string(address);
+        }
+    }
+
+    /** To the coordinator. */
+    record Heartbeat(NodeReport report) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            report.write(out.code(MembershipMessageType.HEARTBEAT));
+        }
+    }
+
+    record HeartbeatAck(long term, int coordinator) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            out.code(MembershipMessageType.HEARTBEAT_ACK).i64(term).i32(coordinator);
+        }
+    }
+
+    /** A new map or a new coordinator, passed down a tree. */
+    record Announcement(long term, int coordinator, Charter cluster) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            cluster.write(out.code(MembershipMessageType.ANNOUNCEMENT).i64(term).i32(coordinator));
+        }
+    }
+
+    /** From a node that gathers the reports itself, for want of a coordinator. */
+    record ReportRequest(long mapVersion) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            out.code(MembershipMessageType.REPORT_REQUEST).i64(mapVersion);
+        }
+    }
+
+    record ReportReply(NodeReport report) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            report.write(out.code(MembershipMessageType.REPORT_REPLY));
+        }
+    }
+
+    static MembershipMessage read(Reader in) {
+        return switch (MembershipMessageType.read(in)) {
+            case INTRODUCTION -> new Introduction(NodeEntry.read(in), in.i64(), in.i64());
+            case UNFORMED -> new Unformed(in.i64(), Formation.Seed.read(in));
+            case MAP_UPDATE -> new MapUpdate(Charter.read(in));
+            case WRONG_CLUSTER -> new WrongCluster(in.string());
+            case HEARTBEAT -> new Heartbeat(NodeReport.read(in));
+            case HEARTBEAT_ACK -> new HeartbeatAck(in.i64(), in.i32());
+            case ANNOUNCEMENT -> new Announcement(in.i64(), in.i32(), Charter.read(in));
+            case REPORT_REQUEST -> new ReportRequest(in.i64());
+            case REPORT_REPLY -> new ReportReply(NodeReport.read(in));
+        };
+    }
+
+    @Override
+    default Message type() {
+        return Message.MEMBERSHIP;
+    }
+
+    default Writer frame() {
+        return frame(new Writer(), Refs.DIRECTORY);
+    }
+}
