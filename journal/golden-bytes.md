@@ -36,10 +36,10 @@ and answered there, and both are now refused by name.
 | A checkpoint's count of entries swapped with its clock | 1 | **0** |
 
 The last is the limit of the method: a number in a checkpoint that is not in a record, and that no answer shows. The
-samples also hold no cycle or migration in mid-flight, and no outage. Eleven of the 22 swaps were caught by `codes.txt` alone.
+samples also hold no cycle or migration in mid-flight, and no outage. Ten of the 22 swaps were caught by `codes.txt` alone.
 
-Its first real catch came within minutes. Sealing queued messages changed no frame, but it did change what an old `SEND`
-does when it is replayed: the sample's channel came back empty.
+Its first real catch came within minutes. Sealing queued messages changed no frame's layout, but a `SEND` that the script
+had always made was now refused, and the sample's channel read differently. Both were meant, and the disk's version had been raised.
 
 ## One class for each message
 
