@@ -129,16 +129,16 @@ public final class OrderBook implements AutoCloseable {
      *
      * @throws WrongAnswerException if they are not what some planner wrote
      */
-    public Plan read(TypedScope scope, long number) {
+    public FreightPlan read(TypedScope scope, long number) {
         return heap().await(readAsync(scope, number));
     }
 
-    CompletableFuture<Plan> readAsync(TypedScope scope, long number) {
-        return orders.readAsync(scope, number, Plan.WHOLE).handle((order, failure) -> {
+    CompletableFuture<FreightPlan> readAsync(TypedScope scope, long number) {
+        return orders.readAsync(scope, number, FreightPlan.WHOLE).handle((order, failure) -> {
             try {
                 if (failure != null) throw Retry.cause(failure);
                 if (order == null) throw new WrongAnswerException(number, "it is missing from the index");
-                return Plan.checked(this, number, order);
+                return FreightPlan.checked(this, number, order);
             } catch (FreedException | WrongTypeException e) {
                 throw new WrongAnswerException(number, e.toString());
             }

@@ -54,7 +54,7 @@ final class PlanDraft {
         return new PlanDraft(book, orderNumber, ~orderNumber, 0, 0, random);
     }
 
-    static PlanDraft after(OrderBook book, Plan old, long id, RandomGenerator random) {
+    static PlanDraft after(OrderBook book, FreightPlan old, long id, RandomGenerator random) {
         long number = old.order().value().number();
         long history = old.shipment().value().history() + fingerprint(number, old.version() + 1, id);
         return new PlanDraft(book, number, id, old.version() + 1, history, random);

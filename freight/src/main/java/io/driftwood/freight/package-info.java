@@ -1,6 +1,6 @@
 /**
  * A freight planner: an example of a program that keeps its objects in the heap, and the benchmark's workload. Start at
- * {@link io.driftwood.freight.Planner}.
+ * {@link io.driftwood.freight.FreightPlanner}.
  *
  * <pre>
  * order book -> Order <-> Shipment <-> Route <-> three Legs -> Terminals

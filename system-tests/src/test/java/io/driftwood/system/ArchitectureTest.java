@@ -61,18 +61,7 @@ class ArchitectureTest {
 
     /** The simple names that are still shared. Nothing may be added. */
     private static final Set<String> STILL_SHARED = Set.of(
-            "Census",
-            "Disk",
-            "Health",
-            "Ledger",
-            "Message",
-            "Node",
-            "Outcome",
-            "Plan",
-            "Planner",
-            "Recovery",
-            "Summary",
-            "Verdict");
+            "Census", "Disk", "Health", "Ledger", "Message", "Node", "Outcome", "Recovery", "Summary", "Verdict");
 
     private static final Pattern WORLDLY_CLASS = Pattern.compile(String.join(
             "|",

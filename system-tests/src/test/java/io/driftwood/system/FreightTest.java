@@ -10,13 +10,13 @@ import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.freight.AckedWrites;
+import io.driftwood.freight.FreightPlan;
+import io.driftwood.freight.FreightPlanner;
 import io.driftwood.freight.FreightWorkload;
 import io.driftwood.freight.Leg;
 import io.driftwood.freight.Loader;
 import io.driftwood.freight.Order;
 import io.driftwood.freight.OrderBook;
-import io.driftwood.freight.Plan;
-import io.driftwood.freight.Planner;
 import io.driftwood.freight.Share;
 import io.driftwood.freight.Shipment;
 import io.driftwood.freight.WrongAnswerException;
@@ -47,10 +47,11 @@ class FreightTest extends SmallCluster {
     @Test
     void racingPlannersBalance() throws Exception {
         try (OrderBook book = load("racing")) {
-            List<Planner> planners = List.of(new Planner(book, new Share(0, 2)), new Planner(book, new Share(1, 2)));
+            List<FreightPlanner> planners =
+                    List.of(new FreightPlanner(book, new Share(0, 2)), new FreightPlanner(book, new Share(1, 2)));
             AtomicInteger won = new AtomicInteger();
             inParallel(16, thread -> {
-                Planner planner = planners.get(thread % 2);
+                FreightPlanner planner = planners.get(thread % 2);
                 for (int i = 0; i < 40; i++)
                     if (planner.replan(i % 5, planner.nextPlan(), i % 10 == 0).won()) won.incrementAndGet();
             });
@@ -67,8 +68,8 @@ class FreightTest extends SmallCluster {
     void aLostWriteIsNoticedByThePlannerAndByTheAudit() {
         try (OrderBook book = load("rolled-back");
                 TypedScope scope = book.scope()) {
-            Planner planner = new Planner(book, Share.ALL);
-            Plan before = book.read(scope, 3);
+            FreightPlanner planner = new FreightPlanner(book, Share.ALL);
+            FreightPlan before = book.read(scope, 3);
             assertTrue(planner.replan(3).won());
             assertEquals(1, audit(book, new AckedWrites()).wrong(), "a write that nobody was told of");
             scope.set(before.order().handle(), SHIPMENT, before.shipment().handle());

@@ -7,10 +7,10 @@ import io.driftwood.client.View;
 import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.freight.AckedWrites;
+import io.driftwood.freight.FreightPlan;
 import io.driftwood.freight.Leg;
 import io.driftwood.freight.OrderBook;
 import io.driftwood.freight.Parallel;
-import io.driftwood.freight.Plan;
 import io.driftwood.freight.Retry;
 import io.driftwood.freight.Share;
 import io.driftwood.freight.WrongAnswerException;
@@ -60,7 +60,7 @@ public final class Audit {
         return findings;
     }
 
-    private static void note(Plan plan, IntUnaryOperator node, AuditFindings findings) {
+    private static void note(FreightPlan plan, IntUnaryOperator node, AuditFindings findings) {
         int remote = link(plan.order(), plan.shipment(), node, findings)
                 + link(plan.shipment(), plan.route(), node, findings)
                 + link(plan.shipment(), plan.hold(), node, findings);

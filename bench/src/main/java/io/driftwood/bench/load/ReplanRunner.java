@@ -11,9 +11,9 @@ import io.driftwood.client.RefusedException;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.freight.AckedWrites;
+import io.driftwood.freight.FreightPlanner;
 import io.driftwood.freight.FreightWorkload;
 import io.driftwood.freight.OrderBook;
-import io.driftwood.freight.Planner;
 import io.driftwood.freight.Proposal;
 import io.driftwood.freight.Retry;
 import io.driftwood.freight.Share;
@@ -39,7 +39,7 @@ final class ReplanRunner {
     private final OrderBook book;
     private final Schema schema;
     private final ControlMessage.JoinRing ring;
-    private final Planner planner;
+    private final FreightPlanner planner;
     private final Consumer<ControlMessage.Report> reports;
     private final PartnerClock nextClock = new PartnerClock();
     private final Map<Integer, Recorder> recorders = new ConcurrentHashMap<>();
@@ -58,7 +58,7 @@ final class ReplanRunner {
         this.schema = schema;
         this.ring = ring;
         this.reports = reports;
-        planner = new Planner(book, new Share(ring.index(), ring.of()));
+        planner = new FreightPlanner(book, new Share(ring.index(), ring.of()));
     }
 
     /** What this starts goes on for as long as the client does. */
@@ -117,7 +117,7 @@ final class ReplanRunner {
             finish(handOff(scope, order, plan, recorder, dueNs), scope, recorder, _ -> {}, then);
             return;
         }
-        Consumer<Planner.Replan> note = replan -> {
+        Consumer<FreightPlanner.Replan> note = replan -> {
             recorder.tally.acknowledged(replan.won(), dueNs);
             if (variant == Variant.MIGRATE) recorder.tally.count(Count.MIGRATED);
         };

@@ -4,11 +4,11 @@ import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.freight.FreightPlan;
+import io.driftwood.freight.FreightPlanner;
 import io.driftwood.freight.FreightWorkload;
 import io.driftwood.freight.Loader;
 import io.driftwood.freight.OrderBook;
-import io.driftwood.freight.Plan;
-import io.driftwood.freight.Planner;
 import io.driftwood.freight.Proposal;
 import io.driftwood.freight.Share;
 import io.driftwood.freight.Zipf;
@@ -46,7 +46,7 @@ final class Replans {
     }
 
     void start(double intensity) {
-        Planner planner = new Planner(book, Share.ALL);
+        FreightPlanner planner = new FreightPlanner(book, Share.ALL);
         Zipf orders = new Zipf(book.workload().orders(), book.workload().zipf());
         session.atRate(200 * intensity, scope -> replan(scope, planner, orders.next(Session.random())));
     }
@@ -62,12 +62,12 @@ final class Replans {
 
     private long readShipment(long order) {
         try (TypedScope scope = book.scope()) {
-            Plan plan = book.read(scope, order);
+            FreightPlan plan = book.read(scope, order);
             return plan.version() == 0 ? 0 : plan.shipment().handle().ref().id();
         }
     }
 
-    private void replan(Scope raw, Planner planner, long order) {
+    private void replan(Scope raw, FreightPlanner planner, long order) {
         try (TypedScope scope = book.scope()) {
             Entry read = begin("read", order);
             Proposal proposal;

@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
  * <p>It is written with futures, so that a replan stays on the client's loop from start to end: see
  * journal/planner-threads.md. Each call has a blocking form too.
  */
-public final class Planner {
+public final class FreightPlanner {
     private static final long PICKER_LASTS_NS = 5_000_000_000L;
     private static final int REMEMBERED_ORDERS = 1 << 16;
 
@@ -40,7 +40,7 @@ public final class Planner {
     private record Rotation(long turn, ShardPicker picker) {}
 
     /** A new plan, which its builder has yet to commit. */
-    private record Drawn(Plan old, PlanDraft draft, PlanDraft.Parts parts, OneRoundBuilder builder) {
+    private record Drawn(FreightPlan old, PlanDraft draft, PlanDraft.Parts parts, OneRoundBuilder builder) {
         Proposal proposal(int tag, long startNs) {
             return new Proposal(
                     old.order().handle(),
@@ -55,7 +55,7 @@ public final class Planner {
     }
 
     /** @param seat which of the book's planners this is */
-    public Planner(OrderBook book, Share seat) {
+    public FreightPlanner(OrderBook book, Share seat) {
         this.book = book;
         this.seat = seat;
         rotation = rotate(0);

@@ -7,7 +7,7 @@ import io.driftwood.client.typed.Snapshot;
 import java.util.List;
 
 /** An order and its plan, as they were read. Every checksum and every link has been checked. */
-public record Plan(
+public record FreightPlan(
         Snapshot<Order> order,
         Snapshot<Shipment> shipment,
         Snapshot<Route> route,
@@ -30,14 +30,14 @@ public record Plan(
         return shipment.value().version();
     }
 
-    static Plan checked(OrderBook book, long number, Snapshot<Order> order) {
+    static FreightPlan checked(OrderBook book, long number, Snapshot<Order> order) {
         Snapshot<Shipment> shipment = follow(number, order, Order.SHIPMENT);
         Snapshot<Route> route = follow(number, shipment, Shipment.ROUTE);
         List<Snapshot<Leg>> legs = List.of(
                 follow(number, route, Route.PICKUP),
                 follow(number, route, Route.HAUL),
                 follow(number, route, Route.DELIVERY));
-        Plan plan = new Plan(order, shipment, route, legs, follow(number, shipment, Shipment.HOLD));
+        FreightPlan plan = new FreightPlan(order, shipment, route, legs, follow(number, shipment, Shipment.HOLD));
         plan.check(book, number);
         return plan;
     }
