@@ -1,9 +1,9 @@
 package io.driftwood.cli;
 
 import io.driftwood.admin.local.LocalNode;
-import io.driftwood.torture.Plan;
-import io.driftwood.torture.Summary;
+import io.driftwood.torture.RunSummary;
 import io.driftwood.torture.Torture;
+import io.driftwood.torture.TortureOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -42,7 +42,7 @@ final class TortureCommand implements Callable<Integer> {
     @Option(names = "--intensity", paramLabel = "X", description = "Scales the loads. Default: 1, less under 12 cores.")
     double intensity = Math.min(1, Runtime.getRuntime().availableProcessors() / 12.0);
 
-    @Option(names = "--only", paramLabel = "FAULT", split = ",", description = "Uses just these faults and scenes.")
+    @Option(names = "--only", paramLabel = "FAULT", split = ",", description = "Uses just these faults and scenarios.")
     List<String> only = new ArrayList<>();
 
     @Option(names = "--no-mounts", description = "Keeps data in plain directories, even as root.")
@@ -96,15 +96,15 @@ final class TortureCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Summary summary = records.isEmpty()
+        RunSummary summary = records.isEmpty()
                 ? Torture.run(plan(), System.out)
                 : Torture.check(records, faultLogs, clockError.toNanos() / 1000, System.out);
         if (json != null) summary.write(json);
         return summary.verdict().exitStatus();
     }
 
-    private Plan plan() {
-        return new Plan(
+    private TortureOptions plan() {
+        return new TortureOptions(
                 minutes,
                 seed,
                 directory.toAbsolutePath(),

@@ -60,8 +60,7 @@ class ArchitectureTest {
     private static final Set<String> STILL_TANGLED = Set.of("raft", "storage", "transport");
 
     /** The simple names that are still shared. Nothing may be added. */
-    private static final Set<String> STILL_SHARED = Set.of(
-            "Census", "Disk", "Health", "Ledger", "Message", "Node", "Outcome", "Recovery", "Summary", "Verdict");
+    private static final Set<String> STILL_SHARED = Set.of("Health", "Ledger", "Message", "Node");
 
     private static final Pattern WORLDLY_CLASS = Pattern.compile(String.join(
             "|",

@@ -4,23 +4,23 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.driftwood.torture.check.LeaseCheck;
 import io.driftwood.torture.check.Promise;
+import io.driftwood.torture.fault.ClusterRepair;
 import io.driftwood.torture.fault.CoordinatorLinkCut;
-import io.driftwood.torture.fault.DeadProgram;
-import io.driftwood.torture.fault.HalfCut;
-import io.driftwood.torture.fault.Maintenance;
-import io.driftwood.torture.fault.Recovery;
-import io.driftwood.torture.fault.Rekeying;
-import io.driftwood.torture.fault.Scenes;
-import io.driftwood.torture.fault.Trials;
-import io.driftwood.torture.load.Access;
+import io.driftwood.torture.fault.CredentialRotation;
+import io.driftwood.torture.fault.DeadProgramScenario;
+import io.driftwood.torture.fault.MaintenanceScenario;
+import io.driftwood.torture.fault.MeasuredScenarios;
+import io.driftwood.torture.fault.ProgramLinkCut;
+import io.driftwood.torture.fault.TicketAndRestoreScenarios;
 import io.driftwood.torture.load.Assignment;
-import io.driftwood.torture.load.Stagehand;
-import io.driftwood.torture.load.Watcher;
-import io.driftwood.torture.machine.Control;
+import io.driftwood.torture.load.ClusterAccess;
+import io.driftwood.torture.load.FixtureManager;
+import io.driftwood.torture.load.StatusPoller;
+import io.driftwood.torture.machine.ControlSampler;
 import io.driftwood.torture.machine.NodeProcess;
 import io.driftwood.torture.machine.ProgramProcess;
 import io.driftwood.torture.record.Clock;
-import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.LoadNames;
 import io.driftwood.torture.record.Recorder;
 import io.driftwood.wire.ClusterStatus;
 import java.nio.file.Path;
@@ -30,51 +30,53 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Set up, load and break, heal, audit, count. A round has objects and a record of its own, which is what keeps a long run
- * in bounded memory and disk. The nodes, the programs' processes and the heirloom carry over.
+ * in bounded memory and disk. The nodes, the programs' processes and the long-lived rings carry over.
  */
 final class Round {
     private static final int ORDERS = 5_000;
     private static final int FIRST_WARM_UP_MS = 8_000;
     private static final int WARM_UP_MS = 2_000;
 
-    private final Rig rig;
+    private final RunContext context;
     private final int number;
-    private final Act act;
+    private final Scenario scenario;
     private final Path directory;
     private final Recorder recorder;
-    private final Stagehand stagehand;
-    private final Watcher watcher;
+    private final FixtureManager fixtureManager;
+    private final StatusPoller poller;
     private final String root;
     private final long patienceMs;
 
-    Round(Rig rig, int number, Act act, Path directory, Recorder recorder) {
-        this.rig = rig;
+    Round(RunContext context, int number, Scenario scenario, Path directory, Recorder recorder) {
+        this.context = context;
         this.number = number;
-        this.act = act;
+        this.scenario = scenario;
         this.directory = directory;
         this.recorder = recorder;
-        stagehand = new Stagehand(rig.access(), recorder);
-        watcher = rig.watcher();
-        root = rig.name() + "/round-" + number + "/props";
-        patienceMs = rig.plan().ownsCluster() ? 60_000 : 240_000;
+        fixtureManager = new FixtureManager(context.access(), recorder);
+        poller = context.poller();
+        root = context.name() + "/round-" + number + "/props";
+        patienceMs = context.options().ownsCluster() ? 60_000 : 240_000;
     }
 
     /** Whatever goes wrong is left in the record. False if the cluster is in no state for another round. */
     boolean play(long faultsMs) {
-        Recorder.Entry outside = recorder.begin(Loads.FAULT, Act.OUTSIDE_FAULTS.word(), "");
-        if (!act.hasCalmSpell()) recorder.begin(Loads.WATCH, "untimed", "").done(0);
-        if (rig.plan().busyMachine())
-            recorder.begin(Loads.WATCH, "busy-machine", "").done(0);
-        try (Control _ = new Control(recorder, directory.resolve("control"))) {
-            if (number == 1) stagehand.plantHeirloom(heirloom());
-            if (number == 1 && !rig.sharedRoot().isEmpty()) stagehand.setUpShared(rig.sharedRoot());
-            stagehand.setUp(root, (int) Math.max(500, ORDERS * rig.plan().intensity()));
+        Recorder.Entry outside = recorder.begin(LoadNames.FAULT, Scenario.OUTSIDE_FAULTS.word(), "");
+        if (!scenario.hasCalmSpell())
+            recorder.begin(LoadNames.WATCH, "untimed", "").done(0);
+        if (context.options().busyMachine())
+            recorder.begin(LoadNames.WATCH, "busy-machine", "").done(0);
+        try (ControlSampler _ = new ControlSampler(recorder, directory.resolve("control"))) {
+            if (number == 1) fixtureManager.createLongLivedRings(longLivedRoot());
+            if (number == 1 && !context.sharedRoot().isEmpty()) fixtureManager.setUpShared(context.sharedRoot());
+            fixtureManager.setUp(
+                    root, (int) Math.max(500, ORDERS * context.options().intensity()));
             if (!loadAndBreak(faultsMs)) return false;
             BooleanSupplier ticketsEnded = outliveTickets();
-            stagehand.audit(root, heirloom());
+            fixtureManager.audit(root, longLivedRoot());
             boolean countable = canCount(ticketsEnded);
             if (countable) count();
-            stagehand.removeRoots(rig.name() + "/round-");
+            fixtureManager.removeRoots(context.name() + "/round-");
             if (countable) count();
             return true;
         } catch (RuntimeException e) {
@@ -82,33 +84,37 @@ final class Round {
             broken(Promise.RECOVERY, "the round could not be finished: " + e.getMessage());
             return false;
         } finally {
-            if (act == Act.OUTSIDE_FAULTS) outside.done(0);
-            for (NodeProcess node : rig.lab().nodes()) node.death().ifPresent(how -> broken(Promise.RECOVERY, how));
+            if (scenario == Scenario.OUTSIDE_FAULTS) outside.done(0);
+            for (NodeProcess node : context.testbed().nodes())
+                node.death().ifPresent(how -> broken(Promise.RECOVERY, how));
         }
     }
 
-    private String heirloom() {
-        return rig.name() + "/heirloom";
+    private String longLivedRoot() {
+        return context.name() + "/heirloom";
     }
 
     private boolean loadAndBreak(long faultsMs) {
-        boolean outage = act == Act.SHARD_OUTAGE || act == Act.PROGRAM_OUTAGE;
+        boolean outage = scenario == Scenario.SHARD_OUTAGE || scenario == Scenario.PROGRAM_OUTAGE;
         long live = outage
-                ? total(stagehand.census())
-                        + Stagehand.heldByProbe(watcher.last().shards().size())
+                ? total(fixtureManager.census())
+                        + FixtureManager.heldByProbe(poller.last().shards().size())
                 : 0;
-        List<NodeProcess> nodes = rig.lab().nodes();
-        List<ProgramProcess> programs = rig.lab().programs();
-        programs.forEach(program -> program.assign(assignment(!rig.workers().contains(program))));
+        List<NodeProcess> nodes = context.testbed().nodes();
+        List<ProgramProcess> programs = context.testbed().programs();
+        programs.forEach(program -> program.assign(assignment(!context.workers().contains(program))));
         try {
             for (ProgramProcess program : programs) {
                 if (!program.awaitWord(ProgramProcess.STARTED, patienceMs / 1000))
                     throw new IllegalStateException(program.name() + " could not start its loads");
             }
             perform(faultsMs, live);
-            if (!rig.plan().ownsCluster()) return true;
-            return Recovery.await(
-                    rig.lab(), watcher, recorder, !rig.lab().nodes().containsAll(nodes));
+            if (!context.options().ownsCluster()) return true;
+            return ClusterRepair.await(
+                    context.testbed(),
+                    poller,
+                    recorder,
+                    !context.testbed().nodes().containsAll(nodes));
         } finally {
             programs.forEach(program -> program.tell(ProgramProcess.STOP));
             for (ProgramProcess program : programs) {
@@ -119,58 +125,64 @@ final class Round {
     }
 
     private void perform(long faultsMs, long live) {
-        if (act == Act.OUTSIDE_FAULTS) {
+        if (scenario == Scenario.OUTSIDE_FAULTS) {
             Clock.sleepMs(faultsMs);
             return;
         }
-        Scenes scenes = new Scenes(rig.lab(), watcher, recorder, rig.random());
+        MeasuredScenarios measured = new MeasuredScenarios(context.testbed(), poller, recorder, context.random());
         Clock.sleepMs(number == 1 ? FIRST_WARM_UP_MS : WARM_UP_MS);
-        if (act.hasCalmSpell()) scenes.calm();
-        if (act == Act.ONE_NODE_PAUSED) scenes.oneNodePaused();
-        if (act == Act.MAINTENANCE) new Maintenance(rig.lab(), watcher, recorder).perform();
-        if (act == Act.PROGRAM_OUTAGE) scenes.programOutage(rig.workers().getFirst(), live);
-        if (act == Act.SHARD_OUTAGE && !scenes.shardOutage(live))
-            skipped(act.word(), "every shard would take the directory's majority with it; use more nodes");
-        if (act == Act.PROGRAM_HALF_CUT)
-            new HalfCut(rig.lab(), watcher, recorder, rig.random())
-                    .perform(rig.workers().getFirst());
-        if (act == Act.DIRECTORY_OUTAGE) scenes.directoryOutage();
-        if (act == Act.DEAD_PROGRAM)
-            new DeadProgram(watcher, recorder, rig.access(), rig.random())
-                    .perform(rig.workers().getFirst());
-        if (act == Act.COORDINATOR_LINK_CUT)
-            new CoordinatorLinkCut(rig.lab(), watcher, recorder, rig.random()).perform();
-        if (act == Act.COORDINATOR_CUT)
-            new HalfCut(rig.lab(), watcher, recorder, rig.random())
-                    .fromCoordinator(rig.workers().getFirst());
-        if (act == Act.TICKETS) trials().tickets();
-        if (act == Act.RESTORE) trials().restore();
-        if (act == Act.NEW_CREDENTIALS)
-            new Rekeying(rig.lab(), watcher, recorder, rig.plan().keyring()).perform();
-        if (act.lanes() > 0) rig.nemesis().run(recorder, act.lanes(), faultsMs);
+        if (scenario.hasCalmSpell()) measured.calm();
+        if (scenario == Scenario.ONE_NODE_PAUSED) measured.oneNodePaused();
+        if (scenario == Scenario.MAINTENANCE) new MaintenanceScenario(context.testbed(), poller, recorder).perform();
+        if (scenario == Scenario.PROGRAM_OUTAGE)
+            measured.programOutage(context.workers().getFirst(), live);
+        if (scenario == Scenario.SHARD_OUTAGE && !measured.shardOutage(live))
+            skipped(scenario.word(), "every shard would take the directory's majority with it; use more nodes");
+        if (scenario == Scenario.PROGRAM_HALF_CUT)
+            new ProgramLinkCut(context.testbed(), poller, recorder, context.random())
+                    .perform(context.workers().getFirst());
+        if (scenario == Scenario.DIRECTORY_OUTAGE) measured.directoryOutage();
+        if (scenario == Scenario.DEAD_PROGRAM)
+            new DeadProgramScenario(poller, recorder, context.access(), context.random())
+                    .perform(context.workers().getFirst());
+        if (scenario == Scenario.COORDINATOR_LINK_CUT)
+            new CoordinatorLinkCut(context.testbed(), poller, recorder, context.random()).perform();
+        if (scenario == Scenario.COORDINATOR_CUT)
+            new ProgramLinkCut(context.testbed(), poller, recorder, context.random())
+                    .fromCoordinator(context.workers().getFirst());
+        if (scenario == Scenario.TICKETS) ticketsAndRestore().tickets();
+        if (scenario == Scenario.RESTORE) ticketsAndRestore().restore();
+        if (scenario == Scenario.NEW_CREDENTIALS)
+            new CredentialRotation(
+                            context.testbed(),
+                            poller,
+                            recorder,
+                            context.options().credentialFiles())
+                    .perform();
+        if (scenario.lanes() > 0) context.nemesis().run(recorder, scenario.lanes(), faultsMs);
     }
 
-    private Trials trials() {
-        return new Trials(rig.lab(), watcher, recorder, rig.access(), rig.random());
+    private TicketAndRestoreScenarios ticketsAndRestore() {
+        return new TicketAndRestoreScenarios(context.testbed(), poller, recorder, context.access(), context.random());
     }
 
     private long leaseMs() {
-        if (act == Act.DEAD_PROGRAM) return Access.DEFAULT_LEASE;
-        return act == Act.PROGRAM_OUTAGE ? Stagehand.LONG_LEASE_MS : LeaseCheck.LEASE_MS;
+        if (scenario == Scenario.DEAD_PROGRAM) return ClusterAccess.DEFAULT_LEASE;
+        return scenario == Scenario.PROGRAM_OUTAGE ? FixtureManager.LONG_LEASE_MS : LeaseCheck.LEASE_MS;
     }
 
     private String assignment(boolean probeOnly) {
         Assignment assignment = new Assignment(
-                rig.access(),
+                context.access(),
                 leaseMs(),
-                rig.name(),
+                context.name(),
                 root,
                 directory.toString(),
-                rig.sharedRoot(),
-                (rig.sharedRoot().isEmpty() ? directory : directory.resolveSibling("shared")).toString(),
+                context.sharedRoot(),
+                (context.sharedRoot().isEmpty() ? directory : directory.resolveSibling("shared")).toString(),
                 recorder.clock().offsetUs(),
                 probeOnly,
-                rig.plan().intensity());
+                context.options().intensity());
         try {
             return new ObjectMapper().writeValueAsString(assignment);
         } catch (JsonProcessingException e) {
@@ -184,7 +196,7 @@ final class Round {
      */
     private BooleanSupplier outliveTickets() {
         List<Long> terms = terms();
-        BooleanSupplier living = Watcher.within(Stagehand.ticketLifeMs() + 1_000);
+        BooleanSupplier living = StatusPoller.within(FixtureManager.ticketLifeMs() + 1_000);
         return () -> {
             while (living.getAsBoolean()) Clock.sleepMs(100);
             return !terms.isEmpty() && terms.equals(terms());
@@ -192,14 +204,14 @@ final class Round {
     }
 
     private List<Long> terms() {
-        return watcher.await(Watcher::isWhole, 2_000).stream()
+        return poller.await(StatusPoller::isWhole, 2_000).stream()
                 .flatMap(status -> status.shards().stream())
                 .map(ClusterStatus.Group::term)
                 .toList();
     }
 
     private boolean canCount(BooleanSupplier ticketsEnded) {
-        if (!rig.plan().ownsCluster() && !isAlone()) {
+        if (!context.options().ownsCluster() && !isAlone()) {
             skipped("exact-counts", "other programs, or their objects, are on the cluster");
             return false;
         }
@@ -207,28 +219,29 @@ final class Round {
         for (int tries = 0; !steady && tries < 4; tries++)
             steady = outliveTickets().getAsBoolean();
         if (steady) return true;
-        if (rig.plan().ownsCluster()) broken(Promise.RECOVERY, "with no faults and no load, leaders kept changing");
+        if (context.options().ownsCluster())
+            broken(Promise.RECOVERY, "with no faults and no load, leaders kept changing");
         else skipped("exact-counts-of-round-" + number, "the faults left no pause in which to count");
         return false;
     }
 
     /** What a killed program held is not garbage until it has expired, so the count waits for that. */
     private void count() {
-        Map<Integer, Long> reachable = stagehand.census();
-        if (watcher.await(Round::hasNoPrograms, patienceMs).isPresent()) {
-            new Counts(watcher, recorder, patienceMs).check(reachable);
+        Map<Integer, Long> reachable = fixtureManager.census();
+        if (poller.await(Round::hasNoPrograms, patienceMs).isPresent()) {
+            new ObjectCountAudit(poller, recorder, patienceMs).check(reachable);
             return;
         }
         broken(
                 Promise.LEASES,
-                "programs that are gone are still listed: " + watcher.last().programs());
+                "programs that are gone are still listed: " + poller.last().programs());
     }
 
     private boolean isAlone() {
-        return rig.sharedRoot().isEmpty()
-                && stagehand.roots().stream()
-                        .allMatch(name -> name.startsWith(rig.name()) || !name.startsWith("torture"))
-                && watcher.await(Round::hasNoPrograms, LeaseCheck.LEASE_MS).isPresent();
+        return context.sharedRoot().isEmpty()
+                && fixtureManager.roots().stream()
+                        .allMatch(name -> name.startsWith(context.name()) || !name.startsWith("torture"))
+                && poller.await(Round::hasNoPrograms, LeaseCheck.LEASE_MS).isPresent();
     }
 
     private static boolean hasNoPrograms(ClusterStatus status) {
@@ -240,10 +253,10 @@ final class Round {
     }
 
     private void skipped(String what, String why) {
-        recorder.begin(Loads.WATCH, "skipped", what).note(why).done(0);
+        recorder.begin(LoadNames.WATCH, "skipped", what).note(why).done(0);
     }
 
     private void broken(Promise promise, String what) {
-        recorder.begin(Loads.WATCH, "broken", promise.name()).note(what).done(0);
+        recorder.begin(LoadNames.WATCH, "broken", promise.name()).note(what).done(0);
     }
 }

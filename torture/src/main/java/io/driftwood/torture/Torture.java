@@ -1,17 +1,17 @@
 package io.driftwood.torture;
 
 import io.driftwood.torture.check.Violation;
+import io.driftwood.torture.fault.ClusterRepair;
 import io.driftwood.torture.fault.Fault;
 import io.driftwood.torture.fault.Nemesis;
-import io.driftwood.torture.fault.Recovery;
-import io.driftwood.torture.load.Access;
-import io.driftwood.torture.load.Program;
-import io.driftwood.torture.load.Stagehand;
-import io.driftwood.torture.load.Watcher;
-import io.driftwood.torture.machine.Keyring;
-import io.driftwood.torture.machine.Lab;
+import io.driftwood.torture.load.ClusterAccess;
+import io.driftwood.torture.load.FixtureManager;
+import io.driftwood.torture.load.LoadProgram;
+import io.driftwood.torture.load.StatusPoller;
+import io.driftwood.torture.machine.CredentialFiles;
 import io.driftwood.torture.machine.Os;
 import io.driftwood.torture.machine.ProgramProcess;
+import io.driftwood.torture.machine.Testbed;
 import io.driftwood.torture.record.Clock;
 import io.driftwood.torture.record.FaultLog;
 import io.driftwood.torture.record.History;
@@ -27,8 +27,8 @@ import java.util.stream.IntStream;
 
 /** A whole run: rounds, each checked as it ends, until the time is up or a promise is broken. */
 public final class Torture {
-    private static final long MOST_FAULTS_MS = 60_000;
-    private static final long LEAST_FAULTS_MS = 15_000;
+    private static final long MAX_FAULTS_MS = 60_000;
+    private static final long MIN_FAULTS_MS = 15_000;
 
     /** About what a round takes besides its faults. */
     private static final long OVERHEAD_MS = 35_000;
@@ -36,128 +36,132 @@ public final class Torture {
     private static final long START_LIMIT_MS = 120_000;
     private static final int MAX_FAILED_ROUNDS = 10;
 
-    private final Plan plan;
-    private final Account account;
-    private final Summary summary = new Summary(0);
+    private final TortureOptions options;
+    private final RunLog log;
+    private final RunSummary summary = new RunSummary(0);
     private final Clock clock = Clock.anchoredNow();
 
-    private Torture(Plan plan, PrintStream out) {
-        this.plan = plan;
-        account = new Account(out, Os.makeDirectory(plan.directory()).resolve("account.txt"));
+    private Torture(TortureOptions options, PrintStream out) {
+        this.options = options;
+        log = new RunLog(out, Os.makeDirectory(options.directory()).resolve("account.txt"));
     }
 
-    public static Summary run(Plan plan, PrintStream out) {
+    public static RunSummary run(TortureOptions options, PrintStream out) {
         if (!Files.exists(Path.of("/proc/net/tcp"))) throw new IllegalArgumentException("torture needs Linux");
-        if (Files.exists(plan.directory().resolve("account.txt")))
-            throw new IllegalArgumentException(plan.directory() + " holds an earlier run");
-        List<String> nodeCommand = new ArrayList<>(plan.nodeCommand());
-        nodeCommand.addAll(List.of("--memory", "512m", "--grace", Recovery.GRACE_S + "s"));
-        Torture torture = new Torture(plan, out);
-        if (plan.isSecured()) {
-            plan.keyring().make();
-            nodeCommand.addAll(List.of("--credentials", plan.keyring().of(Keyring.NODE)));
+        if (Files.exists(options.directory().resolve("account.txt")))
+            throw new IllegalArgumentException(options.directory() + " holds an earlier run");
+        List<String> nodeCommand = new ArrayList<>(options.nodeCommand());
+        nodeCommand.addAll(List.of("--memory", "512m", "--grace", ClusterRepair.GRACE_S + "s"));
+        Torture torture = new Torture(options, out);
+        if (options.isSecured()) {
+            options.credentialFiles().make();
+            nodeCommand.addAll(
+                    List.of("--credentials", options.credentialFiles().of(CredentialFiles.NODE)));
         }
-        try (Lab lab = new Lab(plan.directory(), nodeCommand, plan.mayMount())) {
-            Runtime.getRuntime().addShutdownHook(new Thread(lab::close));
-            torture.run(lab);
+        try (Testbed testbed = new Testbed(options.directory(), nodeCommand, options.mayMount())) {
+            Runtime.getRuntime().addShutdownHook(new Thread(testbed::close));
+            torture.run(testbed);
         }
-        torture.account.conclude(torture.summary);
-        torture.summary.write(plan.directory().resolve("summary.json"));
+        torture.log.conclude(torture.summary);
+        torture.summary.write(options.directory().resolve("summary.json"));
         return torture.summary;
     }
 
     /** Checks records that are on disk already, as one, beside the logs of faults that were made from outside. */
-    public static Summary check(List<Path> records, List<Path> faultLogs, long clockErrorUs, PrintStream out) {
-        Summary summary = new Summary(clockErrorUs);
+    public static RunSummary check(List<Path> records, List<Path> faultLogs, long clockErrorUs, PrintStream out) {
+        RunSummary summary = new RunSummary(clockErrorUs);
         for (Path record : records) {
             if (!Files.isDirectory(record)) throw new IllegalArgumentException(record + " is not a directory");
         }
         History history = History.read(records);
         if (history.calls().isEmpty()) throw new IllegalArgumentException("there is no record in " + records);
         for (Path log : faultLogs) history = history.with(FaultLog.read(log));
-        Account account = new Account(out, records.getFirst().resolve("account.txt"));
-        account.tell(history, summary.check(history));
-        account.conclude(summary);
+        RunLog log = new RunLog(out, records.getFirst().resolve("account.txt"));
+        log.tell(history, summary.check(history));
+        log.conclude(summary);
         return summary;
     }
 
-    private void run(Lab lab) {
-        account.say("Torture with seed " + plan.seed() + ", in " + plan.directory());
-        if (plan.ownsCluster())
-            IntStream.range(0, plan.nodes()).forEach(_ -> lab.addNode().start());
+    private void run(Testbed testbed) {
+        log.say("Torture with seed " + options.seed() + ", in " + options.directory());
+        if (options.ownsCluster())
+            IntStream.range(0, options.nodes()).forEach(_ -> testbed.addNode().start());
         String name = "torture-" + Long.toString(new SplittableRandom().nextLong(1L << 30), 36);
-        List<ProgramProcess> workers = IntStream.rangeClosed(1, plan.programs())
-                .mapToObj(number -> lab.addProgram("program" + number, Program.class))
+        List<ProgramProcess> workers = IntStream.rangeClosed(1, options.programs())
+                .mapToObj(number -> testbed.addProgram("program" + number, LoadProgram.class))
                 .toList();
-        lab.addProgram("probe", Program.class);
-        Access access = access(lab);
-        try (Watcher watcher = access.watch()) {
-            watcher.checkAdmitted();
-            ClusterStatus first = watcher.await(this::canBegin, START_LIMIT_MS).orElseThrow(this::noCluster);
-            SplittableRandom random = new SplittableRandom(plan.seed());
-            Nemesis nemesis = new Nemesis(lab, watcher, access, workers, possibleFaults(lab), random.nextLong());
-            Rig rig = new Rig(plan, name, lab, access, watcher, workers, nemesis, random);
+        testbed.addProgram("probe", LoadProgram.class);
+        ClusterAccess access = access(testbed);
+        try (StatusPoller poller = access.watch()) {
+            poller.checkAdmitted();
+            ClusterStatus first = poller.await(this::canBegin, START_LIMIT_MS).orElseThrow(this::noCluster);
+            SplittableRandom random = new SplittableRandom(options.seed());
+            Nemesis nemesis = new Nemesis(testbed, poller, access, workers, possibleFaults(testbed), random.nextLong());
+            RunContext context = new RunContext(options, name, testbed, access, poller, workers, nemesis, random);
             long startUs = clock.nowUs();
-            summary.put("seed", plan.seed());
+            summary.put("seed", options.seed());
             summary.put("nodes", first.nodes().size());
-            summary.put("rounds", playRounds(rig, startUs + (long) (plan.minutes() * 60 * Clock.SECOND_US)));
+            summary.put("rounds", playRounds(context, startUs + (long) (options.minutes() * 60 * Clock.SECOND_US)));
             summary.put("minutes", Math.round((clock.nowUs() - startUs) / 6e6) / 10.0);
-            summary.put("cycles", watcher.last().fullCycles() - first.fullCycles());
-            summary.put("partial_cycles", watcher.last().partialCycles() - first.partialCycles());
+            summary.put("cycles", poller.last().fullCycles() - first.fullCycles());
+            summary.put("partial_cycles", poller.last().partialCycles() - first.partialCycles());
             summary.put("faults_by_aim", nemesis.faultsByAim());
-            finish(rig);
+            finish(context);
         }
     }
 
-    private Access access(Lab lab) {
-        if (plan.isSecured()) return Access.with(lab.seeds(), plan.keyring());
-        return new Access(plan.ownsCluster() ? lab.seeds() : plan.existing(), plan.credentials(), plan.credentials());
+    private ClusterAccess access(Testbed testbed) {
+        if (options.isSecured()) return ClusterAccess.with(testbed.seeds(), options.credentialFiles());
+        return new ClusterAccess(
+                options.ownsCluster() ? testbed.seeds() : options.existing(),
+                options.credentials(),
+                options.credentials());
     }
 
     private boolean canBegin(ClusterStatus status) {
-        if (!plan.ownsCluster()) return status.ready();
-        return Watcher.isWhole(status)
-                && status.nodes().size() == plan.nodes()
-                && status.shards().size() >= plan.nodes();
+        if (!options.ownsCluster()) return status.ready();
+        return StatusPoller.isWhole(status)
+                && status.nodes().size() == options.nodes()
+                && status.shards().size() >= options.nodes();
     }
 
     private IllegalStateException noCluster() {
-        return new IllegalStateException("the cluster was not serving after two minutes; see " + plan.directory());
+        return new IllegalStateException("the cluster was not serving after two minutes; see " + options.directory());
     }
 
-    private List<Fault> possibleFaults(Lab lab) {
-        if (!plan.ownsCluster()) return List.of();
-        for (Fault fault : plan.faults()) {
-            fault.obstacle(lab).ifPresent(why -> {
+    private List<Fault> possibleFaults(Testbed testbed) {
+        if (!options.ownsCluster()) return List.of();
+        for (Fault fault : options.faults()) {
+            fault.obstacle(testbed).ifPresent(why -> {
                 summary.skip(fault.word(), why);
-                account.say("SKIPPED: " + fault.word() + ", because " + why);
+                log.say("SKIPPED: " + fault.word() + ", because " + why);
             });
         }
-        return plan.faults().stream()
-                .filter(fault -> fault.obstacle(lab).isEmpty())
+        return options.faults().stream()
+                .filter(fault -> fault.obstacle(testbed).isEmpty())
                 .toList();
     }
 
-    private int playRounds(Rig rig, long endUs) {
-        List<Act> acts = plan.acts();
+    private int playRounds(RunContext context, long endUs) {
+        List<Scenario> scenarios = options.scenarios();
         int failed = 0;
         for (int number = 1; ; number++) {
-            Act act = acts.get((number - 1) % acts.size());
-            Path directory = plan.directory().resolve("round-" + number);
+            Scenario scenario = scenarios.get((number - 1) % scenarios.size());
+            Path directory = options.directory().resolve("round-" + number);
             long leftMs = (endUs - clock.nowUs()) / 1000;
-            long mostMs = act == Act.ONE_NODE_PAUSED ? MOST_FAULTS_MS / 2 : MOST_FAULTS_MS;
-            account.say("Round " + number + ": " + act.word());
+            long maxMs = scenario == Scenario.ONE_NODE_PAUSED ? MAX_FAULTS_MS / 2 : MAX_FAULTS_MS;
+            log.say("Round " + number + ": " + scenario.word());
             boolean usable;
             try (Recorder recorder = new Recorder(directory, "torture", clock)) {
-                usable = new Round(rig, number, act, directory, recorder)
-                        .play(Math.clamp(leftMs - OVERHEAD_MS, LEAST_FAULTS_MS, mostMs));
+                usable = new Round(context, number, scenario, directory, recorder)
+                        .play(Math.clamp(leftMs - OVERHEAD_MS, MIN_FAULTS_MS, maxMs));
             }
             boolean passed = checkRound(directory);
-            // The checker's garbage must not cost the switchboard a pause while waits are being measured.
+            // The checker's garbage must not cost the proxy a pause while waits are being measured.
             System.gc();
             if (!passed) failed++;
             boolean timeIsUp = clock.nowUs() >= endUs;
-            if (!usable || timeIsUp || failed >= (plan.keepGoing() ? MAX_FAILED_ROUNDS : 1)) return number;
+            if (!usable || timeIsUp || failed >= (options.keepGoing() ? MAX_FAILED_ROUNDS : 1)) return number;
             if (passed) Os.delete(directory);
         }
     }
@@ -166,21 +170,21 @@ public final class Torture {
         History history = History.read(List.of(directory));
         long before = summary.operations();
         List<Violation> violations = summary.check(history);
-        account.tell(history, violations);
-        account.say("  " + (summary.operations() - before) + " operations, " + violations.size() + " violations");
+        log.tell(history, violations);
+        log.say("  " + (summary.operations() - before) + " operations, " + violations.size() + " violations");
         return violations.isEmpty();
     }
 
-    private void finish(Rig rig) {
-        if (plan.ownsCluster()) {
-            plan.faults().stream()
+    private void finish(RunContext context) {
+        if (options.ownsCluster()) {
+            options.faults().stream()
                     .map(Fault::word)
                     .filter(fault -> !summary.hasHad(fault))
                     .forEach(fault -> summary.skip(fault, "the run was too short"));
-            if (summary.violations() > 0) rig.lab().salvage();
+            if (summary.violations() > 0) context.testbed().salvage();
         } else if (summary.violations() == 0) {
-            try (Recorder recorder = new Recorder(plan.directory(), "clearing-up", clock)) {
-                new Stagehand(rig.access(), recorder).removeRoots(rig.name());
+            try (Recorder recorder = new Recorder(options.directory(), "clearing-up", clock)) {
+                new FixtureManager(context.access(), recorder).removeRoots(context.name());
             }
         }
     }

@@ -2,7 +2,7 @@ package io.driftwood.torture.check;
 
 import io.driftwood.torture.record.Call;
 import io.driftwood.torture.record.History;
-import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.LoadNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -33,7 +33,7 @@ final class CalmSpell {
     private static final int MAX_STALLED_PERCENT = 10;
 
     private final Call calm;
-    private final Hiccups hiccups;
+    private final HostStalls stalls;
     private final boolean steady;
     private final boolean busyMachine;
     private final List<Judged> judged = new ArrayList<>();
@@ -42,16 +42,16 @@ final class CalmSpell {
     /** @param extraUs how much longer it waited than is usual */
     record Judged(Call probe, long waitUs, long extraUs, long unexplainedUs, boolean crowded, boolean broken) {}
 
-    CalmSpell(History history, Call calm, Hiccups hiccups) {
+    CalmSpell(History history, Call calm, HostStalls stalls) {
         this.calm = calm;
-        this.hiccups = hiccups;
-        steady = hiccups.cpuUs(calm.start(), calm.end()) <= STEADY_US;
-        busyMachine = !history.of(Loads.WATCH, "busy-machine").isEmpty();
+        this.stalls = stalls;
+        steady = stalls.cpuUs(calm.start(), calm.end()) <= STEADY_US;
+        busyMachine = !history.of(LoadNames.WATCH, "busy-machine").isEmpty();
         if (calm.result() == 0) doubts.add("no cycle was completed");
         for (String kind : KINDS) {
             judge(
                     kind,
-                    history.of(Loads.PROBE, kind).stream()
+                    history.of(LoadNames.PROBE, kind).stream()
                             .filter(probe -> probe.start() >= calm.start() && probe.start() < calm.end())
                             .toList());
         }
@@ -101,7 +101,7 @@ final class CalmSpell {
 
     private boolean isBlind(long fromUs, long toUs) {
         long overUs = toUs - fromUs - PROBE_PERIOD_US - LIMIT_US;
-        return overUs > 0 && overUs > hiccups.stalledUs(fromUs, toUs, !steady, false);
+        return overUs > 0 && overUs > stalls.stalledUs(fromUs, toUs, !steady, false);
     }
 
     private Judged judge(Call probe, long usualUs) {
@@ -109,8 +109,8 @@ final class CalmSpell {
         long endUs = probe.start() + waitUs;
         long extraUs = waitUs - usualUs;
         boolean write = probe.op().equals("write");
-        long unexplainedUs = extraUs - hiccups.stalledUs(probe.start(), endUs, !steady, write);
-        boolean crowded = !steady && hiccups.wasCrowded(probe.start(), endUs);
+        long unexplainedUs = extraUs - stalls.stalledUs(probe.start(), endUs, !steady, write);
+        boolean crowded = !steady && stalls.wasCrowded(probe.start(), endUs);
         boolean broken = false;
         if (unexplainedUs > LIMIT_US) {
             if (crowded && unexplainedUs <= crowdingUs(probe.start(), endUs, usualUs))
@@ -125,12 +125,12 @@ final class CalmSpell {
 
     /** The longest wait that crowding could be to blame for. */
     private long crowdingUs(long fromUs, long toUs, long usualUs) {
-        long byControlUs = Math.clamp(CROWDING_FACTOR * hiccups.cpuUs(fromUs, toUs), MIN_CROWDING_US, MAX_CROWDING_US);
+        long byControlUs = Math.clamp(CROWDING_FACTOR * stalls.cpuUs(fromUs, toUs), MIN_CROWDING_US, MAX_CROWDING_US);
         return Math.max(byControlUs, CROWDING_FACTOR * usualUs);
     }
 
     private boolean isOftenStalled(boolean orDisks) {
-        long stalledUs = hiccups.stalledUs(calm.start(), calm.end(), !steady, orDisks);
+        long stalledUs = stalls.stalledUs(calm.start(), calm.end(), !steady, orDisks);
         return 100 * stalledUs > MAX_STALLED_PERCENT * (calm.end() - calm.start());
     }
 }

@@ -1,7 +1,7 @@
 package io.driftwood.torture.check;
 
 import io.driftwood.torture.record.Call;
-import io.driftwood.torture.record.Outcome;
+import io.driftwood.torture.record.CallOutcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,7 +37,7 @@ public final class ChannelCheck {
             if (send == null) return violation(Promise.CHANNELS, "a message that nobody sent arrived", take);
             if (take.end() < send.start())
                 return violation(Promise.CHANNELS, "a message arrived before it was sent", take, send);
-            if (send.outcome() == Outcome.REFUSED)
+            if (send.outcome() == CallOutcome.REFUSED)
                 return violation(Promise.OUTCOMES, "a message that was refused arrived", send, take);
             Call other = takes.put(take.result(), take);
             if (other != null) return violation(Promise.CHANNELS, "a message arrived twice", send, other, take);

@@ -2,13 +2,13 @@ package io.driftwood.torture.check;
 
 import io.driftwood.torture.record.Call;
 import io.driftwood.torture.record.History;
-import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.LoadNames;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Runs every check on one round's record after another, and keeps only totals between them. */
 public final class Checker {
-    private final Timing timing = new Timing();
+    private final TimingCheck timing = new TimingCheck();
     private final long clockErrorUs;
 
     /** @param clockErrorUs how far apart the clocks of the registers' callers may be; 0 on one machine */
@@ -18,42 +18,42 @@ public final class Checker {
 
     public List<Violation> check(History history) {
         List<Violation> violations = new ArrayList<>();
-        for (History timeline : Timelines.of(history)) violations.addAll(checkObjects(timeline));
+        for (History timeline : RestoreBranches.of(history)) violations.addAll(checkObjects(timeline));
         violations.addAll(OutcomeCheck.check(history));
         violations.addAll(LeaseCheck.check(history));
         violations.addAll(GarbageCheck.check(history));
         violations.addAll(TicketCheck.check(history));
-        violations.addAll(SceneCheck.check(history));
+        violations.addAll(ScenarioCheck.check(history));
         violations.addAll(timing.check(history));
-        for (Call door : history.of(Loads.WATCH, "door")) {
+        for (Call door : history.of(LoadNames.WATCH, "door")) {
             String what = door.key() + (door.result() == 0 ? " was kept out" : " was let in");
             if (door.result() != door.expect()) violations.add(new Violation(Promise.CREDENTIALS, what, door));
         }
         // Torture itself notices a node that died, or a cluster that never recovered, and writes it down.
-        for (Call seen : history.of(Loads.WATCH, "broken"))
+        for (Call seen : history.of(LoadNames.WATCH, "broken"))
             violations.add(new Violation(Promise.valueOf(seen.key()), seen.note()));
         return violations;
     }
 
     private List<Violation> checkObjects(History history) {
         List<Violation> violations = new ArrayList<>();
-        for (String load : List.of(Loads.REGISTER, Loads.REPLAN, Loads.BATCH, Loads.MAP)) {
+        for (String load : List.of(LoadNames.REGISTER, LoadNames.REPLAN, LoadNames.BATCH, LoadNames.MAP)) {
             for (List<Call> calls : history.byKey(load))
                 RegisterCheck.check(calls, clockErrorUs).ifPresent(violations::add);
         }
-        for (List<Call> calls : history.byKey(Loads.COUNTER))
+        for (List<Call> calls : history.byKey(LoadNames.COUNTER))
             CounterCheck.check(calls).ifPresent(violations::add);
-        CounterCheck.check(history.of(Loads.LIST).stream()
+        CounterCheck.check(history.of(LoadNames.LIST).stream()
                         .filter(call -> !call.op().equals("get"))
                         .toList())
                 .ifPresent(violations::add);
-        for (List<Call> calls : history.byKey(Loads.MAIL))
+        for (List<Call> calls : history.byKey(LoadNames.MAIL))
             ChannelCheck.check(calls).ifPresent(violations::add);
         violations.addAll(ShellCheck.check(history));
         return violations;
     }
 
-    public Timing timing() {
+    public TimingCheck timing() {
         return timing;
     }
 }

@@ -1,7 +1,7 @@
 package io.driftwood.torture.check;
 
 import io.driftwood.torture.record.Call;
-import io.driftwood.torture.record.Outcome;
+import io.driftwood.torture.record.CallOutcome;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -55,7 +55,7 @@ public final class CounterCheck {
 
     private static Optional<Violation> surplus(List<Call> calls, Call witness) {
         long refused = calls.stream()
-                .filter(call -> isAdd(call) && call.outcome() == Outcome.REFUSED && call.start() < witness.end())
+                .filter(call -> isAdd(call) && call.outcome() == CallOutcome.REFUSED && call.start() < witness.end())
                 .count();
         return violation(
                 Promise.OUTCOMES,

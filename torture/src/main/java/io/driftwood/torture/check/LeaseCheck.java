@@ -1,10 +1,10 @@
 package io.driftwood.torture.check;
 
 import io.driftwood.torture.record.Call;
+import io.driftwood.torture.record.CallOutcome;
 import io.driftwood.torture.record.Clock;
 import io.driftwood.torture.record.History;
-import io.driftwood.torture.record.Loads;
-import io.driftwood.torture.record.Outcome;
+import io.driftwood.torture.record.LoadNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,31 +32,31 @@ public final class LeaseCheck {
 
     public static List<Violation> check(History history) {
         List<Violation> violations = new ArrayList<>();
-        List<Call> faults = history.of(Loads.FAULT);
-        List<Call> expiries = history.of(Loads.LEASE, "life").stream()
-                .filter(life -> life.outcome() == Outcome.EXPIRED)
+        List<Call> faults = history.of(LoadNames.FAULT);
+        List<Call> expiries = history.of(LoadNames.LEASE, "life").stream()
+                .filter(life -> life.outcome() == CallOutcome.EXPIRED)
                 .toList();
-        List<Call> evictions = history.of(Loads.WATCH, "evict");
+        List<Call> evictions = history.of(LoadNames.WATCH, "evict");
         List<Call> evicted = expiries.stream()
                 .filter(life -> evictions.stream()
                         .anyMatch(evict -> evict.key().equals(life.key()) && evict.start() < life.end()))
                 .toList();
-        Hiccups hiccups = new Hiccups(history);
+        HostStalls stalls = new HostStalls(history);
         for (Call call : history.calls()) {
-            if (call.outcome() != Outcome.EXPIRED) continue;
+            if (call.outcome() != CallOutcome.EXPIRED) continue;
             Optional<Call> ending =
                     expiries.stream().filter(life -> endedIn(call, life)).max(Comparator.comparingLong(Call::end));
             if (ending.filter(evicted::contains).isPresent()) continue;
-            if (disturbedUs(faults, hiccups, call.end()) < LEASE_US - TENURE_US - LAPSE_US)
+            if (disturbedUs(faults, stalls, call.end()) < LEASE_US - TENURE_US - LAPSE_US)
                 violations.add(new Violation(
                         Promise.LEASES, "a program expired though no known fault had lasted for its lease", call));
             else if (ending.isEmpty())
                 violations.add(new Violation(
                         Promise.LEASES, "a program expired, and its record does not show a silence", call));
         }
-        for (List<Call> lines : history.byKey(Loads.LEASE)) {
+        for (List<Call> lines : history.byKey(LoadNames.LEASE)) {
             for (Call life : lines) {
-                if (life.outcome() != Outcome.EXPIRED || evicted.contains(life)) continue;
+                if (life.outcome() != CallOutcome.EXPIRED || evicted.contains(life)) continue;
                 long silenceUs = longestSilenceUs(life, lines);
                 if (silenceUs >= LEASE_US - LAPSE_US) continue;
                 String what = "a program expired though it was never out of the coordinator's reach for over "
@@ -74,9 +74,9 @@ public final class LeaseCheck {
     }
 
     /** For how long some fault was in force, lately. */
-    private static long disturbedUs(List<Call> faults, Hiccups hiccups, long instant) {
+    private static long disturbedUs(List<Call> faults, HostStalls stalls, long instant) {
         long covered = instant - LOOK_BACK_US;
-        long total = hiccups.cpuUs(covered, instant);
+        long total = stalls.cpuUs(covered, instant);
         for (Call fault : faults) {
             long end = Math.min(fault.latest(), instant);
             total += Math.max(0, end - Math.max(covered, fault.start()));

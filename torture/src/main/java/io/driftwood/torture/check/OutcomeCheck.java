@@ -1,9 +1,9 @@
 package io.driftwood.torture.check;
 
 import io.driftwood.torture.record.Call;
+import io.driftwood.torture.record.CallOutcome;
 import io.driftwood.torture.record.History;
-import io.driftwood.torture.record.Loads;
-import io.driftwood.torture.record.Outcome;
+import io.driftwood.torture.record.LoadNames;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,21 +19,21 @@ public final class OutcomeCheck {
     private static final long FAILOVER_US = 2_000_000;
 
     private final List<Call> faults;
-    private final Hiccups hiccups;
+    private final HostStalls stalls;
     private final List<Violation> violations = new ArrayList<>();
 
     private OutcomeCheck(History history) {
-        faults = history.of(Loads.FAULT);
-        hiccups = new Hiccups(history);
+        faults = history.of(LoadNames.FAULT);
+        stalls = new HostStalls(history);
     }
 
     public static List<Violation> check(History history) {
         OutcomeCheck check = new OutcomeCheck(history);
-        List<Call> blackouts = history.of(Loads.WATCH, "unreachable");
-        List<Call> spared = history.of(Loads.WATCH, "spared");
-        List<Call> maintenances = history.of(Loads.WATCH, "maintenance");
+        List<Call> blackouts = history.of(LoadNames.WATCH, "unreachable");
+        List<Call> spared = history.of(LoadNames.WATCH, "spared");
+        List<Call> maintenances = history.of(LoadNames.WATCH, "maintenance");
         for (Call call : history.calls()) {
-            if (!Loads.callsCluster(call.load())) continue;
+            if (!LoadNames.callsCluster(call.load())) continue;
             check.outcome(call);
             check.deadline(call);
             for (Call blackout : blackouts) check.unreachable(call, blackout);
@@ -47,7 +47,7 @@ public final class OutcomeCheck {
         switch (call.outcome()) {
             case FREED -> add(Promise.NEVER_FREED, "a held reference was reported freed", call);
             case WRONG -> {
-                if (call.load().equals(Loads.BATCH)) add(Promise.LINEARIZABLE, "a batch was seen in part", call);
+                if (call.load().equals(LoadNames.BATCH)) add(Promise.LINEARIZABLE, "a batch was seen in part", call);
                 else add(Promise.NEVER_FREED, "an object did not hold what was put in it", call);
             }
             case ERROR -> add(Promise.OUTCOMES, "a call ended in an error that no promise allows", call);
@@ -60,19 +60,19 @@ public final class OutcomeCheck {
 
     private void deadline(Call call) {
         long overUs = call.waited() - DEADLINE_MS * 1000 - SLACK_US;
-        if (overUs <= 0 || !Loads.isOneRequest(call.load())) return;
+        if (overUs <= 0 || !LoadNames.isOneRequest(call.load())) return;
         for (Call fault : faults) {
             boolean stopped = fault.op().contains("pause") && fault.key().equals(call.who());
             if (stopped && call.waitedDuring(fault.start(), fault.latest())) return;
         }
         // The larger and not the sum, since both may have seen the same freeze.
-        if (overUs > Math.max(hiccups.cpuUs(call.start(), call.start() + call.waited()), hiccups.callerStoppedUs(call)))
+        if (overUs > Math.max(stalls.cpuUs(call.start(), call.start() + call.waited()), stalls.callerStoppedUs(call)))
             add(Promise.REFUSAL, "a call waited " + call.waited() / 1000 + " ms, past its deadline", call);
     }
 
     private void unreachable(Call call, Call blackout) {
         boolean inside = call.start() > blackout.start() && call.end() < blackout.end();
-        if (inside && call.shard() == blackout.shard() && call.outcome() == Outcome.DONE)
+        if (inside && call.shard() == blackout.shard() && call.outcome() == CallOutcome.DONE)
             add(Promise.REFUSAL, "a shard with no majority running answered", blackout, call);
     }
 
@@ -89,8 +89,8 @@ public final class OutcomeCheck {
 
     /** A lost race and a spent ticket are refusals that need no fault. */
     private static boolean failed(Call call) {
-        boolean refused = call.outcome() == Outcome.REFUSED && call.note().startsWith("RefusedException");
-        return refused || call.outcome() == Outcome.UNKNOWN || call.waited() < call.end() - call.start();
+        boolean refused = call.outcome() == CallOutcome.REFUSED && call.note().startsWith("RefusedException");
+        return refused || call.outcome() == CallOutcome.UNKNOWN || call.waited() < call.end() - call.start();
     }
 
     private void add(Promise promise, String what, Call... witnesses) {

@@ -3,7 +3,7 @@ package io.driftwood.torture.check;
 import io.driftwood.torture.check.CalmSpell.Judged;
 import io.driftwood.torture.record.Call;
 import io.driftwood.torture.record.History;
-import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.LoadNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -29,20 +29,20 @@ final class PauseCheck {
     private long calmUs;
     private long stalledUs;
 
-    List<Violation> check(History history, Hiccups hiccups) {
-        List<Call> spells = history.of(Loads.WATCH, "calm");
-        if (spells.isEmpty() && history.of(Loads.WATCH, "untimed").isEmpty())
+    List<Violation> check(History history, HostStalls stalls) {
+        List<Call> spells = history.of(LoadNames.WATCH, "calm");
+        if (spells.isEmpty() && history.of(LoadNames.WATCH, "untimed").isEmpty())
             doubts.merge("a record has no calm spell", 1, Integer::sum);
         List<Violation> violations = new ArrayList<>();
         for (Call calm : spells) {
-            CalmSpell spell = new CalmSpell(history, calm, hiccups);
+            CalmSpell spell = new CalmSpell(history, calm, stalls);
             calms.merge(spell.verdict(), 1, Integer::sum);
             spell.doubts().forEach(doubt -> doubts.merge(doubt, 1, Integer::sum));
             spell.judged().forEach(this::count);
-            controlMaxUs = Math.max(controlMaxUs, hiccups.cpuUs(calm.start(), calm.end()));
-            diskMaxUs = Math.max(diskMaxUs, hiccups.diskUs(calm.start(), calm.end()));
+            controlMaxUs = Math.max(controlMaxUs, stalls.cpuUs(calm.start(), calm.end()));
+            diskMaxUs = Math.max(diskMaxUs, stalls.diskUs(calm.start(), calm.end()));
             calmUs += calm.waited();
-            stalledUs += hiccups.stalledUs(calm.start(), calm.end(), true, false);
+            stalledUs += stalls.stalledUs(calm.start(), calm.end(), true, false);
             spell.judged().stream()
                     .filter(Judged::broken)
                     .max(Comparator.comparingLong(Judged::unexplainedUs))
@@ -65,7 +65,7 @@ final class PauseCheck {
         return new Violation(
                 Promise.PAUSELESS,
                 "with no fault, a %s of shard %d waited %.1f ms more than usual and than the machine's stalls explain"
-                        .formatted(probe.op(), probe.shard(), Timing.ms(worst.unexplainedUs())),
+                        .formatted(probe.op(), probe.shard(), TimingCheck.ms(worst.unexplainedUs())),
                 probe);
     }
 
@@ -86,19 +86,19 @@ final class PauseCheck {
         summary.put("probes_over_5_ms", slowProbes);
         percentiles(summary, "probe", reads);
         percentiles(summary, "write_probe", writes);
-        summary.put("probe_unexplained_max_ms", Timing.ms(unexplainedMaxUs));
+        summary.put("probe_unexplained_max_ms", TimingCheck.ms(unexplainedMaxUs));
         summary.put("probes_uncrowded", uncrowdedProbes);
-        if (uncrowdedProbes > 0) summary.put("probe_uncrowded_unexplained_max_ms", Timing.ms(uncrowdedMaxUs));
-        summary.put("control_max_ms", Timing.ms(controlMaxUs));
-        summary.put("control_sync_max_ms", Timing.ms(diskMaxUs));
+        if (uncrowdedProbes > 0) summary.put("probe_uncrowded_unexplained_max_ms", TimingCheck.ms(uncrowdedMaxUs));
+        summary.put("control_max_ms", TimingCheck.ms(controlMaxUs));
+        summary.put("control_sync_max_ms", TimingCheck.ms(diskMaxUs));
         summary.put("control_stalled_percent", Math.round(1000.0 * stalledUs / calmUs) / 10.0);
         return summary;
     }
 
     private static void percentiles(Map<String, Object> summary, String name, Histogram waits) {
         if (waits.getTotalCount() == 0) return;
-        summary.put(name + "_p50_ms", Timing.ms(waits.getValueAtPercentile(50)));
-        summary.put(name + "_p999_ms", Timing.ms(waits.getValueAtPercentile(99.9)));
-        summary.put(name + "_max_ms", Timing.ms(waits.getMaxValue()));
+        summary.put(name + "_p50_ms", TimingCheck.ms(waits.getValueAtPercentile(50)));
+        summary.put(name + "_p999_ms", TimingCheck.ms(waits.getValueAtPercentile(99.9)));
+        summary.put(name + "_max_ms", TimingCheck.ms(waits.getMaxValue()));
     }
 }

@@ -1,7 +1,7 @@
 package io.driftwood.torture.check;
 
 import io.driftwood.torture.record.Call;
-import io.driftwood.torture.record.Outcome;
+import io.driftwood.torture.record.CallOutcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RegisterCheck {
     private static final Call INITIAL =
-            new Call("setup", 0, "", "write", "", 0, 0, 0, Outcome.DONE, 0, 0, 0, 0, "the first value");
+            new Call("setup", 0, "", "write", "", 0, 0, 0, CallOutcome.DONE, 0, 0, 0, 0, "the first value");
 
     private final long clockErrorUs;
     private final Map<Long, Call> writers = new HashMap<>();
@@ -77,7 +77,7 @@ public final class RegisterCheck {
             if (value == null) continue;
             Call writer = writers.get(value);
             if (writer == null) return violation(Promise.LINEARIZABLE, "a value that nobody wrote was read", call);
-            if (writer.outcome() == Outcome.REFUSED || isFailedCas(writer))
+            if (writer.outcome() == CallOutcome.REFUSED || isFailedCas(writer))
                 return violation(
                         Promise.OUTCOMES, "a write that was refused, or lost its race, was read", writer, call);
             if (happened.add(writer)) work.add(writer);

@@ -1,9 +1,9 @@
 package io.driftwood.torture.check;
 
 import io.driftwood.torture.record.Call;
+import io.driftwood.torture.record.CallOutcome;
 import io.driftwood.torture.record.History;
-import io.driftwood.torture.record.Loads;
-import io.driftwood.torture.record.Outcome;
+import io.driftwood.torture.record.LoadNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,8 +21,8 @@ public final class ShellCheck {
         Map<Long, List<Call>> puts = new TreeMap<>();
         Map<Long, List<Call>> picks = new TreeMap<>();
         int blindPicks = 0;
-        for (Call call : history.of(Loads.SHELL)) {
-            if (call.outcome() == Outcome.REFUSED) continue;
+        for (Call call : history.of(LoadNames.SHELL)) {
+            if (call.outcome() == CallOutcome.REFUSED) continue;
             if (call.value() != 0)
                 puts.computeIfAbsent(call.value(), _ -> new ArrayList<>()).add(call);
             if (call.isDone() && call.result() != 0)
@@ -37,7 +37,7 @@ public final class ShellCheck {
             if (confirmed > picks.getOrDefault(pea, List.of()).size()) lost.add(putDowns.getLast());
         });
         // The audit picks up whatever is left, so only a pick whose result nobody saw can account for a missing pea.
-        if (lost.size() > blindPicks && !history.of(Loads.WATCH, "audit").isEmpty())
+        if (lost.size() > blindPicks && !history.of(LoadNames.WATCH, "audit").isEmpty())
             violations.add(new Violation(
                     Promise.DURABLE,
                     "%d peas were put down and never found; %d picks had no known result"

@@ -2,7 +2,7 @@ package io.driftwood.torture.check;
 
 import io.driftwood.torture.record.Call;
 import io.driftwood.torture.record.History;
-import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.LoadNames;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,8 +18,8 @@ public final class TicketCheck {
 
     static List<Violation> check(History history) {
         List<Violation> violations = new ArrayList<>();
-        List<Call> steadySpells = history.of(Loads.WATCH, "steady");
-        for (List<Call> calls : history.byKey(Loads.TICKET)) {
+        List<Call> steadySpells = history.of(LoadNames.WATCH, "steady");
+        for (List<Call> calls : history.byKey(LoadNames.TICKET)) {
             Call issue = calls.getFirst();
             long lifeUs = issue.value() * 1000;
             for (Call redeem : calls) {

@@ -3,7 +3,7 @@ package io.driftwood.torture.fault;
 import io.driftwood.torture.hostile.HostileClient;
 import io.driftwood.torture.load.LargeObject;
 import io.driftwood.torture.machine.NodeProcess;
-import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.LoadNames;
 import io.driftwood.wire.ClusterStatus;
 import java.net.InetSocketAddress;
 import java.util.Comparator;
@@ -16,67 +16,67 @@ import java.util.stream.Stream;
 final class ClientFaults {
     private ClientFaults() {}
 
-    static void onNode(Strike strike, String name, Consumer<HostileClient> attack) {
-        attack(strike, name, strike.node(), shardOf(strike).id(), attack);
+    static void onNode(FaultContext context, String name, Consumer<HostileClient> attack) {
+        attack(context, name, context.node(), shardOf(context).id(), attack);
     }
 
     /**
      * The attack is also given the id of a large object. Afterwards the shard must serve an honest program, and a member
      * must be able to restart on all that it accepted, while the hostile programs still have their leases.
      */
-    static void onShard(Strike strike, String name, ObjLongConsumer<HostileClient> attack) {
-        int shard = shardOf(strike).id();
-        try (LargeObject object = new LargeObject(strike.access(), strike.recorder(), shard)) {
-            int leader = strike.watcher().last().shards().stream()
+    static void onShard(FaultContext context, String name, ObjLongConsumer<HostileClient> attack) {
+        int shard = shardOf(context).id();
+        try (LargeObject object = new LargeObject(context.access(), context.recorder(), shard)) {
+            int leader = context.poller().last().shards().stream()
                     .filter(group -> group.id() == shard)
                     .mapToInt(ClusterStatus.Group::leader)
                     .sum();
-            attack(strike, name, find(strike, leader), shard, client -> attack.accept(client, object.id()));
+            attack(context, name, find(context, leader), shard, client -> attack.accept(client, object.id()));
             object.checkServed(name);
         }
-        Recovery.reviveIfDead(strike.node(), strike.recorder());
-        strike.node().kill();
-        strike.node().start();
+        ClusterRepair.reviveIfDead(context.node(), context.recorder());
+        context.node().kill();
+        context.node().start();
     }
 
     private static void attack(
-            Strike strike, String name, NodeProcess victim, int shard, Consumer<HostileClient> attack) {
-        NodeProcess coordinator = find(strike, strike.watcher().last().coordinator());
-        ClusterStatus status = strike.watcher().last();
+            FaultContext context, String name, NodeProcess victim, int shard, Consumer<HostileClient> attack) {
+        NodeProcess coordinator = find(context, context.poller().last().coordinator());
+        ClusterStatus status = context.poller().last();
         List<InetSocketAddress> members = Stream.concat(
                         Stream.of(victim),
                         status.shards().stream()
                                 .filter(group -> group.id() == shard)
-                                .flatMap(group -> Strike.members(strike.lab(), status, group).stream()))
+                                .flatMap(group -> FaultContext.members(context.testbed(), status, group).stream()))
                 .distinct()
                 .map(NodeProcess::realAddress)
                 .toList();
         HostileClient client = new HostileClient(
-                coordinator.realAddress(), members, shard, strike.access().programCredentials());
+                coordinator.realAddress(), members, shard, context.access().programCredentials());
         attack.accept(client);
-        strike.details().add("shard %d at %s: %s".formatted(shard, victim.name(), client.describe()));
+        context.details().add("shard %d at %s: %s".formatted(shard, victim.name(), client.describe()));
         if (!client.landed())
-            strike.recorder()
-                    .begin(Loads.WATCH, "skipped", "some of " + name)
+            context.recorder()
+                    .begin(LoadNames.WATCH, "skipped", "some of " + name)
                     .note("the attack did not get through")
                     .done(0);
     }
 
     /** One that the node leads, or failing that one that it is a member of, or any. */
-    private static ClusterStatus.Group shardOf(Strike strike) {
-        ClusterStatus status = strike.watcher().last();
+    private static ClusterStatus.Group shardOf(FaultContext context) {
+        ClusterStatus status = context.poller().last();
         return status.shards().stream()
-                .max(Comparator.comparing(
-                                (ClusterStatus.Group shard) -> Strike.find(strike.lab(), status, shard.leader())
-                                        .anyMatch(strike.node()::equals))
-                        .thenComparing(shard ->
-                                Strike.members(strike.lab(), status, shard).contains(strike.node())))
+                .max(Comparator.comparing((ClusterStatus.Group shard) -> FaultContext.find(
+                                        context.testbed(), status, shard.leader())
+                                .anyMatch(context.node()::equals))
+                        .thenComparing(shard -> FaultContext.members(context.testbed(), status, shard)
+                                .contains(context.node())))
                 .orElseThrow();
     }
 
-    private static NodeProcess find(Strike strike, int id) {
-        return Strike.find(strike.lab(), strike.watcher().last(), id)
+    private static NodeProcess find(FaultContext context, int id) {
+        return FaultContext.find(context.testbed(), context.poller().last(), id)
                 .findFirst()
-                .orElse(strike.node());
+                .orElse(context.node());
     }
 }

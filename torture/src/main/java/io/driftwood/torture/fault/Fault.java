@@ -3,8 +3,8 @@ package io.driftwood.torture.fault;
 import io.driftwood.torture.hostile.HostileClient;
 import io.driftwood.torture.load.LargeObject;
 import io.driftwood.torture.machine.IoErrors;
-import io.driftwood.torture.machine.Lab;
 import io.driftwood.torture.machine.NodeProcess;
+import io.driftwood.torture.machine.Testbed;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -72,50 +72,50 @@ public enum Fault {
         this.target = target;
     }
 
-    void inflict(Strike strike) {
+    void inflict(FaultContext context) {
         switch (this) {
-            case KILL -> NodeFaults.kill(strike);
-            case CLEAN_RESTART -> NodeFaults.cleanRestart(strike);
-            case PAUSE -> NodeFaults.pause(strike);
-            case SLOW_NODE -> NodeFaults.slow(strike);
-            case CLOCK_STEP -> NodeFaults.clockStep(strike);
-            case POWER_CUT -> NodeFaults.powerCut(strike);
-            case SLOW_DISK -> NodeFaults.slowDisk(strike);
-            case FULL_DISK -> NodeFaults.fullDisk(strike);
-            case EMPTY_DISK -> NodeFaults.emptyDisk(strike);
-            case OLD_DISK -> NodeFaults.oldDisk(strike);
-            case OLD_DISK_BEHIND_CUT -> NodeFaults.oldDiskBehindCut(strike);
-            case DAMAGED_DISK -> NodeFaults.damagedDisk(strike);
-            case GONE_FOR_GOOD -> NodeFaults.goneForGood(strike);
-            case GONE_AND_RESTART -> NodeFaults.goneAndRestart(strike);
-            case KILL_SHARD -> NodeFaults.killShard(strike);
-            case KILL_ALL -> NodeFaults.killAll(strike);
-            case STOP_ALL -> NodeFaults.stopAll(strike);
-            case POWER_CUT_ALL -> NodeFaults.powerCutAll(strike);
-            case CUT -> NetworkFaults.cut(strike);
-            case CUT_FROM_NODES -> NetworkFaults.cutFromNodes(strike);
-            case ONE_WAY_CUT -> NetworkFaults.oneWayCut(strike);
-            case PARTIAL_CUT -> NetworkFaults.partialCut(strike);
-            case SPLIT -> NetworkFaults.split(strike);
-            case DELAY -> NetworkFaults.delay(strike);
-            case LOSS -> NetworkFaults.loss(strike);
-            case PAUSE_PROGRAM -> ProgramFaults.pause(strike);
-            case PAUSE_PROGRAM_PAST_LEASE -> ProgramFaults.pausePastLease(strike);
-            case KILL_PROGRAM -> ProgramFaults.kill(strike);
-            case EVICT_PROGRAM -> ProgramFaults.evict(strike);
-            case CUT_PROGRAM -> ProgramFaults.cut(strike);
-            case OPEN_ERRORS_AT_START -> IoFaults.openErrorsAtStart(strike);
-            case READ_ERRORS_AT_START -> IoFaults.readErrorsAtStart(strike);
-            case OPEN_ERRORS_IN_REPAIR -> IoFaults.inRepair(strike, NodeProcess::failOpens);
-            case READ_ERRORS_IN_REPAIR -> IoFaults.inRepair(strike, NodeProcess::failReads);
-            case POISON_REQUEST -> ClientFaults.onShard(strike, word(), (client, _) -> client.poison());
-            case MALFORMED_REQUESTS -> ClientFaults.onShard(strike, word(), (client, _) -> client.malformedRequests());
+            case KILL -> NodeFaults.kill(context);
+            case CLEAN_RESTART -> NodeFaults.cleanRestart(context);
+            case PAUSE -> NodeFaults.pause(context);
+            case SLOW_NODE -> NodeFaults.slow(context);
+            case CLOCK_STEP -> NodeFaults.clockStep(context);
+            case POWER_CUT -> NodeFaults.powerCut(context);
+            case SLOW_DISK -> NodeFaults.slowDisk(context);
+            case FULL_DISK -> NodeFaults.fullDisk(context);
+            case EMPTY_DISK -> NodeFaults.emptyDisk(context);
+            case OLD_DISK -> NodeFaults.oldDisk(context);
+            case OLD_DISK_BEHIND_CUT -> NodeFaults.oldDiskBehindCut(context);
+            case DAMAGED_DISK -> NodeFaults.damagedDisk(context);
+            case GONE_FOR_GOOD -> NodeFaults.goneForGood(context);
+            case GONE_AND_RESTART -> NodeFaults.goneAndRestart(context);
+            case KILL_SHARD -> NodeFaults.killShard(context);
+            case KILL_ALL -> NodeFaults.killAll(context);
+            case STOP_ALL -> NodeFaults.stopAll(context);
+            case POWER_CUT_ALL -> NodeFaults.powerCutAll(context);
+            case CUT -> NetworkFaults.cut(context);
+            case CUT_FROM_NODES -> NetworkFaults.cutFromNodes(context);
+            case ONE_WAY_CUT -> NetworkFaults.oneWayCut(context);
+            case PARTIAL_CUT -> NetworkFaults.partialCut(context);
+            case SPLIT -> NetworkFaults.split(context);
+            case DELAY -> NetworkFaults.delay(context);
+            case LOSS -> NetworkFaults.loss(context);
+            case PAUSE_PROGRAM -> ProgramFaults.pause(context);
+            case PAUSE_PROGRAM_PAST_LEASE -> ProgramFaults.pausePastLease(context);
+            case KILL_PROGRAM -> ProgramFaults.kill(context);
+            case EVICT_PROGRAM -> ProgramFaults.evict(context);
+            case CUT_PROGRAM -> ProgramFaults.cut(context);
+            case OPEN_ERRORS_AT_START -> IoFaults.openErrorsAtStart(context);
+            case READ_ERRORS_AT_START -> IoFaults.readErrorsAtStart(context);
+            case OPEN_ERRORS_IN_REPAIR -> IoFaults.inRepair(context, NodeProcess::failOpens);
+            case READ_ERRORS_IN_REPAIR -> IoFaults.inRepair(context, NodeProcess::failReads);
+            case POISON_REQUEST -> ClientFaults.onShard(context, word(), (client, _) -> client.poison());
+            case MALFORMED_REQUESTS -> ClientFaults.onShard(context, word(), (client, _) -> client.malformedRequests());
             case LARGE_WRITES ->
-                ClientFaults.onShard(strike, word(), (client, id) -> client.largeWrites(id, LargeObject.BYTES));
-            case LARGE_READS -> ClientFaults.onShard(strike, word(), HostileClient::largeReads);
-            case STRANGERS -> ClientFaults.onNode(strike, word(), HostileClient::strangers);
-            case PARTIAL_FRAMES -> ClientFaults.onNode(strike, word(), HostileClient::partialFrames);
-            case GARBAGE_FRAMES -> ClientFaults.onNode(strike, word(), HostileClient::garbage);
+                ClientFaults.onShard(context, word(), (client, id) -> client.largeWrites(id, LargeObject.BYTES));
+            case LARGE_READS -> ClientFaults.onShard(context, word(), HostileClient::largeReads);
+            case STRANGERS -> ClientFaults.onNode(context, word(), HostileClient::strangers);
+            case PARTIAL_FRAMES -> ClientFaults.onNode(context, word(), HostileClient::partialFrames);
+            case GARBAGE_FRAMES -> ClientFaults.onNode(context, word(), HostileClient::garbage);
         }
     }
 
@@ -132,14 +132,14 @@ public enum Fault {
     }
 
     /** Why this machine can't do it, if it can't. */
-    public Optional<String> obstacle(Lab lab) {
+    public Optional<String> obstacle(Testbed testbed) {
         boolean needsMount = this == POWER_CUT || this == POWER_CUT_ALL || this == SLOW_DISK;
-        if (needsMount && !lab.nodes().stream().allMatch(node -> node.disk().isMounted()))
+        if (needsMount && !testbed.nodes().stream().allMatch(node -> node.disk().isMounted()))
             return Optional.of("it needs the right to mount loop devices");
         if (this == CLOCK_STEP && NodeProcess.clockLibrary().isEmpty()) return Optional.of("it needs libfaketime");
         if ((this == READ_ERRORS_AT_START || this == READ_ERRORS_IN_REPAIR) && !IoErrors.canFailReads())
             return Optional.of("it needs strace, and the right to attach it");
-        if (destroysNode() && lab.nodes().size() < 4) return Optional.of("it needs four nodes");
+        if (destroysNode() && testbed.nodes().size() < 4) return Optional.of("it needs four nodes");
         return Optional.empty();
     }
 }

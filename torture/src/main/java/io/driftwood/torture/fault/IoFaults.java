@@ -20,20 +20,20 @@ final class IoFaults {
     private IoFaults() {}
 
     /** Not from launch, since the JVM itself could not start. */
-    static void openErrorsAtStart(Strike strike) {
-        boolean early = strike.random().nextBoolean();
-        strike.details().add(early ? "once listening" : "once running");
-        restartAll(strike, node -> {
+    static void openErrorsAtStart(FaultContext context) {
+        boolean early = context.random().nextBoolean();
+        context.details().add(early ? "once listening" : "once running");
+        restartAll(context, node -> {
             if (early) node.awaitListening(START_LIMIT_MS);
             else node.awaitRunning(START_LIMIT_MS);
             return node.failOpens();
         });
     }
 
-    static void readErrorsAtStart(Strike strike) {
-        boolean fromLaunch = strike.random().nextBoolean();
-        strike.details().add(fromLaunch ? "from launch" : "once running");
-        restartAll(strike, node -> {
+    static void readErrorsAtStart(FaultContext context) {
+        boolean fromLaunch = context.random().nextBoolean();
+        context.details().add(fromLaunch ? "from launch" : "once running");
+        restartAll(context, node -> {
             if (!fromLaunch) node.awaitRunning(START_LIMIT_MS);
             IoErrors errors = node.failReads();
             if (fromLaunch) node.awaitListening(START_LIMIT_MS / 2);
@@ -41,30 +41,32 @@ final class IoFaults {
         });
     }
 
-    private static void restartAll(Strike strike, Function<NodeProcess, IoErrors> begin) {
-        NodeFaults.killAtOnce(strike);
-        onEach(strike, strike.lab().nodes(), AT_START_MS, node -> {
+    private static void restartAll(FaultContext context, Function<NodeProcess, IoErrors> begin) {
+        NodeFaults.killAtOnce(context);
+        onEach(context, context.testbed().nodes(), AT_START_MS, node -> {
             node.start();
             return begin.apply(node);
         });
     }
 
     /** The victim falls behind, or loses its disk. The errors are on all those that it could catch up from. */
-    static void inRepair(Strike strike, Function<NodeProcess, IoErrors> begin) {
-        NodeProcess victim = strike.node();
-        long incarnation = incarnation(strike.watcher().last(), victim);
+    static void inRepair(FaultContext context, Function<NodeProcess, IoErrors> begin) {
+        NodeProcess victim = context.node();
+        long incarnation = incarnation(context.poller().last(), victim);
         victim.kill();
-        if (strike.random().nextBoolean()) {
-            strike.details().add("it returns with an empty disk");
+        if (context.random().nextBoolean()) {
+            context.details().add("it returns with an empty disk");
             victim.disk().erase();
         }
-        strike.lastFor(2_000, 5_000);
+        context.lastFor(2_000, 5_000);
         victim.start();
         // A node that can't open a file can't accept a connection either, so the victim must get in touch first.
-        strike.watcher().await(status -> incarnation(status, victim) != incarnation, START_LIMIT_MS);
+        context.poller().await(status -> incarnation(status, victim) != incarnation, START_LIMIT_MS);
         onEach(
-                strike,
-                strike.lab().nodes().stream().filter(node -> node != victim).toList(),
+                context,
+                context.testbed().nodes().stream()
+                        .filter(node -> node != victim)
+                        .toList(),
                 IN_REPAIR_MS,
                 begin);
     }
@@ -77,7 +79,7 @@ final class IoFaults {
     }
 
     private static void onEach(
-            Strike strike, List<NodeProcess> nodes, int lengthMs, Function<NodeProcess, IoErrors> begin) {
+            FaultContext context, List<NodeProcess> nodes, int lengthMs, Function<NodeProcess, IoErrors> begin) {
         List<CompletableFuture<String>> spells = nodes.stream()
                 .map(node -> CompletableFuture.supplyAsync(
                         () -> {
@@ -87,7 +89,7 @@ final class IoFaults {
                         },
                         task -> Thread.ofPlatform().daemon().start(task)))
                 .toList();
-        strike.details()
+        context.details()
                 .add("on " + spells.stream().map(CompletableFuture::join).toList());
     }
 }

@@ -1,13 +1,13 @@
 package io.driftwood.torture.fault;
 
 import io.driftwood.client.DriftwoodException;
-import io.driftwood.torture.load.Access;
-import io.driftwood.torture.load.Watcher;
-import io.driftwood.torture.machine.Lab;
+import io.driftwood.torture.load.ClusterAccess;
+import io.driftwood.torture.load.StatusPoller;
 import io.driftwood.torture.machine.NodeProcess;
 import io.driftwood.torture.machine.ProgramProcess;
+import io.driftwood.torture.machine.Testbed;
 import io.driftwood.torture.record.Clock;
-import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.LoadNames;
 import io.driftwood.torture.record.Recorder;
 import io.driftwood.wire.ClusterStatus;
 import java.util.ArrayList;
@@ -33,9 +33,9 @@ public final class Nemesis {
     private static final int AIM_MS = 1_500;
     private static final int READY_MS = 10_000;
 
-    private final Lab lab;
-    private final Watcher watcher;
-    private final Access access;
+    private final Testbed testbed;
+    private final StatusPoller poller;
+    private final ClusterAccess access;
     private final List<ProgramProcess> victims;
     private final List<Fault> kinds;
     private final SplittableRandom random;
@@ -48,12 +48,17 @@ public final class Nemesis {
     private long diskLostAtNs;
 
     /** @param claims what it has to itself until it ends */
-    private record Deal(Fault fault, Strike strike, String phase, List<?> claims) {}
+    private record Deal(Fault fault, FaultContext context, String phase, List<?> claims) {}
 
     public Nemesis(
-            Lab lab, Watcher watcher, Access access, List<ProgramProcess> victims, List<Fault> kinds, long seed) {
-        this.lab = lab;
-        this.watcher = watcher;
+            Testbed testbed,
+            StatusPoller poller,
+            ClusterAccess access,
+            List<ProgramProcess> victims,
+            List<Fault> kinds,
+            long seed) {
+        this.testbed = testbed;
+        this.poller = poller;
         this.access = access;
         this.victims = victims;
         this.kinds = kinds;
@@ -68,7 +73,7 @@ public final class Nemesis {
     /** Strikes with so many faults at a time, and returns when the last has ended. */
     public void run(Recorder recorder, int lanes, long lengthMs) {
         if (kinds.isEmpty()) return;
-        BooleanSupplier going = Watcher.within(lengthMs);
+        BooleanSupplier going = StatusPoller.within(lengthMs);
         List<CompletableFuture<Void>> threads = IntStream.range(0, lanes)
                 .mapToObj(_ -> fork(() -> lane(recorder, lanes == 1, going)))
                 .toList();
@@ -84,7 +89,7 @@ public final class Nemesis {
     /** The more cycles, the more chances for the shell game, and the sooner each phase comes round. */
     private void hurryCycles() {
         try {
-            watcher.operator().collect();
+            poller.operator().collect();
             Clock.sleepMs(100);
         } catch (DriftwoodException noCoordinator) {
             Clock.sleepMs(500);
@@ -104,43 +109,46 @@ public final class Nemesis {
                 release(deal);
             }
             // Overlapping faults leave gaps too: a cluster that is down all the time has nothing to get wrong.
-            deal.strike().lastFor(500, alone ? 1_000 : 5_000);
-            if (alone) watcher.await(Watcher::isWhole, going);
-            else if (deal.strike().random().nextBoolean()) watcher.await(ClusterStatus::ready, READY_MS);
+            deal.context().lastFor(500, alone ? 1_000 : 5_000);
+            if (alone) poller.await(StatusPoller::isWhole, going);
+            else if (deal.context().random().nextBoolean()) poller.await(ClusterStatus::ready, READY_MS);
         }
     }
 
     private void strike(Deal deal) {
-        Strike strike = deal.strike();
+        FaultContext context = deal.context();
         Optional<ClusterStatus> seen = aim(deal.phase());
         String phase = seen.map(status -> status.cycle().phase()).orElse("no coordinator");
         boolean ofProgram = deal.fault().target == Fault.Target.PROGRAM;
         boolean atCoordinator = !ofProgram
-                && seen.flatMap(this::coordinator).filter(strike.node()::equals).isPresent();
-        strike.details().add("in " + phase + (atCoordinator ? ", at the coordinator" : ""));
+                && seen.flatMap(this::coordinator)
+                        .filter(context.node()::equals)
+                        .isPresent();
+        context.details().add("in " + phase + (atCoordinator ? ", at the coordinator" : ""));
         byAim.merge(phase, 1, Integer::sum);
         if (atCoordinator) byAim.merge("coordinator", 1, Integer::sum);
 
         // A fault that restarts a node must not hide that it had crashed.
         for (Object claim : deal.claims()) {
-            if (claim instanceof NodeProcess node) Recovery.reviveIfDead(node, strike.recorder());
+            if (claim instanceof NodeProcess node) ClusterRepair.reviveIfDead(node, context.recorder());
         }
-        String victim = ofProgram ? strike.program().name() : strike.node().name();
-        Recorder.Entry entry = strike.recorder().begin(Loads.FAULT, deal.fault().word(), victim);
-        deal.fault().inflict(strike);
-        entry.note(String.join("; ", strike.details())).done(0);
+        String victim = ofProgram ? context.program().name() : context.node().name();
+        Recorder.Entry entry =
+                context.recorder().begin(LoadNames.FAULT, deal.fault().word(), victim);
+        deal.fault().inflict(context);
+        entry.note(String.join("; ", context.details())).done(0);
     }
 
     /** Asks as fast as it can until the phase shows, or the time is up. */
     private Optional<ClusterStatus> aim(String phase) {
-        for (BooleanSupplier going = Watcher.within(AIM_MS); ; ) {
-            Optional<ClusterStatus> status = watcher.ask();
+        for (BooleanSupplier going = StatusPoller.within(AIM_MS); ; ) {
+            Optional<ClusterStatus> status = poller.ask();
             if (status.isEmpty() || status.get().cycle().phase().equals(phase) || !going.getAsBoolean()) return status;
         }
     }
 
     private Optional<NodeProcess> coordinator(ClusterStatus status) {
-        return Strike.find(lab, status, status.coordinator()).findFirst();
+        return FaultContext.find(testbed, status, status.coordinator()).findFirst();
     }
 
     /** The first card whose victims are free. The others stay on top for later. */
@@ -150,9 +158,9 @@ public final class Nemesis {
             Collections.shuffle(deck, random);
         }
         for (Fault fault : deck) {
-            List<NodeProcess> nodes = lab.nodes();
+            List<NodeProcess> nodes = testbed.nodes();
             NodeProcess node = nodes.get(random.nextInt(nodes.size()));
-            if (random.nextInt(4) == 0) node = coordinator(watcher.last()).orElse(node);
+            if (random.nextInt(4) == 0) node = coordinator(poller.last()).orElse(node);
             ProgramProcess program = victims.get(random.nextInt(victims.size()));
             List<?> claims = switch (fault.target) {
                 case NODE, DISK -> List.of(node);
@@ -167,9 +175,9 @@ public final class Nemesis {
             if (fault.losesDisk() && !claimDisk()) continue;
             deck.remove(fault);
             busy.addAll(claims);
-            Strike strike =
-                    new Strike(lab, watcher, access, recorder, random.split(), node, program, new ArrayList<>());
-            return new Deal(fault, strike, PHASES.get(dealt++ % PHASES.size()), claims);
+            FaultContext context = new FaultContext(
+                    testbed, poller, access, recorder, random.split(), node, program, new ArrayList<>());
+            return new Deal(fault, context, PHASES.get(dealt++ % PHASES.size()), claims);
         }
         // Cards that can't be played for now must not hold up all the others.
         if (deck.size() < kinds.size() / 2)
@@ -181,7 +189,7 @@ public final class Nemesis {
     private boolean claimDisk() {
         if (losingDisk) return false;
         boolean heartbeatsAreNewer = System.nanoTime() - diskLostAtNs > 2_000_000_000L;
-        if (diskAtRisk && !(heartbeatsAreNewer && Recovery.isRepaired(lab, watcher))) return false;
+        if (diskAtRisk && !(heartbeatsAreNewer && ClusterRepair.isRepaired(testbed, poller))) return false;
         diskAtRisk = true;
         losingDisk = true;
         return true;

@@ -1,8 +1,8 @@
 package io.driftwood.torture.fault;
 
+import io.driftwood.torture.machine.FaultProxy.LinkFault;
+import io.driftwood.torture.machine.FaultProxy.Rule;
 import io.driftwood.torture.machine.NodeProcess;
-import io.driftwood.torture.machine.Switchboard.Rule;
-import io.driftwood.torture.machine.Switchboard.Trouble;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -13,86 +13,90 @@ import java.util.Set;
 final class NetworkFaults {
     private NetworkFaults() {}
 
-    static void cut(Strike strike) {
-        impose(strike, between(victim(strike), strike.everyone(), cutOf(strike)));
+    static void cut(FaultContext context) {
+        impose(context, between(victim(context), context.everyone(), cutOf(context)));
     }
 
     /** Programs still reach it, so a leader that answers by itself is caught. */
-    static void cutFromNodes(Strike strike) {
-        impose(strike, between(victim(strike), strike.nodeNames(), cutOf(strike)));
+    static void cutFromNodes(FaultContext context) {
+        impose(context, between(victim(context), context.nodeNames(), cutOf(context)));
     }
 
-    static void oneWayCut(Strike strike) {
-        boolean deaf = strike.random().nextBoolean();
-        strike.details().add(deaf ? "it hears nothing" : "nobody hears it");
-        List<String> others = strike.random().nextBoolean() ? strike.everyone() : strike.nodeNames();
-        impose(strike, List.of(between(victim(strike), others, cutOf(strike)).get(deaf ? 1 : 0)));
+    static void oneWayCut(FaultContext context) {
+        boolean deaf = context.random().nextBoolean();
+        context.details().add(deaf ? "it hears nothing" : "nobody hears it");
+        List<String> others = context.random().nextBoolean() ? context.everyone() : context.nodeNames();
+        impose(context, List.of(between(victim(context), others, cutOf(context)).get(deaf ? 1 : 0)));
     }
 
     /** It loses some peers, which can all still reach each other and the rest. */
-    static void partialCut(Strike strike) {
-        List<String> lost = new ArrayList<>(List.of(strike.partners().getLast().name()));
-        strike.everyone().stream().filter(_ -> strike.random().nextInt(4) == 0).forEach(lost::add);
-        strike.details().add("from " + lost);
-        impose(strike, between(victim(strike), lost, cutOf(strike)));
+    static void partialCut(FaultContext context) {
+        List<String> lost = new ArrayList<>(List.of(context.partners().getLast().name()));
+        context.everyone().stream()
+                .filter(_ -> context.random().nextInt(4) == 0)
+                .forEach(lost::add);
+        context.details().add("from " + lost);
+        impose(context, between(victim(context), lost, cutOf(context)));
     }
 
     /** Two sides, each with programs: those beside the victim can be shown stale values. */
-    static void split(Strike strike) {
+    static void split(FaultContext context) {
         Set<String> side =
-                new HashSet<>(Set.of(strike.node().name(), strike.program().name()));
-        strike.nodeNames().stream().filter(_ -> strike.random().nextInt(4) == 0).forEach(side::add);
-        strike.details().add("one side is " + side);
+                new HashSet<>(Set.of(context.node().name(), context.program().name()));
+        context.nodeNames().stream()
+                .filter(_ -> context.random().nextInt(4) == 0)
+                .forEach(side::add);
+        context.details().add("one side is " + side);
         List<String> rest =
-                strike.everyone().stream().filter(name -> !side.contains(name)).toList();
-        impose(strike, between(side, rest, cutOf(strike)));
+                context.everyone().stream().filter(name -> !side.contains(name)).toList();
+        impose(context, between(side, rest, cutOf(context)));
     }
 
-    static void delay(Strike strike) {
-        int maxMs = strike.random().nextBoolean() ? 30 : 400;
-        degrade(strike, new Trouble.Delay(maxMs));
+    static void delay(FaultContext context) {
+        int maxMs = context.random().nextBoolean() ? 30 : 400;
+        degrade(context, new LinkFault.Delay(maxMs));
     }
 
-    static void loss(Strike strike) {
-        degrade(strike, new Trouble.Loss(strike.random().nextBoolean() ? 0.005 : 0.1));
+    static void loss(FaultContext context) {
+        degrade(context, new LinkFault.Loss(context.random().nextBoolean() ? 0.005 : 0.1));
     }
 
-    private static void degrade(Strike strike, Trouble trouble) {
-        boolean everywhere = strike.random().nextInt(3) == 0;
-        strike.details().add(trouble + (everywhere ? " everywhere" : ""));
-        Set<String> all = Set.copyOf(strike.everyone());
-        impose(strike, everywhere ? List.of(new Rule(all, all, trouble)) : between(victim(strike), all, trouble));
+    private static void degrade(FaultContext context, LinkFault linkFault) {
+        boolean everywhere = context.random().nextInt(3) == 0;
+        context.details().add(linkFault + (everywhere ? " everywhere" : ""));
+        Set<String> all = Set.copyOf(context.everyone());
+        impose(context, everywhere ? List.of(new Rule(all, all, linkFault)) : between(victim(context), all, linkFault));
     }
 
-    static void whileCutOff(Strike strike, NodeProcess node, Runnable action) {
-        strike.details().add(node.name() + " cut off");
-        during(strike, between(List.of(node.name()), strike.everyone(), new Trouble.Cut(true)), action);
+    static void whileCutOff(FaultContext context, NodeProcess node, Runnable action) {
+        context.details().add(node.name() + " cut off");
+        during(context, between(List.of(node.name()), context.everyone(), new LinkFault.Cut(true)), action);
     }
 
-    static List<Rule> between(Collection<String> one, Collection<String> other, Trouble trouble) {
+    static List<Rule> between(Collection<String> one, Collection<String> other, LinkFault linkFault) {
         return List.of(
-                new Rule(Set.copyOf(one), Set.copyOf(other), trouble),
-                new Rule(Set.copyOf(other), Set.copyOf(one), trouble));
+                new Rule(Set.copyOf(one), Set.copyOf(other), linkFault),
+                new Rule(Set.copyOf(other), Set.copyOf(one), linkFault));
     }
 
-    static Trouble cutOf(Strike strike) {
-        return new Trouble.Cut(strike.random().nextBoolean());
+    static LinkFault cutOf(FaultContext context) {
+        return new LinkFault.Cut(context.random().nextBoolean());
     }
 
-    static void during(Strike strike, List<Rule> rules, Runnable action) {
-        strike.lab().switchboard().impose(rules);
+    static void during(FaultContext context, List<Rule> rules, Runnable action) {
+        context.testbed().proxy().impose(rules);
         try {
             action.run();
         } finally {
-            strike.lab().switchboard().lift(rules);
+            context.testbed().proxy().lift(rules);
         }
     }
 
-    private static void impose(Strike strike, List<Rule> rules) {
-        during(strike, rules, () -> strike.lastFor(700, 7_000));
+    private static void impose(FaultContext context, List<Rule> rules) {
+        during(context, rules, () -> context.lastFor(700, 7_000));
     }
 
-    private static List<String> victim(Strike strike) {
-        return List.of(strike.node().name());
+    private static List<String> victim(FaultContext context) {
+        return List.of(context.node().name());
     }
 }

@@ -11,40 +11,40 @@ final class ProgramFaults {
 
     private ProgramFaults() {}
 
-    static void pause(Strike strike) {
-        pause(strike, NodeFaults.PAUSE_MS);
+    static void pause(FaultContext context) {
+        pause(context, NodeFaults.PAUSE_MS);
     }
 
     /** It wakes with handles and half-sent writes that the cluster has given up on. */
-    static void pausePastLease(Strike strike) {
-        pause(strike, PAST_LEASE_MS);
+    static void pausePastLease(FaultContext context) {
+        pause(context, PAST_LEASE_MS);
     }
 
-    private static void pause(Strike strike, int ms) {
-        strike.program().pause();
+    private static void pause(FaultContext context, int ms) {
+        context.program().pause();
         Clock.sleepMs(ms);
-        strike.program().resume();
+        context.program().resume();
     }
 
-    static void kill(Strike strike) {
-        strike.program().replace();
+    static void kill(FaultContext context) {
+        context.program().replace();
     }
 
     /** Unlike one whose lease runs out, it is connected and writing at the instant when it loses all that it holds. */
-    static void evict(Strike strike) {
-        strike.watcher().last().programs().stream()
-                .filter(listed -> listed.name().equals(strike.program().name()))
-                .forEach(listed -> Recovery.command(
-                        strike.watcher(), strike.recorder(), Verb.EVICT, Integer.toString(listed.id())));
+    static void evict(FaultContext context) {
+        context.poller().last().programs().stream()
+                .filter(listed -> listed.name().equals(context.program().name()))
+                .forEach(listed -> ClusterRepair.command(
+                        context.poller(), context.recorder(), Verb.EVICT, Integer.toString(listed.id())));
     }
 
-    static void cut(Strike strike) {
-        boolean pastLease = strike.random().nextInt(3) == 0;
-        if (pastLease) strike.details().add("past its lease");
+    static void cut(FaultContext context) {
+        boolean pastLease = context.random().nextInt(3) == 0;
+        if (pastLease) context.details().add("past its lease");
         NetworkFaults.during(
-                strike,
+                context,
                 NetworkFaults.between(
-                        List.of(strike.program().name()), strike.nodeNames(), NetworkFaults.cutOf(strike)),
-                () -> Clock.sleepMs(pastLease ? PAST_LEASE_MS : strike.random().nextInt(1_000, 8_000)));
+                        List.of(context.program().name()), context.nodeNames(), NetworkFaults.cutOf(context)),
+                () -> Clock.sleepMs(pastLease ? PAST_LEASE_MS : context.random().nextInt(1_000, 8_000)));
     }
 }

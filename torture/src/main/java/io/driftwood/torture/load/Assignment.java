@@ -10,7 +10,7 @@ package io.driftwood.torture.load;
  * @param intensity scales every rate
  */
 public record Assignment(
-        Access access,
+        ClusterAccess access,
         long leaseMs,
         String run,
         String root,

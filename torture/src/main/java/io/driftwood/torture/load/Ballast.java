@@ -14,14 +14,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Ballast implements AutoCloseable {
     private static final int PIECE_BYTES = 65_000;
 
-    private final Session session;
+    private final RecordingSession session;
     private final Place place;
     private final int pieces;
     private final Ref table;
     private final AtomicInteger replaced = new AtomicInteger();
 
-    public Ballast(Access access, Recorder recorder, int shard, long bytes) {
-        session = Stagehand.connect(access, recorder);
+    public Ballast(ClusterAccess access, Recorder recorder, int shard, long bytes) {
+        session = FixtureManager.connect(access, recorder);
         place = Place.onShard(shard);
         pieces = (int) (bytes / PIECE_BYTES);
         Place elsewhere = Place.onShard(session.shards().stream()
@@ -47,7 +47,7 @@ public final class Ballast implements AutoCloseable {
         Ref piece =
                 session.insist(() -> session.allocate(scope, place, Draft.of().bytes(new byte[PIECE_BYTES])));
         session.insist(() -> {
-            session.act("link", table, () -> scope.setRef(table, field, piece));
+            session.step("link", table, () -> scope.setRef(table, field, piece));
             return piece;
         });
     }

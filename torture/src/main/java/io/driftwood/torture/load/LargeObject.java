@@ -6,7 +6,7 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.torture.record.Clock;
-import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.LoadNames;
 import io.driftwood.torture.record.Recorder;
 import java.util.function.BooleanSupplier;
 
@@ -15,11 +15,11 @@ public final class LargeObject implements AutoCloseable {
     public static final int BYTES = 2_097_000;
     private static final long PATIENCE_MS = 15_000;
 
-    private final Session session;
+    private final RecordingSession session;
     private final Ref object;
 
-    public LargeObject(Access access, Recorder recorder, int shard) {
-        session = Stagehand.connect(access, recorder);
+    public LargeObject(ClusterAccess access, Recorder recorder, int shard) {
+        session = FixtureManager.connect(access, recorder);
         Scope held = session.heap.scope(); // until the session closes
         Draft draft = Draft.of().longs(0).bytes(new byte[BYTES]);
         object = session.insist(() -> session.allocate(held, Place.onShard(shard), draft));
@@ -31,10 +31,11 @@ public final class LargeObject implements AutoCloseable {
 
     /** Writes down whether a write with a large reply gets through, now that the attack is over. */
     public void checkServed(String attack) {
-        Recorder.Entry entry = session.begin(Loads.WATCH, "served", attack).shard(object.homeShard());
+        Recorder.Entry entry = session.begin(LoadNames.WATCH, "served", attack).shard(object.homeShard());
         boolean served = false;
-        for (BooleanSupplier going = Watcher.within(PATIENCE_MS); !served && going.getAsBoolean(); Clock.sleepMs(100))
-            served = session.inScope(this::addAndRead);
+        for (BooleanSupplier going = StatusPoller.within(PATIENCE_MS);
+                !served && going.getAsBoolean();
+                Clock.sleepMs(100)) served = session.inScope(this::addAndRead);
         entry.done(served ? 1 : 0);
     }
 
@@ -42,7 +43,7 @@ public final class LargeObject implements AutoCloseable {
         Batch batch = scope.batch();
         var _ = batch.getAndAdd(object, 0, 1);
         var _ = batch.read(object);
-        Recorder.Entry entry = session.begin(Loads.STEP, "add", object.toString());
+        Recorder.Entry entry = session.begin(LoadNames.STEP, "add", object.toString());
         try {
             batch.commit(); // an unknown outcome is not awaited, since the shard may be gone for good
             entry.done(0);

@@ -20,7 +20,7 @@ final class Payloads {
     static long check(byte[] bytes) {
         long number = bytes.length < Long.BYTES ? 0 : ByteBuffer.wrap(bytes).getLong();
         if (!Arrays.equals(bytes, of(number)))
-            throw new Wrong(bytes.length + " bytes that begin with " + number + " fail their check");
+            throw new WrongValueException(bytes.length + " bytes that begin with " + number + " fail their check");
         return number;
     }
 }

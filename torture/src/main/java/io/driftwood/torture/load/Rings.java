@@ -17,9 +17,9 @@ final class Rings {
     private Rings() {}
 
     /** The members, of which each points to the next. Neighbours are on different shards, if there are several. */
-    static List<Ref> make(Session session, Scope scope, int size) {
+    static List<Ref> make(RecordingSession session, Scope scope, int size) {
         List<Integer> shards = session.shards();
-        int first = Session.random().nextInt(shards.size());
+        int first = RecordingSession.random().nextInt(shards.size());
         List<Ref> members = new ArrayList<>();
         for (int i = 0; i < size; i++) {
             Place place = Place.onShard(shards.get((first + i) % shards.size()));
@@ -28,7 +28,7 @@ final class Rings {
         for (int i = 0; i < size; i++) {
             Ref member = members.get(i);
             Ref next = members.get((i + 1) % size);
-            session.act(
+            session.step(
                     "link",
                     member,
                     () -> scope.batch()
@@ -40,15 +40,15 @@ final class Rings {
     }
 
     /** Checks a member, and returns the next. */
-    static Ref visit(Session session, Scope scope, Ref member) {
+    static Ref visit(RecordingSession session, Scope scope, Ref member) {
         View view = session.read(scope, member);
         if (view.type() != TYPE || view.getId(NEXT) == 0 || Payloads.check(view.getBytes(0)) != member.id())
-            throw new Wrong(view + " is not the member of a ring that it was");
+            throw new WrongValueException(view + " is not the member of a ring that it was");
         return Objects.requireNonNull(view.getRef(NEXT));
     }
 
     /** The same as {@link #walk}, through refusals. */
-    static Ref inspect(Session session, Ref start) {
+    static Ref inspect(RecordingSession session, Ref start) {
         return session.insist(() -> {
             walk(session, start);
             return start;
@@ -56,11 +56,11 @@ final class Rings {
     }
 
     /** Checks every member, and keeps hold of none. */
-    static void walk(Session session, Ref start) {
+    static void walk(RecordingSession session, Ref start) {
         try (Scope scope = session.heap.scope()) {
             Ref member = visit(session, scope, start);
             for (int left = 1_000; !member.equals(start); left--) {
-                if (left == 0) throw new Wrong("the ring of " + start + " does not close");
+                if (left == 0) throw new WrongValueException("the ring of " + start + " does not close");
                 member = visit(session, scope, member);
             }
         }

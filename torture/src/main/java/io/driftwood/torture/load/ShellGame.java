@@ -6,7 +6,7 @@ import io.driftwood.client.NoTicketException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.torture.record.Clock;
-import io.driftwood.torture.record.Loads;
+import io.driftwood.torture.record.LoadNames;
 import io.driftwood.torture.record.Recorder.Entry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -27,39 +27,39 @@ final class ShellGame {
 
     private static final int PEA_SIZE = 4;
 
-    private final Session session;
-    private final Props props;
+    private final RecordingSession session;
+    private final Fixtures fixtures;
 
     /** Peas that this program dropped, or may have, and has yet to make up for. */
     private final AtomicInteger owed = new AtomicInteger();
 
-    ShellGame(Session session, Props props) {
+    ShellGame(RecordingSession session, Fixtures fixtures) {
         this.session = session;
-        this.props = props;
+        this.fixtures = fixtures;
     }
 
     void start(double intensity) {
-        owed.set(2 * props.cups().size());
+        owed.set(2 * fixtures.cups().size());
         for (int i = 0; i < Math.ceil(4 * intensity); i++) session.flatOut(_ -> play());
-        session.atRate(5 * intensity, scope -> session.migrate(scope, Session.any(props.cups())));
+        session.atRate(5 * intensity, scope -> session.migrate(scope, RecordingSession.any(fixtures.cups())));
     }
 
     /** Picks up every pea that is left, checks it, and drops it. */
     void audit(Scope scope) {
-        for (Ref cup : props.cups()) {
-            for (int i = 0; i < Props.FIELDS_IN_CUP; i++) {
+        for (Ref cup : fixtures.cups()) {
+            for (int i = 0; i < Fixtures.FIELDS_IN_CUP; i++) {
                 int field = i;
                 session.insist(() -> swap(scope, cup, field, null, scope)).ifPresent(this::inspect);
             }
         }
-        for (Ref chute : props.chutes()) {
+        for (Ref chute : fixtures.chutes()) {
             for (boolean more = true; more; )
                 more = session.insist(() -> receive(scope, chute))
                         .map(this::inspect)
                         .isPresent();
         }
-        for (Ref drawer : props.drawers()) {
-            for (int i = 0; i < Props.FIELDS_IN_DRAWER; i++) {
+        for (Ref drawer : fixtures.drawers()) {
+            for (int i = 0; i < Fixtures.FIELDS_IN_DRAWER; i++) {
                 int field = i;
                 session.insist(() -> swapTicket(scope, drawer, field, new byte[0]))
                         .ifPresent(this::inspect);
@@ -100,32 +100,32 @@ final class ShellGame {
     }
 
     private Optional<Ref> pickUp(Scope hand) {
-        return switch (Session.random().nextInt(4)) {
-            case 0 -> receive(hand, Session.any(props.chutes()));
-            case 1 -> swapTicket(hand, Session.any(props.drawers()), drawerField(), new byte[0]);
-            default -> swap(hand, Session.any(props.cups()), cupField(), null, hand);
+        return switch (RecordingSession.random().nextInt(4)) {
+            case 0 -> receive(hand, RecordingSession.any(fixtures.chutes()));
+            case 1 -> swapTicket(hand, RecordingSession.any(fixtures.drawers()), drawerField(), new byte[0]);
+            default -> swap(hand, RecordingSession.any(fixtures.cups()), cupField(), null, hand);
         };
     }
 
     /** Gets rid of a pea that {@code last} holds. Whatever pea the player has afterwards belongs to {@code next}. */
     private Optional<Ref> move(Ref pea, Scope last, Scope next) {
-        int choice = session.isRunning() ? Session.random().nextInt(200) : -1;
+        int choice = session.isRunning() ? RecordingSession.random().nextInt(200) : -1;
         if (choice < 0) return send(pea, last, next);
         if (choice % 4 == 0) Rings.walk(session, pea);
         if (choice == 0) {
             owed.incrementAndGet();
             return Optional.empty();
         }
-        if (choice < 3) Clock.sleepMs(Session.random().nextInt(50));
+        if (choice < 3) Clock.sleepMs(RecordingSession.random().nextInt(50));
         if (choice < 9) return Optional.of(carryInBox(pea, last, next));
         if (choice < 13) migrateMember(pea);
         if (choice < 40) return exchangeTicket(pea, last, next);
         if (choice < 70) return send(pea, last, next);
-        return swap(next, Session.any(props.cups()), cupField(), pea, last);
+        return swap(next, RecordingSession.any(fixtures.cups()), cupField(), pea, last);
     }
 
     private Optional<Ref> swap(Scope next, Ref cup, int field, @Nullable Ref pea, Scope last) {
-        Entry entry = session.begin(Loads.SHELL, pea == null ? "pick" : "swap", cup + "/" + field);
+        Entry entry = session.begin(LoadNames.SHELL, pea == null ? "pick" : "swap", cup + "/" + field);
         entry.value(pea == null ? 0 : pea.id()).announce();
         return session.call(
                 entry,
@@ -139,8 +139,8 @@ final class ShellGame {
     }
 
     private Optional<Ref> send(Ref pea, Scope last, Scope next) {
-        Ref chute = Session.any(props.chutes());
-        Entry entry = session.begin(Loads.SHELL, "put", chute.toString()).value(pea.id());
+        Ref chute = RecordingSession.any(fixtures.chutes());
+        Entry entry = session.begin(LoadNames.SHELL, "put", chute.toString()).value(pea.id());
         session.run(entry.announce(), () -> {
             CompletableFuture<Void> send = next.async().send(chute, new byte[0], pea);
             last.close();
@@ -150,8 +150,8 @@ final class ShellGame {
     }
 
     private Optional<Ref> receive(Scope hand, Ref chute) {
-        Entry entry = session.begin(Loads.SHELL, "pick", chute.toString());
-        return Mail.receive(
+        Entry entry = session.begin(LoadNames.SHELL, "pick", chute.toString());
+        return ChannelLoad.receive(
                         session,
                         hand,
                         entry,
@@ -169,14 +169,14 @@ final class ShellGame {
             last.close();
             session.migrate(arms, box);
             Ref found = session.step("read", box, Ref.class, () -> next.getRef(box, 0));
-            if (found.id() != id) throw new Wrong("box " + box + " arrived with " + found);
+            if (found.id() != id) throw new WrongValueException("box " + box + " arrived with " + found);
             return found;
         }
     }
 
     private void migrateMember(Ref pea) {
         try (Scope scope = session.heap.scope()) {
-            session.migrate(scope, Session.random().nextBoolean() ? pea : Rings.visit(session, scope, pea));
+            session.migrate(scope, RecordingSession.random().nextBoolean() ? pea : Rings.visit(session, scope, pea));
         }
     }
 
@@ -188,7 +188,7 @@ final class ShellGame {
         last.close();
         ByteBuffer slip = ByteBuffer.allocate(2 * Long.BYTES + ticket.length);
         slip.putLong(id).putLong(issuedUs).put(ticket);
-        return swapTicket(next, Session.any(props.drawers()), drawerField(), slip.array());
+        return swapTicket(next, RecordingSession.any(fixtures.drawers()), drawerField(), slip.array());
     }
 
     private Optional<Ref> swapTicket(Scope hand, Ref drawer, int field, byte[] slip) {
@@ -201,18 +201,19 @@ final class ShellGame {
         owed.incrementAndGet();
         Optional<Ref> pea = redeem(hand, ticket, id, lapsesUs);
         if (pea.isEmpty()) return pea;
-        if (pea.get().id() != id) throw new Wrong("a ticket gave " + pea.get() + ", another object");
-        if (Session.random().nextInt(8) == 0 && redeem(hand, ticket, id, 0).isPresent())
-            throw new Wrong("a ticket for " + pea.get() + " was redeemed twice");
+        if (pea.get().id() != id) throw new WrongValueException("a ticket gave " + pea.get() + ", another object");
+        if (RecordingSession.random().nextInt(8) == 0
+                && redeem(hand, ticket, id, 0).isPresent())
+            throw new WrongValueException("a ticket for " + pea.get() + " was redeemed twice");
         owed.decrementAndGet();
         return pea;
     }
 
     private Optional<Ref> redeem(Scope hand, byte[] ticket, long id, long lapsesUs) {
-        Entry entry = session.begin(Loads.STEP, "redeem", "").expect(id);
+        Entry entry = session.begin(LoadNames.STEP, "redeem", "").expect(id);
         try {
             return session.call(entry, Ref.class, () -> hand.redeem(ticket), Ref::id);
-        } catch (Session.Failed failed) {
+        } catch (RecordingSession.Failed failed) {
             if (!(failed.getCause() instanceof NoTicketException)) throw failed;
             long earlyUs = lapsesUs - session.recorder().clock().nowUs();
             if (earlyUs > 0) throw new FreedException("a ticket for " + id + " lapsed " + earlyUs / 1000 + " ms early");
@@ -221,10 +222,10 @@ final class ShellGame {
     }
 
     private static int cupField() {
-        return Session.random().nextInt(Props.FIELDS_IN_CUP);
+        return RecordingSession.random().nextInt(Fixtures.FIELDS_IN_CUP);
     }
 
     private static int drawerField() {
-        return Session.random().nextInt(Props.FIELDS_IN_DRAWER);
+        return RecordingSession.random().nextInt(Fixtures.FIELDS_IN_DRAWER);
     }
 }

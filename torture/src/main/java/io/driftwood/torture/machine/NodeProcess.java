@@ -24,10 +24,10 @@ public final class NodeProcess implements AutoCloseable {
     private final String name;
     private final InetSocketAddress advertised;
     private final InetSocketAddress real;
-    private final Disk disk;
+    private final NodeDisk disk;
     private final Path log;
     private final Path clockFile;
-    private final Switchboard switchboard;
+    private final FaultProxy proxy;
     private final List<String> command;
     private volatile @Nullable Process process;
     private @Nullable Closeable line;
@@ -35,14 +35,14 @@ public final class NodeProcess implements AutoCloseable {
     NodeProcess(
             String name,
             InetSocketAddress advertised,
-            Disk disk,
+            NodeDisk disk,
             Path logs,
-            Switchboard switchboard,
+            FaultProxy proxy,
             List<String> nodeCommand) {
         this.name = name;
         this.advertised = advertised;
         this.disk = disk;
-        this.switchboard = switchboard;
+        this.proxy = proxy;
         real = new InetSocketAddress(advertised.getAddress(), advertised.getPort() + 1);
         log = logs.resolve(name + ".log");
         clockFile = logs.resolve(name + ".clock");
@@ -68,7 +68,7 @@ public final class NodeProcess implements AutoCloseable {
         return real;
     }
 
-    public Disk disk() {
+    public NodeDisk disk() {
         return disk;
     }
 
@@ -88,8 +88,8 @@ public final class NodeProcess implements AutoCloseable {
             builder.environment().putAll(environment);
             Process started = builder.start();
             process = started;
-            switchboard.introduce(name, started);
-            line = switchboard.answer(name, advertised, real);
+            proxy.introduce(name, started);
+            line = proxy.answer(name, advertised, real);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

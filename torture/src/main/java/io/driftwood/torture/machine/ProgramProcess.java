@@ -25,17 +25,17 @@ public final class ProgramProcess {
     private final String role;
     private final String mainClass;
     private final Path logs;
-    private final Switchboard switchboard;
+    private final FaultProxy proxy;
     private int generation;
     private volatile Process process;
     private volatile String name = "";
     private @Nullable String assignment;
 
-    ProgramProcess(String role, String mainClass, Path logs, Switchboard switchboard) {
+    ProgramProcess(String role, String mainClass, Path logs, FaultProxy proxy) {
         this.role = role;
         this.mainClass = mainClass;
         this.logs = logs;
-        this.switchboard = switchboard;
+        this.proxy = proxy;
         process = launch();
     }
 
@@ -48,7 +48,7 @@ public final class ProgramProcess {
                     .redirectError(ProcessBuilder.Redirect.appendTo(
                             logs.resolve(role + ".log").toFile()))
                     .start();
-            switchboard.introduce(name, started);
+            proxy.introduce(name, started);
             return started;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -25,7 +25,7 @@ public record Call(
         long value,
         long expect,
         long result,
-        Outcome outcome,
+        CallOutcome outcome,
         long start,
         long end,
         long waited,
@@ -33,7 +33,7 @@ public record Call(
         String note) {
 
     public boolean isDone() {
-        return outcome == Outcome.DONE;
+        return outcome == CallOutcome.DONE;
     }
 
     public boolean is(String someLoad, String someOp) {
@@ -55,7 +55,7 @@ public record Call(
         return "%s..%s %s#%d %s %s %s%s%s -> %s%s%s"
                 .formatted(
                         Clock.format(start),
-                        outcome == Outcome.PENDING ? "?" : Clock.format(end),
+                        outcome == CallOutcome.PENDING ? "?" : Clock.format(end),
                         who,
                         id,
                         load,

@@ -34,7 +34,20 @@ public final class FaultLog {
         // The victims are only a note, so that no fault from outside can excuse a late call.
         String victims = words.length > 3 ? words[3] : "";
         return new Call(
-                "outside", id, Loads.FAULT, words[2], "", 0, 0, 0, Outcome.DONE, start, end, end - start, 0, victims);
+                "outside",
+                id,
+                LoadNames.FAULT,
+                words[2],
+                "",
+                0,
+                0,
+                0,
+                CallOutcome.DONE,
+                start,
+                end,
+                end - start,
+                0,
+                victims);
     }
 
     private static long microseconds(String seconds) {

@@ -68,7 +68,7 @@ public record History(List<Call> calls) {
                 line.path("value").asLong(),
                 line.path("expect").asLong(),
                 line.path("result").asLong(),
-                Outcome.valueOf(line.path("outcome").asText().toUpperCase(Locale.ROOT)),
+                CallOutcome.valueOf(line.path("outcome").asText().toUpperCase(Locale.ROOT)),
                 line.path("start").asLong(),
                 line.path("end").asLong(),
                 line.path("waited").asLong(),

@@ -97,23 +97,23 @@ public final class Recorder implements AutoCloseable {
 
         /** A write is announced before it is sent, since its program may not live to say how it ended. */
         public Entry announce() {
-            write(Outcome.PENDING, 0, start, 0);
+            write(CallOutcome.PENDING, 0, start, 0);
             start = clock.nowUs();
             return this;
         }
 
         public void done(long result) {
-            end(Outcome.DONE, result);
+            end(CallOutcome.DONE, result);
         }
 
         /** May be called again, when an unknown outcome becomes known. */
-        public void end(Outcome outcome, long result) {
+        public void end(CallOutcome outcome, long result) {
             long end = clock.nowUs();
             if (waited < 0) waited = end - start;
             write(outcome, result, end, waited);
         }
 
-        private void write(Outcome outcome, long result, long end, long waitedUs) {
+        private void write(CallOutcome outcome, long result, long end, long waitedUs) {
             StringBuilder line = new StringBuilder(256).append("{\"id\":").append(id);
             text(line, "who", who);
             text(line, "load", load);

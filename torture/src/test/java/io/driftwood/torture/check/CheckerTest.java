@@ -288,13 +288,13 @@ class CheckerTest {
 
     @Test
     void aPausedNodeThatHoldsUpOthers() {
-        String scene = """
+        String scenario = """
                 0-100 watch calm done
                 1-3 register read done shard=1
                 100-10100 watch one_node_paused done note=2""";
-        passes(scene, "200-203 register read done shard=1", "200-900 register read done shard=2");
-        breaks(NO_FREEZE, scene, "200-205 register read done shard=1");
-        breaks(NO_FREEZE, scene, "200-1300 register read done shard=2");
+        passes(scenario, "200-203 register read done shard=1", "200-900 register read done shard=2");
+        breaks(NO_FREEZE, scenario, "200-205 register read done shard=1");
+        breaks(NO_FREEZE, scenario, "200-1300 register read done shard=2");
     }
 
     @Test
@@ -335,10 +335,10 @@ class CheckerTest {
 
     @Test
     void aDeadProgramIsWaitedForButFillsNoHeap() {
-        String scene = "0-85000 watch tight_heap done";
-        passes(scene, "0-50000 watch outlived done", "60000-60001 step allocate refused note=RefusedException");
-        breaks(OUTAGE, scene, "60000-60001 step allocate refused note=HeapFullException");
-        breaks(LEASES, scene, "0-28000 watch outlived done");
+        String scenario = "0-85000 watch tight_heap done";
+        passes(scenario, "0-50000 watch outlived done", "60000-60001 step allocate refused note=RefusedException");
+        breaks(OUTAGE, scenario, "60000-60001 step allocate refused note=HeapFullException");
+        breaks(LEASES, scenario, "0-28000 watch outlived done");
     }
 
     @Test

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.torture.record.Call;
-import io.driftwood.torture.record.Outcome;
+import io.driftwood.torture.record.CallOutcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -51,8 +51,8 @@ class RegisterCheckTest {
             String op = ops[random.nextInt(ops.length)];
             long expect = random.nextBoolean() ? state : random.nextInt(id);
             long result = random.nextInt(12) == 0 ? random.nextInt(8) : state;
-            Outcome outcome = random.nextInt(5) == 0 ? Outcome.UNKNOWN : Outcome.DONE;
-            if (random.nextInt(20) == 0) outcome = Outcome.REFUSED;
+            CallOutcome outcome = random.nextInt(5) == 0 ? CallOutcome.UNKNOWN : CallOutcome.DONE;
+            if (random.nextInt(20) == 0) outcome = CallOutcome.REFUSED;
             long at = 100 + 4L * (random.nextInt(10) == 0 ? random.nextInt(8) : id);
             long start = at - random.nextInt(9);
             Call call = new Call(
@@ -76,7 +76,7 @@ class RegisterCheckTest {
     private static boolean search(List<Call> left, long state) {
         if (left.stream().noneMatch(Call::isDone)) return true;
         for (Call next : left) {
-            if (next.outcome() == Outcome.REFUSED) continue;
+            if (next.outcome() == CallOutcome.REFUSED) continue;
             if (left.stream().anyMatch(other -> other.isDone() && other.end() < next.start())) continue;
             if (next.isDone() && !next.op().equals("write") && next.result() != state) continue;
             if (search(left.stream().filter(other -> other != next).toList(), after(next, state))) return true;

@@ -1,8 +1,8 @@
 package io.driftwood.torture.check;
 
 import io.driftwood.torture.record.Call;
+import io.driftwood.torture.record.CallOutcome;
 import io.driftwood.torture.record.History;
-import io.driftwood.torture.record.Outcome;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -42,7 +42,7 @@ final class Script {
                 Long.parseLong(named.getOrDefault("value", "0")),
                 Long.parseLong(named.getOrDefault("expect", "0")),
                 Long.parseLong(named.getOrDefault("result", "0")),
-                Outcome.valueOf(words[4].toUpperCase(Locale.ROOT)),
+                CallOutcome.valueOf(words[4].toUpperCase(Locale.ROOT)),
                 start,
                 end,
                 end - start,

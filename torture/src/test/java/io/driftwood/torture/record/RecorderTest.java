@@ -15,18 +15,19 @@ class RecorderTest {
     @Test
     void theLastWordOnEachCallIsReadBack(@TempDir Path directory) throws IOException {
         try (Recorder recorder = new Recorder(directory, "p", Clock.anchoredNow())) {
-            Recorder.Entry awaited =
-                    recorder.begin(Loads.REGISTER, "swap", "a \"b\"").value(5).announce();
-            awaited.end(Outcome.UNKNOWN, 0);
+            Recorder.Entry awaited = recorder.begin(LoadNames.REGISTER, "swap", "a \"b\"")
+                    .value(5)
+                    .announce();
+            awaited.end(CallOutcome.UNKNOWN, 0);
             Clock.sleepMs(2);
             awaited.done(4);
-            recorder.begin(Loads.REGISTER, "write", "c").announce();
+            recorder.begin(LoadNames.REGISTER, "write", "c").announce();
         }
         Files.writeString(directory.resolve("p.jsonl"), "{\"id\":9,\"wh", StandardOpenOption.APPEND);
 
         List<Call> calls = History.read(List.of(directory)).calls();
         assertEquals(
-                List.of(Outcome.DONE, Outcome.PENDING),
+                List.of(CallOutcome.DONE, CallOutcome.PENDING),
                 calls.stream().map(Call::outcome).toList());
         Call swap = calls.getFirst();
         assertEquals(List.of("a \"b\"", 5L, 4L), List.of(swap.key(), swap.value(), swap.result()));

@@ -1,0 +1,52 @@
+package io.driftwood.torture;
+
+import java.util.List;
+import java.util.Locale;
+
+/** What happens in a round while the loads run. */
+enum Scenario {
+    /** The measured pause, and then faults one at a time. */
+    ONE_NODE_PAUSED,
+    ALONE,
+    OVERLAPPING,
+    SHARD_OUTAGE,
+    PROGRAM_OUTAGE,
+    /** A rolling restart and a drain. */
+    MAINTENANCE,
+    /** A program that reaches the coordinator, and not some shard. */
+    PROGRAM_HALF_CUT,
+    DIRECTORY_OUTAGE,
+    /** A program with the default lease is killed while the heap is tight. */
+    DEAD_PROGRAM,
+    /** One node can't reach the coordinator, and reaches all else. */
+    COORDINATOR_LINK_CUT,
+    COORDINATOR_CUT,
+    TICKETS,
+    RESTORE,
+    NEW_CREDENTIALS,
+    /** Somebody else is breaking the cluster, at times that we don't know. */
+    OUTSIDE_FAULTS;
+
+    /** These are played only when they are named. They bring their own faults, and have no calm spell. */
+    static List<Scenario> onRequest() {
+        return List.of(COORDINATOR_CUT, TICKETS, RESTORE, NEW_CREDENTIALS);
+    }
+
+    boolean hasCalmSpell() {
+        return this != OUTSIDE_FAULTS && !onRequest().contains(this);
+    }
+
+    /** How many faults from the deck go on at once. */
+    int lanes() {
+        return switch (this) {
+            case ONE_NODE_PAUSED, ALONE -> 1;
+            case OVERLAPPING -> 3;
+            case SHARD_OUTAGE, PROGRAM_OUTAGE, MAINTENANCE, PROGRAM_HALF_CUT, DIRECTORY_OUTAGE, OUTSIDE_FAULTS -> 0;
+            case DEAD_PROGRAM, COORDINATOR_LINK_CUT, COORDINATOR_CUT, TICKETS, RESTORE, NEW_CREDENTIALS -> 0;
+        };
+    }
+
+    String word() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,114 @@
+package io.driftwood.torture.check;
+
+import io.driftwood.torture.record.Call;
+import io.driftwood.torture.record.CallOutcome;
+import io.driftwood.torture.record.History;
+import io.driftwood.torture.record.LoadNames;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Measures the two promises about time, and adds up the figures over a run. A wait over a limit is a violation unless
+ * the control shows that the machine itself was to blame; then it is counted apart, and never as kept.
+ */
+public final class TimingCheck {
+    private static final long FREEZE_LIMIT_US = 1_000_000;
+    private static final double BYSTANDER_LIMIT = 2;
+
+    private final PauseCheck probes = new PauseCheck();
+    private final Histogram usual = new Histogram(3);
+    private final Histogram bystanders = new Histogram(3);
+    private long longestWaitUs;
+    private int pauses;
+    private int pausesInconclusive;
+
+    public List<Violation> check(History history) {
+        HostStalls stalls = new HostStalls(history);
+        List<Violation> violations = new ArrayList<>(probes.check(history, stalls));
+        for (Call calm : history.of(LoadNames.WATCH, "calm")) {
+            for (Call pause : history.of(LoadNames.WATCH, "one-node-paused")) {
+                checkFreeze(history, pause, stalls, violations);
+                checkBystanders(history, calm, pause, stalls, violations);
+            }
+        }
+        return violations;
+    }
+
+    /** Every single request counts here, to whichever shard, and a refusal or an "unknown" is a wait too. */
+    private void checkFreeze(History history, Call pause, HostStalls stalls, List<Violation> violations) {
+        Call worst = null;
+        for (Call call : history.calls()) {
+            boolean single = LoadNames.isOneRequest(call.load()) && call.outcome() != CallOutcome.PENDING;
+            if (single && call.waitedDuring(pause.start(), pause.end())) {
+                if (worst == null || call.waited() > worst.waited()) worst = call;
+            }
+        }
+        if (worst == null) return;
+        longestWaitUs = Math.max(longestWaitUs, worst.waited());
+        if (worst.waited() > FREEZE_LIMIT_US + stalls.eitherUs(worst.start(), worst.end()))
+            violations.add(new Violation(
+                    Promise.NO_FREEZE,
+                    "with one node paused, a call waited " + worst.waited() / 1000 + " ms",
+                    pause,
+                    worst));
+    }
+
+    /** The pause's note lists the shards that the node led. */
+    private void checkBystanders(
+            History history, Call calm, Call pause, HostStalls stalls, List<Violation> violations) {
+        List<String> led = List.of(pause.note().split(" ", -1));
+        Histogram before = new Histogram(3);
+        Histogram during = new Histogram(3);
+        for (Call call : history.calls()) {
+            boolean contended =
+                    call.load().equals(LoadNames.REGISTER) || call.load().equals(LoadNames.COUNTER);
+            if (!contended || call.shard() == 0 || led.contains(Integer.toString(call.shard()))) continue;
+            if (call.start() >= calm.start() && call.start() < calm.end()) before.recordValue(call.waited());
+            if (call.start() >= pause.start() && call.start() < pause.end()) during.recordValue(call.waited());
+        }
+        if (before.getTotalCount() == 0 || during.getTotalCount() == 0) return;
+        pauses++;
+        usual.add(before);
+        bystanders.add(during);
+        long usualUs = before.getValueAtPercentile(99);
+        long duringUs = during.getValueAtPercentile(99);
+        if (duringUs <= BYSTANDER_LIMIT * usualUs) return;
+        if (duringUs <= BYSTANDER_LIMIT * usualUs + stalls.eitherUs(pause.start(), pause.end())) pausesInconclusive++;
+        else
+            violations.add(new Violation(
+                    Promise.NO_FREEZE,
+                    "calls to shards that the paused node did not lead went from a p99 of %.1f ms to %.1f ms"
+                            .formatted(ms(usualUs), ms(duringUs)),
+                    calm,
+                    pause));
+    }
+
+    /** Of promise 5, if it was measured, and inconclusive at best if a measured pause was. */
+    public Verdict verdict() {
+        return probes.verdict()
+                .orElse(Verdict.KEPT)
+                .worse(pausesInconclusive > 0 ? Verdict.INCONCLUSIVE : Verdict.KEPT);
+    }
+
+    /** A figure that this run could not measure is left out. */
+    public Map<String, Object> report() {
+        Map<String, Object> summary = new LinkedHashMap<>();
+        if (pauses > 0) {
+            summary.put("longest_wait_one_node_paused_ms", ms(longestWaitUs));
+            double ratio = (double) bystanders.getValueAtPercentile(99) / usual.getValueAtPercentile(99);
+            summary.put("bystander_p99_ratio", Math.round(ratio * 100) / 100.0);
+            summary.put("bystander_usual_p99_ms", ms(usual.getValueAtPercentile(99)));
+            summary.put("pauses_measured", pauses);
+            summary.put("pauses_inconclusive", pausesInconclusive);
+        }
+        summary.putAll(probes.report());
+        return summary;
+    }
+
+    static double ms(long us) {
+        return us / 1000.0;
+    }
+}

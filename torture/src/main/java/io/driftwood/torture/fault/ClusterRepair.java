@@ -1,0 +1,111 @@
+package io.driftwood.torture.fault;
+
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.torture.check.Promise;
+import io.driftwood.torture.load.StatusPoller;
+import io.driftwood.torture.machine.NodeProcess;
+import io.driftwood.torture.machine.Testbed;
+import io.driftwood.torture.record.LoadNames;
+import io.driftwood.torture.record.Recorder;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Verb;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/** Waits for the cluster to repair itself after the faults, and does what an operator would, only where one must. */
+public final class ClusterRepair {
+    /** How long a silent node is given before its members are replaced. A 10 s pause should not set that off. */
+    public static final int GRACE_S = 12;
+
+    private static final long OPERATOR_AFTER_MS = 30_000;
+    private static final long LIMIT_MS = 120_000;
+
+    private ClusterRepair() {}
+
+    /** False, with a violation in the record, if it does not become whole. */
+    public static boolean await(Testbed testbed, StatusPoller poller, Recorder recorder, boolean nodeWasLost) {
+        Recorder.Entry entry = recorder.begin(LoadNames.WATCH, "recovery", "");
+        BooleanSupplier patient = StatusPoller.within(OPERATOR_AFTER_MS);
+        for (BooleanSupplier going = StatusPoller.within(LIMIT_MS); going.getAsBoolean(); ) {
+            testbed.nodes().forEach(node -> reviveIfDead(node, recorder));
+            Optional<ClusterStatus> whole = poller.await(status -> isRepaired(testbed, status), 2_000);
+            if (whole.isPresent()) {
+                for (ClusterStatus.Node node : whole.get().nodes()) {
+                    if (!StatusPoller.isFresh(node))
+                        command(poller, recorder, Verb.FORGET, Integer.toString(node.id()));
+                }
+                entry.done(0);
+                return true;
+            }
+            if (nodeWasLost && !patient.getAsBoolean()) {
+                forceOn(poller, recorder);
+                patient = StatusPoller.within(OPERATOR_AFTER_MS);
+            }
+        }
+        String problems =
+                poller.ask().map(status -> status.problems().toString()).orElse("there is no coordinator");
+        broken(recorder, "the cluster was not whole " + LIMIT_MS / 1000 + " s after the last fault: " + problems);
+        return false;
+    }
+
+    static boolean isRepaired(Testbed testbed, StatusPoller poller) {
+        return poller.await(status -> isRepaired(testbed, status), 200).isPresent();
+    }
+
+    private static boolean isRepaired(Testbed testbed, ClusterStatus status) {
+        List<String> up = status.nodes().stream()
+                .filter(StatusPoller::isFresh)
+                .map(ClusterStatus.Node::address)
+                .sorted()
+                .toList();
+        return StatusPoller.isWhole(status)
+                && up.equals(testbed.nodes().stream()
+                        .map(NodeProcess::address)
+                        .sorted()
+                        .toList());
+    }
+
+    static void reviveIfDead(NodeProcess node, Recorder recorder) {
+        node.death().ifPresent(how -> {
+            broken(recorder, how);
+            node.kill();
+            node.start();
+        });
+    }
+
+    /**
+     * One member gone for good, and another restarted before it was replaced, leaves a group waiting for an operator (R4).
+     * Every confirmed write is still on a surviving disk, so the checks are not relaxed.
+     */
+    private static void forceOn(StatusPoller poller, Recorder recorder) {
+        List<Integer> stuck = poller.await(_ -> true, 5_000)
+                .map(status -> status.shards().stream()
+                        .filter(shard -> shard.leader() == 0 && hasSilentMember(shard))
+                        .map(ClusterStatus.Group::id)
+                        .toList())
+                .orElse(List.of(0));
+        for (int group : stuck) command(poller, recorder, Verb.RECOVER, group + " force");
+    }
+
+    private static boolean hasSilentMember(ClusterStatus.Group shard) {
+        return shard.members().stream().anyMatch(member -> member.state() == ClusterStatus.MemberState.SILENT);
+    }
+
+    static void command(StatusPoller poller, Recorder recorder, Verb verb, String arguments) {
+        Recorder.Entry entry = recorder.begin(LoadNames.WATCH, verb.word(), arguments);
+        try {
+            entry.note(new String(poller.operator().ask(verb, arguments), StandardCharsets.UTF_8))
+                    .done(1);
+        } catch (DriftwoodException e) {
+            entry.note(e.toString()).done(0);
+        }
+    }
+
+    private static void broken(Recorder recorder, String what) {
+        recorder.begin(LoadNames.WATCH, "broken", Promise.RECOVERY.name())
+                .note(what)
+                .done(0);
+    }
+}

@@ -1,0 +1,116 @@
+package io.driftwood.torture.machine;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Every process and disk of one run. Each node has a loopback address of its own, and all use the same two ports. */
+public final class Testbed implements AutoCloseable {
+    private static final int FIRST_PORT = 18_000;
+    private static final int LAST_PORT = 18_998;
+    private static final int SEEDS = 3;
+
+    private final Path directory;
+    private final Path logs;
+    private final List<String> nodeCommand;
+    private final boolean mayMount;
+    private final FaultProxy proxy = new FaultProxy();
+    private final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
+    private final List<ProgramProcess> programs = new CopyOnWriteArrayList<>();
+    private final ServerSocket portClaim = claimPorts();
+    private int nodesMade;
+    private boolean closed;
+
+    /** @param nodeCommand starts a node, given its addresses, seeds and data directory */
+    public Testbed(Path directory, List<String> nodeCommand, boolean mayMount) {
+        this.directory = directory;
+        this.nodeCommand = nodeCommand;
+        this.mayMount = mayMount;
+        logs = Os.makeDirectory(directory.resolve("logs"));
+    }
+
+    /** Holding a port on 127.0.0.1 tells other runs that it and the next are taken. */
+    private static ServerSocket claimPorts() {
+        @Nullable IOException last = null;
+        for (int port = FIRST_PORT; port <= LAST_PORT; port += 2) {
+            try {
+                return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+            } catch (IOException taken) {
+                last = taken;
+            }
+        }
+        throw new IllegalStateException("no port is free from " + FIRST_PORT + " to " + LAST_PORT, last);
+    }
+
+    public FaultProxy proxy() {
+        return proxy;
+    }
+
+    public List<NodeProcess> nodes() {
+        return List.copyOf(nodes);
+    }
+
+    public List<ProgramProcess> programs() {
+        return List.copyOf(programs);
+    }
+
+    public List<String> seeds() {
+        return IntStream.rangeClosed(1, SEEDS)
+                .mapToObj(number -> NodeProcess.format(address(number)))
+                .toList();
+    }
+
+    private InetSocketAddress address(int number) {
+        return new InetSocketAddress("127.1." + number / 250 + "." + number % 250, portClaim.getLocalPort());
+    }
+
+    /** It is not started yet. */
+    public synchronized NodeProcess addNode() {
+        if (closed) throw new IllegalStateException("the run is over");
+        String name = "node" + ++nodesMade;
+        List<String> command = new ArrayList<>(nodeCommand);
+        command.addAll(List.of("--seeds", String.join(",", seeds())));
+        NodeDisk disk = new NodeDisk(directory.resolve(name), mayMount);
+        NodeProcess node = new NodeProcess(name, address(nodesMade), disk, logs, proxy, command);
+        nodes.add(node);
+        return node;
+    }
+
+    public void destroy(NodeProcess node) {
+        nodes.remove(node);
+        node.close();
+    }
+
+    public ProgramProcess addProgram(String role, Class<?> main) {
+        ProgramProcess program = new ProgramProcess(role, main.getName(), logs, proxy);
+        programs.add(program);
+        return program;
+    }
+
+    /** Stops the nodes, and keeps their data for a post-mortem. */
+    public void salvage() {
+        Path saved = Os.makeDirectory(directory.resolve("data"));
+        nodes.forEach(NodeProcess::kill);
+        nodes.forEach(node -> node.disk().salvage(saved.resolve(node.name())));
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        programs.forEach(ProgramProcess::kill);
+        nodes.forEach(this::destroy);
+        try {
+            portClaim.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
