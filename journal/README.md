@@ -48,6 +48,7 @@ found: its symptom, cause and fix.
 |---|---|---|
 | [Object layout](object-layout.md) | A table of slots over pages of equal cells | Objects can move and grow, in under 81 bytes for 64 of fields |
 | [A node's memory](memory.md) | Keep a header in each object, and miss the target | Sharing headers met it, and added an eighth to the latency |
+| [The client's layers](client-layers.md) | Five layers, which reach upward only through four small interfaces | One cycle of 23 classes became none of over five, and 2,000 seeds ran exactly as before |
 | [Typed objects](typed-objects.md) | Records copied by method handles; a trie that splits in place | Decoding a plan takes under 2 µs |
 | [Building a plan](building-a-plan.md) | Reserve references ahead | Two rounds in place of three, and a p50 lower by 0.5 to 2 ms |
 | [Threads or futures](planner-threads.md) | The planner uses futures, on the client's loop | 1.6 to 1.8 times the replans for the CPU |
