@@ -3,11 +3,11 @@ package io.driftwood.admin;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Operator;
 import io.driftwood.client.typed.Declaration.Component;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Verb;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
@@ -42,7 +42,8 @@ public final class ObjectText {
     /** @throws BadArgumentException if there is no such object */
     static byte[] image(Operator operator, ClusterStatus status, long ref) {
         int shard = Refs.shard(ref);
-        return operator.askNode(Leaders.address(status, shard), Verb.OBJECT, String.valueOf(shard), Refs.format(ref));
+        return operator.askNode(
+                Leaders.address(status, shard), AdminCommand.OBJECT, String.valueOf(shard), Refs.format(ref));
     }
 
     private static String kind(Types types, int type) {

@@ -2,12 +2,12 @@ package io.driftwood.admin;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Operator;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Verb;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -80,7 +80,7 @@ public final class Why {
     private CompletableFuture<byte[]> ask(ClusterStatus.Group shard, List<String> targets) {
         String[] arguments = Stream.concat(Stream.of(String.valueOf(shard.id())), targets.stream())
                 .toArray(String[]::new);
-        return operator.askNodeAsync(Leaders.address(status, shard.id()), Verb.REFERRERS, arguments);
+        return operator.askNodeAsync(Leaders.address(status, shard.id()), AdminCommand.REFERRERS, arguments);
     }
 
     private String path(Referrer root, long end) {

@@ -5,10 +5,10 @@ import io.driftwood.admin.CommandException;
 import io.driftwood.admin.StatusText;
 import io.driftwood.admin.Units;
 import io.driftwood.client.Operator;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Verb;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -18,24 +18,24 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands that are each one {@link Verb}. */
+/** The commands that are each one {@link AdminCommand}. */
 final class OperatorCommands {
     private OperatorCommands() {}
 
     abstract static class Asking implements Callable<Integer> {
-        private final Verb verb;
+        private final AdminCommand command;
 
         @Mixin
         private ClusterOptions cluster = new ClusterOptions();
 
-        Asking(Verb verb) {
-            this.verb = verb;
+        Asking(AdminCommand command) {
+            this.command = command;
         }
 
         abstract void ask(Operator operator) throws InterruptedException;
 
         final void print(Operator operator, String arguments) {
-            System.out.println(new String(operator.ask(verb, arguments), StandardCharsets.UTF_8));
+            System.out.println(new String(operator.ask(command, arguments), StandardCharsets.UTF_8));
         }
 
         @Override
@@ -51,8 +51,8 @@ final class OperatorCommands {
         @Parameters(paramLabel = "NODE", description = "Its id or its address.")
         String node = "";
 
-        OfNode(Verb verb) {
-            super(verb);
+        OfNode(AdminCommand command) {
+            super(command);
         }
 
         @Override
@@ -77,13 +77,13 @@ final class OperatorCommands {
     @Command(name = "programs", description = "Lists programs, with their leases and how many references they hold.")
     static final class Programs extends Asking {
         Programs() {
-            super(Verb.PROGRAMS);
+            super(AdminCommand.PROGRAMS);
         }
 
         @Override
         void ask(Operator operator) {
-            System.out.print(
-                    StatusText.programs(Reader.of(operator.ask(Verb.PROGRAMS)).list(ClusterStatus.Program::read)));
+            System.out.print(StatusText.programs(
+                    Reader.of(operator.ask(AdminCommand.PROGRAMS)).list(ClusterStatus.Program::read)));
         }
     }
 
@@ -93,7 +93,7 @@ final class OperatorCommands {
         private Duration patience = Duration.ofMinutes(2);
 
         Collect() {
-            super(Verb.COLLECT);
+            super(AdminCommand.COLLECT);
         }
 
         @Override
@@ -115,7 +115,7 @@ final class OperatorCommands {
         private Duration patience = Duration.ofHours(1);
 
         Drain() {
-            super(Verb.DRAIN);
+            super(AdminCommand.DRAIN);
         }
 
         @Override
@@ -136,14 +136,14 @@ final class OperatorCommands {
     @Command(name = "undrain", description = "Lets a drained node hold shards again.")
     static final class Undrain extends OfNode {
         Undrain() {
-            super(Verb.UNDRAIN);
+            super(AdminCommand.UNDRAIN);
         }
     }
 
     @Command(name = "forget", description = "Takes a stopped node that holds nothing off the cluster's map.")
     static final class Forget extends OfNode {
         Forget() {
-            super(Verb.FORGET);
+            super(AdminCommand.FORGET);
         }
     }
 
@@ -153,7 +153,7 @@ final class OperatorCommands {
         private int program;
 
         Evict() {
-            super(Verb.EVICT);
+            super(AdminCommand.EVICT);
         }
 
         @Override
@@ -171,7 +171,7 @@ final class OperatorCommands {
         private boolean force;
 
         Recover() {
-            super(Verb.RECOVER);
+            super(AdminCommand.RECOVER);
         }
 
         @Override

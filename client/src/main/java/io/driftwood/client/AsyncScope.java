@@ -200,7 +200,7 @@ public final class AsyncScope {
     public CompletableFuture<Boolean> exists(long id) {
         if (Refs.shard(id) == Refs.DIRECTORY || Refs.isName(id))
             throw new BadArgumentException(id + " is not an object's id");
-        ClientCall call = call().begin(Op.PROBE);
+        ClientCall call = call().begin(Op.LOCATE);
         call.where(new Where(Where.Kind.HOME, id));
         call.ops.i64(id);
         return call.send(call.expect((self, in) -> Presence.read(in) != Presence.GONE));

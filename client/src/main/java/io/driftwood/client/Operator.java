@@ -5,10 +5,10 @@ import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Utf8;
-import io.driftwood.wire.Verb;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,7 @@ public final class Operator implements AutoCloseable {
     }
 
     public CompletableFuture<ClusterStatus> statusAsync() {
-        return ask(null, Verb.STATUS, "", Operator::readStatus);
+        return ask(null, AdminCommand.STATUS, "", Operator::readStatus);
     }
 
     /** What the node at this address knows by itself. */
@@ -62,7 +62,7 @@ public final class Operator implements AutoCloseable {
     }
 
     public CompletableFuture<ClusterStatus> nodeStatusAsync(String address) {
-        return ask(Options.checkAddress(address), Verb.NODE_STATUS, "", Operator::readStatus);
+        return ask(Options.checkAddress(address), AdminCommand.NODE_STATUS, "", Operator::readStatus);
     }
 
     /** Asks for a cycle to start soon. {@link ClusterStatus#fullCycles} shows when one has completed. */
@@ -72,35 +72,36 @@ public final class Operator implements AutoCloseable {
     }
 
     public CompletableFuture<Void> collectAsync() {
-        return askAsync(Verb.COLLECT).thenAccept(answer -> {});
+        return askAsync(AdminCommand.COLLECT).thenAccept(answer -> {});
     }
 
-    /** Any verb. Its answer is as {@link Verb} says, which for most is UTF-8 text. */
-    public byte[] ask(Verb verb, String... arguments) {
+    /** Any command. Its answer is as {@link AdminCommand} says, which for most is UTF-8 text. */
+    public byte[] ask(AdminCommand command, String... arguments) {
         engine.checkMayBlock();
-        return engine.await(askAsync(verb, arguments));
+        return engine.await(askAsync(command, arguments));
     }
 
-    public CompletableFuture<byte[]> askAsync(Verb verb, String... arguments) {
-        return ask(null, verb, String.join(" ", arguments), answer -> answer);
+    public CompletableFuture<byte[]> askAsync(AdminCommand command, String... arguments) {
+        return ask(null, command, String.join(" ", arguments), answer -> answer);
     }
 
-    /** A verb that is for one node rather than for the coordinator. */
-    public byte[] askNode(String address, Verb verb, String... arguments) {
+    /** A command that is for one node rather than for the coordinator. */
+    public byte[] askNode(String address, AdminCommand command, String... arguments) {
         engine.checkMayBlock();
-        return engine.await(askNodeAsync(address, verb, arguments));
+        return engine.await(askNodeAsync(address, command, arguments));
     }
 
-    public CompletableFuture<byte[]> askNodeAsync(String address, Verb verb, String... arguments) {
-        return ask(Options.checkAddress(address), verb, String.join(" ", arguments), answer -> answer);
+    public CompletableFuture<byte[]> askNodeAsync(String address, AdminCommand command, String... arguments) {
+        return ask(Options.checkAddress(address), command, String.join(" ", arguments), answer -> answer);
     }
 
-    private <T> CompletableFuture<T> ask(@Nullable String address, Verb verb, String words, Function<byte[], T> read) {
+    private <T> CompletableFuture<T> ask(
+            @Nullable String address, AdminCommand command, String words, Function<byte[], T> read) {
         CallFuture<T> promise = new CallFuture<>();
         Caller<byte[]> caller = promise.after(read);
         byte[] arguments = Utf8.encode(words, BadArgumentException::new);
         engine.start(
-                () -> engine.program.ask(address, verb.word(), arguments, engine.program.now() + timeoutNs, caller),
+                () -> engine.program.ask(address, command.word(), arguments, engine.program.now() + timeoutNs, caller),
                 promise);
         return promise;
     }

@@ -17,7 +17,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Stage.Sent;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
 import java.time.Duration;
@@ -39,17 +39,17 @@ class ChannelsTest {
     @Test
     void sendsThatAreTurnedDownGoAgainInOrderAheadOfLaterOnes() {
         List<CompletableFuture<Void>> sends = new ArrayList<>(List.of(send(0), send(1)));
-        Sent first = stage.one(Message.WRITE);
+        Sent first = stage.one(MessageType.WRITE);
         sends.add(send(2));
-        Sent second = stage.one(Message.WRITE);
+        Sent second = stage.one(MessageType.WRITE);
         stage.reply(first, outcome(Outcome.BUSY), outcome(Outcome.BUSY));
         sends.add(send(3));
         stage.pass(20);
-        stage.none(Message.WRITE);
+        stage.none(MessageType.WRITE);
         stage.reply(second, outcome(Outcome.CHANNEL_FULL));
         List<Integer> delivered = new ArrayList<>();
         for (int ms = 0; ms < 20; ms++, stage.pass(1)) {
-            for (Sent write : stage.take(Message.WRITE)) {
+            for (Sent write : stage.take(MessageType.WRITE)) {
                 for (byte[] request : write.requests()) delivered.add((int) request[13]);
                 stage.reply(
                         write, write.requests().stream().map(request -> ok()).toArray(Writer[]::new));
@@ -62,18 +62,18 @@ class ChannelsTest {
     @Test
     void refusalsThatComeOutOfOrderLetNoSendOvertakeAnother() {
         var first = send(0);
-        Sent earlier = stage.one(Message.WRITE);
+        Sent earlier = stage.one(MessageType.WRITE);
         var second = send(1);
-        stage.reply(stage.one(Message.WRITE), outcome(Outcome.CHANNEL_FULL));
+        stage.reply(stage.one(MessageType.WRITE), outcome(Outcome.CHANNEL_FULL));
         // That refusal waits for the earlier reply, so this goes out, and may get in ahead of both.
         var third = send(2);
-        Sent later = stage.one(Message.WRITE);
+        Sent later = stage.one(MessageType.WRITE);
         stage.reply(earlier, outcome(Outcome.BUSY));
         stage.pass(20);
-        stage.none(Message.WRITE);
+        stage.none(MessageType.WRITE);
         stage.reply(later, ok());
         stage.pass(100);
-        stage.none(Message.WRITE);
+        stage.none(MessageType.WRITE);
         failure(RefusedException.class, first);
         failure(RefusedException.class, second);
         assertNull(result(third));
@@ -83,9 +83,9 @@ class ChannelsTest {
     void aSendThatHasBeenOvertakenIsRefused() {
         var overtaken = send(0);
         var later = send(1);
-        stage.reply(stage.one(Message.WRITE), outcome(Outcome.HEAP_FULL), ok());
+        stage.reply(stage.one(MessageType.WRITE), outcome(Outcome.HEAP_FULL), ok());
         stage.pass(100);
-        stage.none(Message.WRITE);
+        stage.none(MessageType.WRITE);
         failure(RefusedException.class, overtaken);
         assertNull(result(later));
     }
@@ -93,12 +93,12 @@ class ChannelsTest {
     @Test
     void aReceiveWaitsToBeWoken() {
         var receive = scope.async().receive(channel, Duration.ofMinutes(1));
-        stage.reply(stage.one(Message.WRITE), EMPTY);
-        stage.one(Message.WATCH);
+        stage.reply(stage.one(MessageType.WRITE), EMPTY);
+        stage.one(MessageType.WATCH);
         stage.pass(10_000);
-        stage.none(Message.WRITE);
-        stage.deliver(1, frame(Message.WAKE, 1).i64(channel.id()));
-        stage.reply(stage.one(Message.WRITE), MESSAGE);
+        stage.none(MessageType.WRITE);
+        stage.deliver(1, frame(MessageType.WAKE, 1).i64(channel.id()));
+        stage.reply(stage.one(MessageType.WRITE), MESSAGE);
         assertEquals(
                 id(2, 9), requireNonNull(result(receive).orElseThrow().ref(0)).id());
     }
@@ -110,18 +110,18 @@ class ChannelsTest {
         assertFalse(receive.isDone());
         stage.pass(4100);
         var unknown = failure(OutcomeUnknownException.class, receive);
-        stage.reply(stage.last(Message.WRITE), MESSAGE);
+        stage.reply(stage.last(MessageType.WRITE), MESSAGE);
         assertTrue(result(unknown.outcome(Optional.class)).isPresent());
     }
 
     @Test
     void aPollLooksForItselfEvenWhileOthersWait() {
         var waiting = scope.async().receive(channel, Duration.ofMinutes(1));
-        stage.reply(stage.one(Message.WRITE), EMPTY);
+        stage.reply(stage.one(MessageType.WRITE), EMPTY);
         var poll = scope.async().receive(channel, Duration.ZERO);
         stage.pass(1);
         assertFalse(poll.isDone());
-        stage.reply(stage.one(Message.WRITE), EMPTY);
+        stage.reply(stage.one(MessageType.WRITE), EMPTY);
         assertTrue(result(poll).isEmpty());
         assertFalse(waiting.isDone());
     }
@@ -131,7 +131,7 @@ class ChannelsTest {
         Scope brief = stage.heap.scope();
         var closed = brief.async().receive(channel, Duration.ofMinutes(1));
         var cancelled = scope.async().receive(channel, Duration.ofMinutes(1));
-        Sent takes = stage.one(Message.WRITE);
+        Sent takes = stage.one(MessageType.WRITE);
         assertEquals(channel.id(), Bytes.i64(takes.requests().get(0), 1));
         brief.close();
         cancelled.cancel(false);
@@ -140,7 +140,7 @@ class ChannelsTest {
         failure(ClosedException.class, closed);
         for (int i = 0; i < 2; i++) {
             var next = scope.async().receive(channel, Duration.ZERO);
-            stage.none(Message.WRITE);
+            stage.none(MessageType.WRITE);
             assertTrue(result(next).isPresent());
         }
     }
@@ -148,10 +148,10 @@ class ChannelsTest {
     @Test
     void aLaterTakeDoesNotHandOverItsMessageFirst() {
         var first = scope.async().receive(channel, Duration.ofMinutes(1));
-        Sent earlier = stage.one(Message.WRITE);
+        Sent earlier = stage.one(MessageType.WRITE);
         var second = scope.async().receive(channel, Duration.ofMinutes(1));
         Writer later = ok(found(id(1, 3), image()));
-        stage.reply(stage.one(Message.WRITE), later);
+        stage.reply(stage.one(MessageType.WRITE), later);
         assertFalse(first.isDone());
         stage.reply(earlier, MESSAGE);
         assertEquals(1, result(first).orElseThrow().refCount());
@@ -195,7 +195,7 @@ class ChannelsTest {
     @Test
     void anUnknownReceiveIsNotCalledEmptyUnlessATakeFoundNothing() {
         var receive = scope.async().receive(channel, Duration.ZERO);
-        Sent take = stage.one(Message.WRITE);
+        Sent take = stage.one(MessageType.WRITE);
         stage.pass(5400);
         var outcome = failure(OutcomeUnknownException.class, receive).outcome();
         stage.reply(take, outcome(Outcome.BUSY));
@@ -205,7 +205,7 @@ class ChannelsTest {
     @Test
     void anUnknownReceiveIsEmptyIfItsTakeFindsNothing() {
         var receive = scope.async().receive(channel, Duration.ZERO);
-        Sent take = stage.one(Message.WRITE);
+        Sent take = stage.one(MessageType.WRITE);
         stage.pass(5400);
         var outcome = failure(OutcomeUnknownException.class, receive).outcome();
         stage.reply(take, EMPTY);
@@ -215,21 +215,21 @@ class ChannelsTest {
     @Test
     void takesGoAlongWithWritesOnlyWhileMessagesKeepComing() {
         var first = scope.async().receive(channel, Duration.ofMinutes(1));
-        stage.reply(stage.one(Message.WRITE), MESSAGE);
+        stage.reply(stage.one(MessageType.WRITE), MESSAGE);
         stage.turn();
         List<CompletableFuture<?>> waiting = new ArrayList<>();
         for (int i = 0; i < 3; i++) waiting.add(scope.async().receive(channel, Duration.ofMinutes(1)));
-        stage.reply(stage.one(Message.WRITE), MESSAGE, EMPTY);
-        for (Sent more : stage.take(Message.WRITE))
+        stage.reply(stage.one(MessageType.WRITE), MESSAGE, EMPTY);
+        for (Sent more : stage.take(MessageType.WRITE))
             stage.reply(more, more.requests().stream().map(take -> EMPTY).toArray(Writer[]::new));
         var sent = send(0);
-        stage.reply(stage.one(Message.WRITE), ok(), MESSAGE);
+        stage.reply(stage.one(MessageType.WRITE), ok(), MESSAGE);
         assertTrue(first.isDone() && sent.isDone() && waiting.get(1).isDone());
-        for (Sent more : stage.take(Message.WRITE))
+        for (Sent more : stage.take(MessageType.WRITE))
             stage.reply(more, more.requests().stream().map(take -> EMPTY).toArray(Writer[]::new));
         stage.pass(20);
         var alone = send(1);
-        assertEquals(1, stage.one(Message.WRITE).requests().size());
+        assertEquals(1, stage.one(MessageType.WRITE).requests().size());
         assertFalse(alone.isDone());
     }
 

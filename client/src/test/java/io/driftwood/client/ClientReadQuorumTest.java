@@ -7,7 +7,7 @@ import static io.driftwood.client.Stage.result;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
 import java.util.List;
@@ -26,17 +26,22 @@ class ClientReadQuorumTest {
     @BeforeEach
     void haveAProvisionalReply() {
         var first = scope.async().getLong(object, 0);
-        Stage.Sent confirmed = stage.one(Message.READ);
+        Stage.Sent confirmed = stage.one(MessageType.READ);
         vouch(confirmed.number(), 22, 5);
-        stage.deliver(3, frame(Message.VOUCH, 1).i64(confirmed.number()).i64(33).i64(5));
-        stage.take(Message.ASK_VOUCH);
+        stage.deliver(
+                3,
+                frame(MessageType.TERM_CHECK_REPLY, 1)
+                        .i64(confirmed.number())
+                        .i64(33)
+                        .i64(5));
+        stage.take(MessageType.TERM_CHECK);
         stage.reply(confirmed, outcome(Outcome.OK, 6));
         assertEquals(6, result(first));
 
         read = scope.async().getLong(object, 0);
-        number = stage.one(Message.PROVISIONAL_READ).number();
+        number = stage.one(MessageType.PROVISIONAL_READ).number();
         Writer value = outcome(Outcome.OK, 7);
-        Writer reply = frame(Message.PROVISIONAL_REPLY, 1)
+        Writer reply = frame(MessageType.PROVISIONAL_REPLY, 1)
                 .i64(5)
                 .longs(new long[] {22, 33})
                 .i64(number);
@@ -45,7 +50,12 @@ class ClientReadQuorumTest {
     }
 
     private void vouch(long frame, long incarnation, long term) {
-        stage.deliver(2, frame(Message.VOUCH, 1).i64(frame).i64(incarnation).i64(term));
+        stage.deliver(
+                2,
+                frame(MessageType.TERM_CHECK_REPLY, 1)
+                        .i64(frame)
+                        .i64(incarnation)
+                        .i64(term));
     }
 
     @Test
@@ -56,20 +66,21 @@ class ClientReadQuorumTest {
 
     @Test
     void theOtherFollowerIsAskedWhenTheFirstStandsStill() {
-        assertEquals(2, stage.one(Message.ASK_VOUCH).node());
+        assertEquals(2, stage.one(MessageType.TERM_CHECK).node());
         stage.pass(1);
-        Stage.Sent second = stage.one(Message.ASK_VOUCH);
+        Stage.Sent second = stage.one(MessageType.TERM_CHECK);
         assertEquals(List.of(3, number), List.of(second.node(), second.number()));
-        stage.deliver(3, frame(Message.VOUCH, 1).i64(number).i64(33).i64(5));
+        stage.deliver(
+                3, frame(MessageType.TERM_CHECK_REPLY, 1).i64(number).i64(33).i64(5));
         assertEquals(7, result(read));
     }
 
     @Test
     void theOtherIsNotTroubledWhenTheFirstAnswers() {
-        stage.one(Message.ASK_VOUCH);
+        stage.one(MessageType.TERM_CHECK);
         vouch(number, 22, 5);
         stage.pass(1);
-        assertEquals(List.of(), stage.take(Message.ASK_VOUCH));
+        assertEquals(List.of(), stage.take(MessageType.TERM_CHECK));
     }
 
     @Test
@@ -83,6 +94,6 @@ class ClientReadQuorumTest {
         vouch(number, 23, 4);
         assertFalse(read.isDone());
         stage.pass(20);
-        assertEquals(number, stage.one(Message.READ).number());
+        assertEquals(number, stage.one(MessageType.READ).number());
     }
 }

@@ -44,7 +44,7 @@ class QueueLimitsTest {
     @Test
     void sends() {
         var first = async.send(object, new byte[0]);
-        stage.reply(stage.one(io.driftwood.wire.Message.WRITE), Stage.outcome(Outcome.CHANNEL_FULL, 1));
+        stage.reply(stage.one(io.driftwood.wire.MessageType.WRITE), Stage.outcome(Outcome.CHANNEL_FULL, 1));
         assertFalse(first.isDone());
         overflow(Limit.WAITING_SENDS, Limit.WAITING_SENDS.max() - 1, () -> async.send(object, new byte[0]));
     }

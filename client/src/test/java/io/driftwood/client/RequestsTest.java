@@ -19,7 +19,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Stage.Sent;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Presence;
 import io.driftwood.wire.Refs;
@@ -40,8 +40,8 @@ class RequestsTest {
     void theCallsOfATurnShareOneReadAndOneWrite() {
         var reads = List.of(async.getLong(a, 0), async.getLong(a, 1));
         var writes = List.of(async.getAndAdd(a, 0, 1), async.swapLong(a, 1, 2));
-        stage.reply(stage.one(Message.READ), outcome(Outcome.OK, 10), outcome(Outcome.OK, 11));
-        stage.reply(stage.one(Message.WRITE), outcome(Outcome.OK, 12), outcome(Outcome.CONFLICT));
+        stage.reply(stage.one(MessageType.READ), outcome(Outcome.OK, 10), outcome(Outcome.OK, 11));
+        stage.reply(stage.one(MessageType.WRITE), outcome(Outcome.OK, 12), outcome(Outcome.CONFLICT));
         assertEquals(List.of(10L, 11L), reads.stream().map(Stage::result).toList());
         assertEquals(12, result(writes.get(0)));
         failure(ConflictException.class, writes.get(1));
@@ -51,11 +51,11 @@ class RequestsTest {
     void aWriteFollowsTheLeaderUnchangedAndCompletesOnce() {
         stage.down.add(1);
         var add = async.getAndAdd(a, 0, 1);
-        Sent first = stage.one(Message.WRITE);
+        Sent first = stage.one(MessageType.WRITE);
         stage.pass(200);
         stage.leaders[1] = 3;
         stage.pass(40);
-        Sent again = stage.one(Message.WRITE);
+        Sent again = stage.one(MessageType.WRITE);
         assertEquals(3, again.node());
         assertArrayEquals(first.body(), again.body());
         stage.reply(again, outcome(Outcome.OK, 5));
@@ -79,7 +79,7 @@ class RequestsTest {
         stage.turn();
         stage.stall(4900);
         for (int frames = 0; frames < 15; frames++) {
-            stage.receive(2, frame(Message.REPLY, 2).i64(0));
+            stage.receive(2, frame(MessageType.REPLY, 2).i64(0));
             stage.stall(10);
         }
         failure(RefusedException.class, read);
@@ -88,7 +88,7 @@ class RequestsTest {
     @Test
     void anAnswerThatCameDuringAPauseIsStillDelivered() {
         var read = async.getLong(a, 0);
-        Sent sent = stage.one(Message.READ);
+        Sent sent = stage.one(MessageType.READ);
         stage.stall(6000);
         stage.reply(sent, outcome(Outcome.OK, 5));
         assertEquals(5, result(read));
@@ -97,11 +97,11 @@ class RequestsTest {
     @Test
     void linksThatBreakInOneTurnAreAllSentTheirFramesAgain() {
         var adds = List.of(async.getAndAdd(a, 0, 1), async.getAndAdd(b, 0, 1));
-        assertEquals(2, stage.take(Message.WRITE).size());
+        assertEquals(2, stage.take(MessageType.WRITE).size());
         stage.disconnect(1);
         stage.disconnect(2);
         stage.pass(15);
-        for (Sent again : stage.take(Message.WRITE)) stage.reply(again, outcome(Outcome.OK, 5));
+        for (Sent again : stage.take(MessageType.WRITE)) stage.reply(again, outcome(Outcome.OK, 5));
         assertEquals(List.of(5L, 5L), adds.stream().map(Stage::result).toList());
     }
 
@@ -110,7 +110,7 @@ class RequestsTest {
         stage.openShards(40);
         for (int shard = 4; shard < 40; shard++) {
             var made = async.allocate(Place.onShard(shard), Draft.of());
-            Sent write = stage.one(Message.WRITE);
+            Sent write = stage.one(MessageType.WRITE);
             stage.pass(40);
             stage.reply(write, outcome(Outcome.OK, id(shard, 1)));
             assertEquals(shard, result(made).homeShard());
@@ -118,7 +118,7 @@ class RequestsTest {
         for (int i = 0; i < 2; i++) {
             // The second would be held back if the shard had been taken for silent.
             assertFalse(async.allocate(Place.onShard(40), Draft.of()).isDone());
-            stage.one(Message.WRITE);
+            stage.one(MessageType.WRITE);
             stage.pass(100);
         }
     }
@@ -134,13 +134,13 @@ class RequestsTest {
         var unknown = failure(OutcomeUnknownException.class, sent);
         failure(RefusedException.class, read);
         failure(RefusedException.class, unsent);
-        stage.one(Message.WRITE);
-        stage.one(Message.READ);
+        stage.one(MessageType.WRITE);
+        stage.one(MessageType.READ);
 
         stage.down.clear();
         stage.pass(120);
-        stage.none(Message.READ);
-        Sent again = stage.one(Message.WRITE);
+        stage.none(MessageType.READ);
+        Sent again = stage.one(MessageType.WRITE);
         assertEquals(1, again.requests().size());
         stage.reply(again, outcome(Outcome.OK, 41));
         assertEquals(41, result(unknown.outcome(Long.class)));
@@ -152,9 +152,9 @@ class RequestsTest {
         var stuck = LongStream.range(0, 50_000)
                 .mapToObj(i -> async.setLong(a, 0, i))
                 .toList();
-        stage.take(Message.WRITE);
+        stage.take(MessageType.WRITE);
         var other = async.getLong(b, 0);
-        stage.reply(stage.one(Message.READ), outcome(Outcome.OK, 3));
+        stage.reply(stage.one(MessageType.READ), outcome(Outcome.OK, 3));
         assertEquals(3, result(other));
         assertFalse(stuck.get(0).isDone());
     }
@@ -162,7 +162,7 @@ class RequestsTest {
     @Test
     void aHintIsUsedUntilItIsFoundFreed() {
         var first = async.getLong(a, 0);
-        stage.reply(stage.one(Message.READ), outcome(Outcome.MOVED, a.id(), id(3, 9)));
+        stage.reply(stage.one(MessageType.READ), outcome(Outcome.MOVED, a.id(), id(3, 9)));
         stage.reply(readOf(id(3, 9)), outcome(Outcome.OK, 1));
         assertEquals(1, result(first));
 
@@ -176,12 +176,12 @@ class RequestsTest {
     @Test
     void aBatchFindsObjectsThatHaveMigratedTogether() {
         var commit = scope.batch().setLong(a, 0, 1).setLong(b, 0, 1).commitAsync();
-        for (Sent probe : stage.take(Message.READ)) {
+        for (Sent probe : stage.take(MessageType.READ)) {
             Presence presence = probe.group() == 1 ? Presence.FORWARDED : Presence.HERE;
             stage.reply(probe, ok(new Writer().code(presence).i64(id(2, 8))));
         }
         stage.reply(readOf(id(2, 8)), ok(new Writer().code(Presence.HERE).i64(id(2, 8))));
-        stage.reply(stage.one(Message.WRITE), ok());
+        stage.reply(stage.one(MessageType.WRITE), ok());
         assertNull(result(commit));
     }
 
@@ -190,9 +190,9 @@ class RequestsTest {
         var read = async.read(a, Path.edge(0, Path.edge(0)).and(1).and(2).and(3));
         Writer root = image(id(2, 2), id(1, 2), id(3, 2), 0);
         stage.reply(
-                stage.one(Message.READ),
+                stage.one(MessageType.READ),
                 ok(root, absent(id(2, 2)), absent(0), found(id(1, 2), image()), absent(id(3, 2)), absent(0)));
-        List<Sent> next = stage.take(Message.READ);
+        List<Sent> next = stage.take(MessageType.READ);
         stage.reply(next.get(1), ok(image()));
         assertFalse(read.isDone());
         stage.reply(next.get(0), ok(image(id(2, 3)), found(id(2, 3), image())));
@@ -212,7 +212,7 @@ class RequestsTest {
         batch.allocate(later, Draft.of().refs(first));
         assertThrows(BadArgumentException.class, () -> async.read(first));
         var commit = batch.commitAsync();
-        Sent write = stage.one(Message.WRITE);
+        Sent write = stage.one(MessageType.WRITE);
         assertEquals(Refs.name(1), Bytes.i64(write.requests().get(0), 9));
         stage.reply(write, outcome(Outcome.OK, id(1, 5), id(1, 6)));
         assertNull(result(commit));
@@ -224,7 +224,7 @@ class RequestsTest {
         var allocation = async.allocate(Place.onShard(1), Draft.of());
         int tries = 0;
         for (int ms = 0; ms < 5000 && !allocation.isDone(); ms++, stage.pass(1))
-            for (Sent write : stage.take(Message.WRITE)) {
+            for (Sent write : stage.take(MessageType.WRITE)) {
                 stage.reply(write, outcome(Outcome.HEAP_FULL));
                 tries++;
             }
@@ -237,7 +237,7 @@ class RequestsTest {
         var write = async.setLong(a, 0, 1);
         var read = async.getLong(b, 0);
         stage.turn();
-        stage.deliver(2, frame(Message.EXPIRED, 2).i32(Stage.PROGRAM));
+        stage.deliver(2, frame(MessageType.EXPIRED, 2).i32(Stage.PROGRAM));
         assertTrue(failure(ExpiredException.class, write).mayHaveTakenEffect());
         assertFalse(failure(ExpiredException.class, read).mayHaveTakenEffect());
         var later = async.setLong(a, 0, 1);
@@ -255,18 +255,18 @@ class RequestsTest {
         assertThrows(ClosedException.class, () -> other.async().read(a));
         assertThrows(ClosedException.class, () -> other.keep(b));
         var commit = begunEarlier.commitAsync();
-        stage.none(Message.WRITE);
+        stage.none(MessageType.WRITE);
         failure(ClosedException.class, commit);
     }
 
     @Test
     void aBlockingCallOnTheLoopFailsInsteadOfHanging() {
         assertThrows(IllegalStateException.class, () -> scope.read(a));
-        stage.none(Message.READ);
+        stage.none(MessageType.READ);
     }
 
     private Sent readOf(long target) {
-        Sent read = stage.one(Message.READ);
+        Sent read = stage.one(MessageType.READ);
         assertEquals(Refs.shard(target), read.group());
         assertEquals(target, Bytes.i64(read.requests().get(0), 1));
         return read;

@@ -13,7 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Stage.Sent;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -40,37 +40,37 @@ class RootReportTest {
         stage.lend(brief, id(2, 2));
         var write = scope.async().setRef(a, 0, argument);
         brief.close();
-        Sent outstanding = stage.one(Message.WRITE);
+        Sent outstanding = stage.one(MessageType.WRITE);
         ask(1, OutageBoundary.NONE, 1, 2, 3);
         stage.reply(outstanding, ok());
         assertNull(result(write));
-        stage.none(Message.REPORTED);
+        stage.none(MessageType.REPORTED);
         assertEquals(Set.of(a.id(), argument.id()), acknowledgeMarks());
-        assertEquals(1, stage.one(Message.REPORTED).number());
+        assertEquals(1, stage.one(MessageType.REPORTED).number());
     }
 
     @Test
     void itMarksWhatComesBackToARequestThatWasOutstanding() {
         var swap = scope.async().swapRef(a, 0, null);
-        Sent outstanding = stage.one(Message.WRITE);
+        Sent outstanding = stage.one(MessageType.WRITE);
         ask(1, OutageBoundary.NONE, 1, 2, 3);
         acknowledgeMarks();
         stage.reply(outstanding, outcome(Outcome.OK, id(2, 4)));
         assertTrue(swap.isDone());
-        stage.none(Message.REPORTED);
+        stage.none(MessageType.REPORTED);
         assertEquals(Set.of(id(2, 4)), acknowledgeMarks());
-        stage.one(Message.REPORTED);
+        stage.one(MessageType.REPORTED);
     }
 
     @Test
     void anAcknowledgementFromAnotherCycleCountsForNothing() {
         ask(1, OutageBoundary.NONE, 1, 2, 3);
-        Sent stale = stage.one(Message.MARK);
+        Sent stale = stage.one(MessageType.MARK);
         ask(2, OutageBoundary.NONE, 1, 2, 3);
-        stage.deliver(1, frame(Message.MARK_ACK, 1).raw(stale.body(), 0, 16));
-        stage.none(Message.REPORTED);
+        stage.deliver(1, frame(MessageType.MARK_ACK, 1).raw(stale.body(), 0, 16));
+        stage.none(MessageType.REPORTED);
         acknowledgeMarks();
-        assertEquals(2, stage.one(Message.REPORTED).number());
+        assertEquals(2, stage.one(MessageType.REPORTED).number());
     }
 
     @Test
@@ -82,7 +82,7 @@ class RootReportTest {
                     .map(i -> id(2, (int) i))
                     .toArray();
             var read = stage.heap.scope().async().read(a);
-            stage.reply(stage.one(Message.READ), ok(image(refs)));
+            stage.reply(stage.one(MessageType.READ), ok(image(refs)));
             assertTrue(read.isDone());
         }
         stage.receive(1, roots(1, OutageBoundary.NONE, 1, 2, 3));
@@ -95,14 +95,14 @@ class RootReportTest {
         Set<Long> marked = acknowledgeMarks();
         assertEquals(1_000_002, marked.size());
         assertTrue(marked.contains(slippery.id()));
-        stage.one(Message.REPORTED);
+        stage.one(MessageType.REPORTED);
     }
 
     @Test
     void aPoolIsReportedAndThenGivenUp() {
         Scope brief = stage.heap.scope();
         var first = brief.async().reserve(Place.onShard(2));
-        Sent refill = stage.one(Message.WRITE);
+        Sent refill = stage.one(MessageType.WRITE);
         int count = Bytes.u16(refill.requests().get(0), 1);
         stage.reply(
                 refill,
@@ -110,7 +110,7 @@ class RootReportTest {
                         Outcome.OK,
                         LongStream.range(0, count).map(i -> id(2, (int) i)).toArray()));
         var second = brief.async().reserve(Place.onShard(2), Place.onShard(2));
-        stage.none(Message.WRITE);
+        stage.none(MessageType.WRITE);
         assertEquals(id(2, 0), result(first).get(0).id());
         assertEquals(id(2, 2), result(second).get(1).id());
         brief.close();
@@ -126,11 +126,11 @@ class RootReportTest {
         Scope brief = stage.heap.scope();
         var write = scope.async().setRef(stage.lend(scope, id(3, 1)), 0, stage.lend(brief, id(2, 1)));
         brief.close();
-        Sent stuck = stage.one(Message.WRITE);
+        Sent stuck = stage.one(MessageType.WRITE);
         assertEquals(5, boundaryAfter(5));
         ask(6, WITHOUT_THREE, 1, 2);
         assertEquals(Set.of(a.id(), id(2, 1)), acknowledgeMarks());
-        stage.one(Message.REPORTED);
+        stage.one(MessageType.REPORTED);
         stage.reply(stuck, ok());
         assertTrue(write.isDone());
         assertEquals(0, boundaryAfter(6));
@@ -149,8 +149,8 @@ class RootReportTest {
         failure(OutcomeUnknownException.class, write);
         assertEquals(5, boundaryAfter(6));
         var closed = stage.heap.closeAsync();
-        assertEquals(0, stage.one(Message.LEAVE).number());
-        stage.deliver(1, frame(Message.EXPIRED, 0).i32(Stage.PROGRAM));
+        assertEquals(0, stage.one(MessageType.LEAVE).number());
+        stage.deliver(1, frame(MessageType.EXPIRED, 0).i32(Stage.PROGRAM));
         assertNull(result(closed));
     }
 
@@ -159,37 +159,37 @@ class RootReportTest {
         Ref far = stage.lend(scope, id(3, 1));
         stage.down.add(3);
         var swap = scope.async().swapRef(far, 0, null);
-        Sent stuck = stage.one(Message.WRITE);
+        Sent stuck = stage.one(MessageType.WRITE);
         stage.pass(100);
         var later = scope.async().setRef(far, 0, a);
         ask(1, OutageBoundary.NONE, 1, 2, 3);
         acknowledgeMarks();
-        stage.none(Message.DETOUR);
+        stage.none(MessageType.DETOUR);
         stage.pass(420);
         List<Sent> carried = detoured();
         assertEquals(
-                List.of(Message.MARK, Message.WRITE),
+                List.of(MessageType.MARK, MessageType.WRITE),
                 carried.stream().map(Sent::type).toList());
         assertEquals(stuck.number(), carried.get(1).number());
 
         Writer swapped = outcome(Outcome.OK, id(3, 4));
-        stage.deliver(1, back(Message.REPLY).i64(stuck.number()).raw(swapped.array(), 0, swapped.length()));
+        stage.deliver(1, back(MessageType.REPLY).i64(stuck.number()).raw(swapped.array(), 0, swapped.length()));
         assertEquals(id(3, 4), result(swap).id());
-        stage.deliver(1, back(Message.MARK_ACK).raw(carried.get(0).body(), 0, 16));
-        stage.none(Message.REPORTED);
+        stage.deliver(1, back(MessageType.MARK_ACK).raw(carried.get(0).body(), 0, 16));
+        stage.none(MessageType.REPORTED);
         stage.pass(10);
-        stage.deliver(1, back(Message.MARK_ACK).raw(detoured().get(0).body(), 0, 16));
-        stage.one(Message.REPORTED);
+        stage.deliver(1, back(MessageType.MARK_ACK).raw(detoured().get(0).body(), 0, 16));
+        stage.one(MessageType.REPORTED);
         stage.pass(5000);
-        stage.none(Message.DETOUR);
+        stage.none(MessageType.DETOUR);
         failure(RefusedException.class, later);
     }
 
     private List<Sent> detoured() {
         List<Sent> carried = new ArrayList<>();
-        for (Sent detour : stage.take(Message.DETOUR)) {
+        for (Sent detour : stage.take(MessageType.DETOUR)) {
             Reader in = detour.in();
-            Message type = Message.read(in);
+            MessageType type = MessageType.read(in);
             int shard = in.u16();
             in.skip(12);
             carried.add(new Sent(detour.node(), type, shard, in.rest()));
@@ -197,18 +197,18 @@ class RootReportTest {
         return carried;
     }
 
-    private static Writer back(Message type) {
-        return frame(Message.DETOUR_BACK, 0).i32(Stage.PROGRAM).code(type).u16(3);
+    private static Writer back(MessageType type) {
+        return frame(MessageType.DETOUR_BACK, 0).i32(Stage.PROGRAM).code(type).u16(3);
     }
 
     private long boundaryAfter(long cycle) {
         ask(cycle, WITHOUT_THREE, 1, 2);
         acknowledgeMarks();
-        return Bytes.i64(stage.one(Message.REPORTED).body(), 8);
+        return Bytes.i64(stage.one(MessageType.REPORTED).body(), 8);
     }
 
     private static Writer roots(long cycle, OutageBoundary boundary, int... shards) {
-        Writer roots = frame(Message.ROOTS, 0).i64(cycle);
+        Writer roots = frame(MessageType.ROOTS, 0).i64(cycle);
         boundary.write(roots);
         return roots.ints(shards);
     }
@@ -220,12 +220,12 @@ class RootReportTest {
 
     private Set<Long> acknowledgeMarks() {
         Set<Long> marked = new HashSet<>();
-        for (List<Sent> marks = stage.take(Message.MARK); !marks.isEmpty(); marks = stage.take(Message.MARK)) {
+        for (List<Sent> marks = stage.take(MessageType.MARK); !marks.isEmpty(); marks = stage.take(MessageType.MARK)) {
             for (Sent mark : marks) {
                 Reader in = mark.in();
                 stage.deliver(
                         mark.node(),
-                        frame(Message.MARK_ACK, mark.group()).i64(in.i64()).i64(in.i64()));
+                        frame(MessageType.MARK_ACK, mark.group()).i64(in.i64()).i64(in.i64()));
                 for (long ref : in.longs()) marked.add(ref);
             }
         }

@@ -9,7 +9,7 @@ import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.ClusterMap;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Outcome;
@@ -52,7 +52,7 @@ final class Stage implements Loop {
     private record Timer(long atNs, long order, Runnable task) {}
 
     /** A frame from the client. The body is past the program and its key. */
-    record Sent(int node, Message type, int group, byte[] body) {
+    record Sent(int node, MessageType type, int group, byte[] body) {
         Reader in() {
             return Reader.of(body);
         }
@@ -63,7 +63,7 @@ final class Stage implements Loop {
 
         List<byte[]> requests() {
             Reader in = in();
-            in.skip(type == Message.WRITE ? 24 : 16);
+            in.skip(type == MessageType.WRITE ? 24 : 16);
             List<byte[]> requests = new ArrayList<>();
             while (in.hasMore()) requests.add(in.bytes());
             return requests;
@@ -75,9 +75,9 @@ final class Stage implements Loop {
                 Driftwood.embed(Options.seeds("n:1"), this, address -> nodes.get(address.charAt(2) - '1'), () -> {});
         actor = embedded.actor();
         turn();
-        one(Message.GET_MAP);
+        one(MessageType.GET_MAP);
         openShards(3);
-        Writer joined = frame(Message.JOINED, 0).i64(one(Message.JOIN).number());
+        Writer joined = frame(MessageType.JOINED, 0).i64(one(MessageType.JOIN).number());
         OutageBoundary.NONE.write(joined.i32(PROGRAM).i64(1234).i64(600_000));
         deliver(1, joined);
         heap = result(embedded.connected());
@@ -92,7 +92,7 @@ final class Stage implements Loop {
             int[] members = {(n - 1) % 3 + 1, n % 3 + 1, (n + 1) % 3 + 1};
             shards.add(new ClusterMap.ShardEntry(n, members, true, 1 << 20));
         }
-        Writer map = frame(Message.MAP, 0);
+        Writer map = frame(MessageType.MAP, 0);
         new ClusterMap(99, count, entries, new int[] {1, 2, 3}, shards, 1).write(map);
         deliver(1, map);
     }
@@ -101,7 +101,7 @@ final class Stage implements Loop {
         return Refs.of(shard, slot, 1);
     }
 
-    static Writer frame(Message type, int group) {
+    static Writer frame(MessageType type, int group) {
         return new Writer().begin(type, group);
     }
 
@@ -147,12 +147,12 @@ final class Stage implements Loop {
     Ref lend(Scope scope, long id) {
         var future = scope.async().allocate(Place.onShard(Refs.shard(id)), Draft.of());
         turn();
-        reply(one(Message.WRITE), outcome(Outcome.OK, id));
+        reply(one(MessageType.WRITE), outcome(Outcome.OK, id));
         return result(future);
     }
 
     void reply(Sent request, Writer... outcomes) {
-        Writer reply = frame(Message.REPLY, request.group).i64(request.number());
+        Writer reply = frame(MessageType.REPLY, request.group).i64(request.number());
         for (Writer outcome : outcomes) reply.raw(outcome.array(), 0, outcome.length());
         deliver(request.node, reply);
     }
@@ -197,25 +197,25 @@ final class Stage implements Loop {
     }
 
     /** Removes and returns the frames of this type that the client has sent. */
-    List<Sent> take(Message type) {
+    List<Sent> take(MessageType type) {
         turn();
         List<Sent> found = sent.stream().filter(frame -> frame.type == type).toList();
         sent.removeIf(frame -> frame.type == type);
         return found;
     }
 
-    Sent one(Message type) {
+    Sent one(MessageType type) {
         List<Sent> found = take(type);
         assertEquals(1, found.size(), "frames of type " + type);
         return found.get(0);
     }
 
-    Sent last(Message type) {
+    Sent last(MessageType type) {
         List<Sent> found = take(type);
         return found.get(found.size() - 1);
     }
 
-    void none(Message type) {
+    void none(MessageType type) {
         assertEquals(0, take(type).size(), "frames of type " + type);
     }
 
@@ -244,18 +244,19 @@ final class Stage implements Loop {
         @Override
         public boolean send(byte[] bytes, int offset, int length) {
             Reader in = new Reader().wrap(bytes, offset, length);
-            Message type = Message.read(in);
+            MessageType type = MessageType.read(in);
             int group = in.u16();
-            if (type.sender() == Message.Sender.PROGRAM) in.skip(12);
+            if (type.sender() == MessageType.Sender.PROGRAM) in.skip(12);
             Sent frame = new Sent(node, type, group, Arrays.copyOfRange(bytes, in.position(), offset + length));
-            boolean isPing = type == Message.READ && frame.requests().isEmpty();
-            if (!isPing && type != Message.RENEW) return sent.add(frame);
+            boolean isPing = type == MessageType.READ && frame.requests().isEmpty();
+            if (!isPing && type != MessageType.RENEW) return sent.add(frame);
             if (down.contains(node) || group >= leaders.length) return true;
             Writer answer = leaders[group] != node
-                    ? frame(Message.REDIRECT, group)
+                    ? frame(MessageType.REDIRECT, group)
                             .i64(leaders[group] == group ? 1 : 2)
                             .i32(leaders[group])
-                    : frame(isPing ? Message.REPLY : Message.RENEWED, group).i64(isPing ? frame.number() : 1);
+                    : frame(isPing ? MessageType.REPLY : MessageType.RENEWED, group)
+                            .i64(isPing ? frame.number() : 1);
             schedule(MS, () -> Objects.requireNonNull(actor).receive(this, Reader.of(answer.toArray())));
             return true;
         }

@@ -5,7 +5,7 @@ import static io.driftwood.client.Stage.ok;
 import static io.driftwood.client.Stage.result;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import java.time.Duration;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
@@ -21,7 +21,7 @@ class TicketFormatTest {
     @Test
     void aTicketIsItsClusterItsShardAndItsNumber() {
         var ticket = scope.async().issueTicket(stage.lend(scope, id(2, 5)), Duration.ofSeconds(1));
-        var write = stage.one(Message.WRITE);
+        var write = stage.one(MessageType.WRITE);
         stage.reply(write, ok());
         String number = HEX.formatHex(write.requests().get(0), 9, 17);
         assertEquals(CLUSTER_99_SHARD_2 + number, HEX.formatHex(result(ticket)));
@@ -30,7 +30,7 @@ class TicketFormatTest {
     @Test
     void aTicketThatWasKeptIsRedeemedAtItsShard() {
         var unused = scope.async().redeem(HEX.parseHex(CLUSTER_99_SHARD_2 + "0102030405060708"));
-        var write = stage.one(Message.WRITE);
+        var write = stage.one(MessageType.WRITE);
         assertEquals(2, write.group());
         assertEquals("1f" + "0102030405060708", HEX.formatHex(write.requests().get(0)));
     }

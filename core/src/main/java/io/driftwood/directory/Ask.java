@@ -1,10 +1,10 @@
 package io.driftwood.directory;
 
 import io.driftwood.platform.Link;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Verb;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.AnswerMessage;
 import io.driftwood.wire.message.AskMessage;
@@ -13,28 +13,30 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An {@link Message#ASK} that its sender is allowed to ask, and the means to answer it now or later. */
-public record Ask(Link from, long id, Verb verb, List<String> arguments) {
+/** An {@link MessageType#ASK} that its sender is allowed to ask, and the means to answer it now or later. */
+public record Ask(Link from, long id, AdminCommand command, List<String> arguments) {
     private static final int MAX_WORDS = 8;
 
     /** Returns null if it has answered with an error instead. */
     public static @Nullable Ask admit(Link from, AskMessage ask) {
         long id = ask.id();
-        Verb verb = Verb.of(ask.command());
+        AdminCommand command = AdminCommand.of(ask.command());
         String text = new String(ask.arguments(), StandardCharsets.UTF_8).strip();
         // Thousands of questions may wait at the coordinator, so only a search, which is never queued, may be long.
-        Limit limit = verb == Verb.REFERRERS ? Limit.SEARCH_CHARS : Limit.COMMAND_CHARS;
+        Limit limit = command == AdminCommand.REFERRERS ? Limit.SEARCH_CHARS : Limit.COMMAND_CHARS;
         String error;
-        if (verb == null) error = "This node does not know that verb.";
-        else if (verb.isOperatorsOnly() && from.role() != Link.Role.OPERATOR)
-            error = "Only an operator may " + verb.word() + ": connect with the operator's credential.";
+        if (command == null) error = "This node does not know that command.";
+        else if (command.isOperatorsOnly() && from.role() != Link.Role.OPERATOR)
+            error = "Only an operator may " + command.word() + ": connect with the operator's credential.";
         else if (text.length() > limit.max()) error = limit.exceededBy(text.length()) + ".";
         else
             return new Ask(
                     from,
                     id,
-                    verb,
-                    text.isEmpty() ? List.of() : List.of(text.split("\\s+", verb == Verb.REFERRERS ? 0 : MAX_WORDS)));
+                    command,
+                    text.isEmpty()
+                            ? List.of()
+                            : List.of(text.split("\\s+", command == AdminCommand.REFERRERS ? 0 : MAX_WORDS)));
         send(from, id, false, text(error));
         return null;
     }

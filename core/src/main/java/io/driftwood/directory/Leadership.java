@@ -12,7 +12,7 @@ import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
@@ -137,7 +137,7 @@ public final class Leadership {
     }
 
     /** Takes a frame whose program and key have been checked. */
-    public void fromProgram(Message type, int program, Link from, Reader body) {
+    public void fromProgram(MessageType type, int program, Link from, Reader body) {
         if (!leases.heard(program, from)) return;
         switch (type) {
             case RENEW -> leases.renew(program, from, RenewMessage.read(body).handles());
@@ -152,7 +152,7 @@ public final class Leadership {
     }
 
     public void ask(Ask ask) {
-        switch (ask.verb()) {
+        switch (ask.command()) {
             case STATUS, NODE_STATUS -> desk.ask(ask);
             case PROGRAMS -> ask.answer(out -> out.list(leases.list(), ClusterStatus.Program::write));
             case COLLECT -> {

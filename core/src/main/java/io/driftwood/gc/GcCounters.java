@@ -1,6 +1,6 @@
 package io.driftwood.gc;
 
-import io.driftwood.wire.Longest;
+import io.driftwood.wire.RecentMax;
 
 /** What the collector has done on this member, for {@link ShardStats}. */
 public final class GcCounters {
@@ -13,8 +13,8 @@ public final class GcCounters {
     public long marksSent;
     public long marksReceived;
     public long collectorNs;
-    public final Longest slices = new Longest();
-    public final Longest sliceCpu = new Longest();
+    public final RecentMax slices = new RecentMax();
+    public final RecentMax sliceCpu = new RecentMax();
     public long slowSlices;
 
     public void slice(long startNs, long endNs, long cpuNs) {

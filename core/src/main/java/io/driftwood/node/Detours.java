@@ -3,7 +3,7 @@ package io.driftwood.node;
 import io.driftwood.directory.Leadership;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -37,7 +37,7 @@ final class Detours {
 
     /** Where a node takes the frames of programs. */
     interface Door {
-        void enter(Message type, int group, Link from, Reader body);
+        void enter(MessageType type, int group, Link from, Reader body);
     }
 
     Detours(Self self, Membership membership, Door door) {
@@ -48,9 +48,9 @@ final class Detours {
 
     /** Only the coordinator takes frames for shards, since its polls and redirects tell it who leads each. */
     void forward(int program, Link from, Reader frame) {
-        if (frame.remaining() > Message.MAX_REQUEST_BYTES) throw new MalformedException("a detour is too long");
+        if (frame.remaining() > MessageType.MAX_REQUEST_BYTES) throw new MalformedException("a detour is too long");
         Reader head = new Reader().wrap(frame.array(), frame.position(), frame.remaining());
-        Message.read(head);
+        MessageType.read(head);
         int group = head.u16();
         if (group == Refs.DIRECTORY) {
             if (from instanceof WayBack) throw new MalformedException("a frame is relayed only once");
@@ -71,7 +71,7 @@ final class Detours {
     /** At the group's leader. The carrier is null if it is this node. */
     void deliver(int program, @Nullable Link carrier, Reader frame) {
         try {
-            Message type = Message.read(frame);
+            MessageType type = MessageType.read(frame);
             switch (type) {
                 case READ, WRITE, MARK, RENEW, REPORTED, LEAVE, DETOUR -> {}
                 default -> throw new MalformedException(type + " takes no detour");
@@ -88,9 +88,9 @@ final class Detours {
         int program = message.program();
         Reader frame = message.inner();
         Reader head = new Reader().wrap(frame.array(), frame.position(), frame.remaining());
-        Message type = Message.read(head);
+        MessageType type = MessageType.read(head);
         int group = head.u16();
-        if (type == Message.REDIRECT) {
+        if (type == MessageType.REDIRECT) {
             RedirectMessage redirect = RedirectMessage.read(head);
             // Heartbeats find the coordinator.
             if (group != Refs.DIRECTORY) self.routes.redirect(group, redirect.term(), redirect.leader());

@@ -19,7 +19,7 @@ import io.driftwood.raft.Replication;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.shard.ShardObserver;
 import io.driftwood.wire.ClusterMap.NodeEntry;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -156,8 +156,8 @@ final class Membership {
     }
 
     /** Takes a frame from a node whose cluster is not this one's. One of the two may just not know its cluster yet. */
-    void receiveStray(Message type, long cluster, Link from, Reader body) {
-        MembershipMessage message = type == Message.MEMBERSHIP ? MembershipMessage.read(body) : null;
+    void receiveStray(MessageType type, long cluster, Link from, Reader body) {
+        MembershipMessage message = type == MessageType.MEMBERSHIP ? MembershipMessage.read(body) : null;
         if (cluster == 0) {
             if (message instanceof Introduction) receive(from, message);
         } else if (self.charter().isNone()) {

@@ -3,7 +3,7 @@ package io.driftwood.node;
 import io.driftwood.directory.Charter;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.wire.ClusterMap.NodeEntry;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -101,8 +101,8 @@ sealed interface MembershipMessage extends MessageBody {
     }
 
     @Override
-    default Message type() {
-        return Message.MEMBERSHIP;
+    default MessageType type() {
+        return MessageType.MEMBERSHIP;
     }
 
     default Writer frame() {

@@ -19,15 +19,15 @@ import io.driftwood.shard.ShardObserver;
 import io.driftwood.storage.Disk;
 import io.driftwood.storage.Quarantine;
 import io.driftwood.storage.Storage;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Verb;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.AskMessage;
 import io.driftwood.wire.message.DetourBackMessage;
@@ -84,7 +84,7 @@ public final class Node implements Actor {
     @Override
     public void receive(Link from, Reader frame) {
         if (closed) return;
-        Message type = Message.read(frame);
+        MessageType type = MessageType.read(frame);
         int group = frame.u16();
         switch (type.sender()) {
             case PROGRAM -> fromProgram(type, group, from, frame);
@@ -99,10 +99,12 @@ public final class Node implements Actor {
         }
     }
 
-    private void fromProgram(Message type, int group, Link from, Reader body) {
+    private void fromProgram(MessageType type, int group, Link from, Reader body) {
         int program = header.read(body).program();
-        boolean forDirectory =
-                type == Message.RENEW || type == Message.LEAVE || type == Message.REPORTED || type == Message.DETOUR;
+        boolean forDirectory = type == MessageType.RENEW
+                || type == MessageType.LEAVE
+                || type == MessageType.REPORTED
+                || type == MessageType.DETOUR;
         if (forDirectory != (group == Refs.DIRECTORY)) throw new MalformedException(type + " is not for that group");
         ProgramKeys keys = self.keys();
         if (keys != null && !keys.isValid(program, header.key()))
@@ -111,13 +113,13 @@ public final class Node implements Actor {
         Shard shard = members == null ? null : members.ledShard(group);
         Leadership leadership = forDirectory ? membership.leadership() : null;
         if (shard != null) shard.fromProgram(type, program, from, body);
-        else if (keys != null && type == Message.DETOUR)
+        else if (keys != null && type == MessageType.DETOUR)
             detours.forward(program, from, DetourMessage.read(body).inner());
         else if (leadership != null) leadership.fromProgram(type, program, from, body);
         else membership.redirect(from, group);
     }
 
-    private void fromAnyone(Message type, int group, Link from, Reader body) {
+    private void fromAnyone(MessageType type, int group, Link from, Reader body) {
         Leadership leadership = membership.leadership();
         switch (type) {
             case GET_MAP -> {
@@ -126,7 +128,7 @@ public final class Node implements Actor {
                 boolean older = known.version() < self.map().version();
                 if (!self.charter().isNone() && (foreign || older)) self.sendMap(from);
             }
-            case ASK_VOUCH -> {
+            case TERM_CHECK -> {
                 Members members = membership.members();
                 if (members != null)
                     members.replication.answerTermCheck(
@@ -138,7 +140,8 @@ public final class Node implements Actor {
             }
             case ASK -> {
                 Ask ask = Ask.admit(from, AskMessage.read(body));
-                if (ask != null && (ask.verb() == Verb.REFERRERS || ask.verb() == Verb.OBJECT)) askShard(ask);
+                if (ask != null && (ask.command() == AdminCommand.REFERRERS || ask.command() == AdminCommand.OBJECT))
+                    askShard(ask);
                 else if (ask != null) ask(ask, leadership);
             }
             default -> throw new MalformedException("a node does not take " + type);
@@ -146,10 +149,10 @@ public final class Node implements Actor {
     }
 
     private void ask(Ask ask, @Nullable Leadership leadership) {
-        boolean needsNoCoordinator =
-                ask.verb() == Verb.STATUS || (ask.verb() == Verb.RECOVER && ask.number() == Refs.DIRECTORY);
-        if (ask.verb() == Verb.NODE_STATUS
-                || (ask.verb() == Verb.STATUS && self.charter().isNone())) ask.answer(localStatus()::write);
+        boolean needsNoCoordinator = ask.command() == AdminCommand.STATUS
+                || (ask.command() == AdminCommand.RECOVER && ask.number() == Refs.DIRECTORY);
+        if (ask.command() == AdminCommand.NODE_STATUS
+                || (ask.command() == AdminCommand.STATUS && self.charter().isNone())) ask.answer(localStatus()::write);
         else if (leadership != null) leadership.ask(ask);
         else if (needsNoCoordinator && !self.charter().isNone() && !membership.heartbeats.isInTouch())
             membership.survey.ask(ask);
@@ -166,7 +169,7 @@ public final class Node implements Actor {
         try {
             long[] targets =
                     ask.arguments().stream().skip(1).mapToLong(Refs::parse).toArray();
-            if (ask.verb() == Verb.OBJECT) showObject(ask, shard, targets);
+            if (ask.command() == AdminCommand.OBJECT) showObject(ask, shard, targets);
             else shard.findReferrers(targets, found -> ask.answer(out -> out.list(found, Referrer::write)));
         } catch (IllegalArgumentException e) {
             ask.refuse(String.valueOf(e.getMessage()));
@@ -178,7 +181,7 @@ public final class Node implements Actor {
         else ask.refuse("There is no such object. It may have been freed.");
     }
 
-    private void fromNode(Message type, int group, Link from, Reader body) {
+    private void fromNode(MessageType type, int group, Link from, Reader body) {
         Members members = membership.members();
         switch (type) {
             case MEMBERSHIP -> membership.receive(from, MembershipMessage.read(body));

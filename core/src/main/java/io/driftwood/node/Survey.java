@@ -8,10 +8,10 @@ import io.driftwood.directory.Recovery;
 import io.driftwood.directory.StatusWriter;
 import io.driftwood.node.MembershipMessage.MapUpdate;
 import io.driftwood.node.MembershipMessage.ReportRequest;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ProcessStats;
-import io.driftwood.wire.Verb;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -84,7 +84,7 @@ final class Survey {
 
     private void finish() {
         for (Ask ask : waiting) {
-            if (ask.verb() == Verb.RECOVER) {
+            if (ask.command() == AdminCommand.RECOVER) {
                 recover(ask);
             } else {
                 ask.answer(new StatusWriter(self.map(), census(self.map())).bySurvey(self.id())::write);

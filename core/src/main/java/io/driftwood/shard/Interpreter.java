@@ -5,7 +5,7 @@ import io.driftwood.heap.Heap;
 import io.driftwood.heap.HeapAccessException;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
@@ -59,10 +59,10 @@ final class Interpreter {
 
     /** Checks that a frame divides into requests. What is wrong inside one fails only that request. */
     static void checkFraming(Reader frame) {
-        if (frame.remaining() > Message.MAX_REQUEST_BYTES)
+        if (frame.remaining() > MessageType.MAX_REQUEST_BYTES)
             throw new MalformedException(Limit.FRAME_BYTES.exceededBy(frame.remaining()));
         for (int count = 0; frame.hasMore(); count++) {
-            if (count == Message.MAX_REQUESTS) throw new MalformedException(Limit.FRAME_REQUESTS.reached());
+            if (count == MessageType.MAX_REQUESTS) throw new MalformedException(Limit.FRAME_REQUESTS.reached());
             frame.skip(frame.i32());
         }
     }
@@ -154,7 +154,7 @@ final class Interpreter {
                 int slot = readable();
                 results.blob(slot, blobField(slot));
             }
-            case PROBE -> probe(in.i64());
+            case LOCATE -> locate(in.i64());
             case EXPECT_REF -> expect(nextRef(readable()) == operands.target(in));
             case EXPECT_LONG -> expect(nextLong(readable()) == in.i64());
             case EXPECT_TYPE -> expectType(readable(), in.u16());
@@ -286,7 +286,7 @@ final class Interpreter {
         visit(isHere ? Refs.slot(ref) : ABSENT);
     }
 
-    private void probe(long ref) {
+    private void locate(long ref) {
         int slot = Refs.slot(ref);
         Writer out = results.plain();
         if (!heap.contains(ref)) out.code(Presence.GONE).i64(Refs.NULL);

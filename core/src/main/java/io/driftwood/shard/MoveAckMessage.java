@@ -1,6 +1,6 @@
 package io.driftwood.shard;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.MessageBody;
@@ -16,8 +16,8 @@ record MoveAckMessage(int sender, long id, Move.Stage stage, long copy) implemen
     }
 
     @Override
-    public Message type() {
-        return Message.MOVE_ACK;
+    public MessageType type() {
+        return MessageType.MOVE_ACK;
     }
 
     @Override

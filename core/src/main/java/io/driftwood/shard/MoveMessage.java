@@ -1,6 +1,6 @@
 package io.driftwood.shard;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
@@ -35,8 +35,8 @@ record MoveMessage(int source, long id, Move.Stage stage, long oldest) implement
     }
 
     @Override
-    public Message type() {
-        return Message.MOVE;
+    public MessageType type() {
+        return MessageType.MOVE;
     }
 
     @Override

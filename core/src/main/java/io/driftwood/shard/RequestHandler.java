@@ -9,7 +9,7 @@ import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.raft.Group;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
@@ -94,20 +94,20 @@ final class RequestHandler {
         this.watches = new Watches(shard, state.channels, context.budget().open(Use.WATCHES));
     }
 
-    void receive(Message type, int program, Link from, Reader body) {
+    void receive(MessageType type, int program, Link from, Reader body) {
         if (refuseIfFenced(program, from)) return;
         switch (type) {
             case READ, PROVISIONAL_READ -> {
                 readMessage.read(peekAt(body));
                 Interpreter.checkFraming(peek);
                 ClientConnection client = client(program, from);
-                boolean isProvisional = type == Message.PROVISIONAL_READ && group.quorumPeers().length > 0;
-                if (client.readsWaiting < Message.MAX_WRITES_IN_FLIGHT
+                boolean isProvisional = type == MessageType.PROVISIONAL_READ && group.quorumPeers().length > 0;
+                if (client.readsWaiting < MessageType.MAX_WRITES_IN_FLIGHT
                         && reads.add(program, from, body, isProvisional, priority(client.readsWaiting, body)))
                     client.readsWaiting++;
             }
             case WRITE -> write(program, from, body);
-            case NOTICE -> notice(program, from, RootUpdateMessage.read(body));
+            case ROOT_UPDATE -> notice(program, from, RootUpdateMessage.read(body));
             case MARK -> mark(program, from, MarkMessage.read(body));
             case WATCH -> watches.watch(WatchMessage.read(body).channel(), from);
             default -> throw new MalformedException(type + " is not for a shard");
@@ -181,12 +181,12 @@ final class RequestHandler {
         if (!Shard.isNext(write, last)) return;
         // M2: even a frame that is wholly refused leaves a reply. A program that keeps to its window never has more.
         int kept = session == null ? 0 : session.replies.countAfter(write.resolved());
-        if (kept + client.writesWaiting >= Message.MAX_WRITES_IN_FLIGHT) return;
+        if (kept + client.writesWaiting >= MessageType.MAX_WRITES_IN_FLIGHT) return;
         if (propose(program, client, body)) client.lastProposed = number;
     }
 
     private boolean propose(int program, ClientConnection client, Reader body) {
-        if (client.writesWaiting == Message.MAX_WRITES_IN_FLIGHT) return false;
+        if (client.writesWaiting == MessageType.MAX_WRITES_IN_FLIGHT) return false;
         if (loggedMap != routes.map()) logPeers(routes.map());
         Writer record = log.beginRecord(RecordKind.WRITE, 4 + body.remaining(), priority(client.writesWaiting, body));
         if (record == null) return false;

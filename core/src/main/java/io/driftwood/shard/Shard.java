@@ -6,7 +6,7 @@ import io.driftwood.heap.Bitmap;
 import io.driftwood.platform.Link;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.StateMachine;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Referrer;
@@ -44,12 +44,12 @@ public final class Shard implements StateMachine {
     }
 
     /** Takes the body of a frame whose program and key have been checked. A member that does not lead ignores it. */
-    public void fromProgram(Message type, int program, Link from, Reader body) {
+    public void fromProgram(MessageType type, int program, Link from, Reader body) {
         if (leader != null) leader.handler.receive(type, program, from, body);
     }
 
     /** Takes the body of a frame from another shard. A member that does not lead ignores it. */
-    public void fromNode(Message type, Link from, Reader body) {
+    public void fromNode(MessageType type, Link from, Reader body) {
         if (leader != null) leader.receive(type, from, body);
     }
 

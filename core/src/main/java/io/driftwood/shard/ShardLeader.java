@@ -9,7 +9,7 @@ import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.raft.Group;
 import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
@@ -71,7 +71,7 @@ final class ShardLeader {
         return startClockMs + (loop.nanoTime() - startNs) / 1_000_000;
     }
 
-    void receive(Message type, Link from, Reader body) {
+    void receive(MessageType type, Link from, Reader body) {
         // The body itself stays where it is, since a migration's goes into the log whole.
         peek.wrap(body.array(), body.position(), body.remaining());
         switch (type) {

@@ -4,11 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.Verb;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,7 +22,7 @@ class RecoveryLimitTest implements Link {
         var shard = new ShardEntry(1, nodes, true, 1 << 20, Limit.FORCED_RECOVERIES.max(), new long[0]);
         var map = new ClusterMap(1, 1, List.of(new NodeEntry(1, "a:1", "a")), nodes, List.of(shard), 1);
         Census census = Census.of(map, List.of(), DirectorySettings.DEFAULT);
-        assertNull(Recovery.plan(map, shard, census, new Ask(this, 1, Verb.RECOVER, List.of("1", "force"))));
+        assertNull(Recovery.plan(map, shard, census, new Ask(this, 1, AdminCommand.RECOVER, List.of("1", "force"))));
         assertTrue(answer.contains(Limit.FORCED_RECOVERIES.reached()), answer);
     }
 

@@ -4,12 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Verb;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,7 +43,7 @@ class StatusDeskTest {
     }
 
     private void ask() {
-        desk.ask(new Ask(new Asker(), 1, Verb.STATUS, List.of()));
+        desk.ask(new Ask(new Asker(), 1, AdminCommand.STATUS, List.of()));
     }
 
     private void settle() {

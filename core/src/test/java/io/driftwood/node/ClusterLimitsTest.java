@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.driftwood.platform.Link.Role;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import org.junit.jupiter.api.Test;
@@ -20,14 +20,14 @@ class ClusterLimitsTest {
                 // A new coordinator has yet to count the token's programs, which would otherwise be the limit.
                 if (joined % TestCluster.SETTINGS.programsPerToken() == 0) restartCoordinator(cluster);
             }
-            Reader refusal = cluster.call(cluster.coordinator(), Role.PROGRAM, join(-1), Message.JOIN_REFUSED);
+            Reader refusal = cluster.call(cluster.coordinator(), Role.PROGRAM, join(-1), MessageType.JOIN_REFUSED);
             refusal.skip(8);
             assertEquals(Limit.PROGRAMS.reached(), refusal.string());
         }
     }
 
     private static Writer join(long nonce) {
-        return new Writer().begin(Message.JOIN, 0).i64(nonce).string("test").i64(0);
+        return new Writer().begin(MessageType.JOIN, 0).i64(nonce).string("test").i64(0);
     }
 
     private static void restartCoordinator(TestCluster cluster) {

@@ -9,8 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.node.Conversation.Statement;
 import io.driftwood.platform.Link;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Op;
-import io.driftwood.wire.Verb;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -62,9 +62,9 @@ class GoldenFramesTest {
         SEEDS.forEach(cluster::kill);
         cluster.start("n1");
         cluster.run(2000 * MS);
-        cluster.ask("n1", Link.Role.OPERATOR, Verb.STATUS, "");
+        cluster.ask("n1", Link.Role.OPERATOR, AdminCommand.STATUS, "");
         cluster.start("n2");
-        cluster.ask("n2", Link.Role.OPERATOR, Verb.STATUS, "");
+        cluster.ask("n2", Link.Role.OPERATOR, AdminCommand.STATUS, "");
         cluster.start("n3");
         cluster.start("n4");
         cluster.awaitSettled(4);

@@ -6,10 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link.Role;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.NodeState;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Verb;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,7 +24,7 @@ class OperationsTest {
     }
 
     private static void force(TestCluster cluster, int shard) {
-        TestCluster.Answer answer = cluster.command(Verb.RECOVER, shard + " force");
+        TestCluster.Answer answer = cluster.command(AdminCommand.RECOVER, shard + " force");
         assertTrue(answer.ok(), () -> answer.text() + cluster.status().problems());
     }
 
@@ -70,15 +70,15 @@ class OperationsTest {
     @Test
     void aNodeIsDrainedStoppedAndForgotten() {
         try (TestCluster cluster = TestCluster.of(4)) {
-            assertFalse(cluster.ask(cluster.coordinator(), Role.PROGRAM, Verb.DRAIN, "n1")
+            assertFalse(cluster.ask(cluster.coordinator(), Role.PROGRAM, AdminCommand.DRAIN, "n1")
                     .ok());
-            assertTrue(cluster.command(Verb.DRAIN, "n1").ok());
-            assertFalse(cluster.command(Verb.DRAIN, "2").ok(), "that would leave two nodes");
+            assertTrue(cluster.command(AdminCommand.DRAIN, "n1").ok());
+            assertFalse(cluster.command(AdminCommand.DRAIN, "2").ok(), "that would leave two nodes");
             cluster.await("drained", () -> cluster.status().nodes().getFirst().state() == NodeState.DRAINED);
             cluster.await("empty", () -> cluster.node("n1").members().isEmpty());
             cluster.destroy("n1");
             cluster.awaitSettled(3);
-            assertTrue(cluster.command(Verb.FORGET, "1").ok());
+            assertTrue(cluster.command(AdminCommand.FORGET, "1").ok());
             assertEquals(3, cluster.awaitSettled(3).nodes().size());
         }
     }
@@ -86,7 +86,7 @@ class OperationsTest {
     @Test
     void aThirdCopyMattersMoreThanADrain() {
         try (TestCluster cluster = TestCluster.of(4)) {
-            assertTrue(cluster.command(Verb.DRAIN, "n4").ok());
+            assertTrue(cluster.command(AdminCommand.DRAIN, "n4").ok());
             cluster.await("empty", () -> cluster.node("n4").members().isEmpty());
             cluster.destroy("n1");
             cluster.await(
@@ -120,24 +120,30 @@ class OperationsTest {
                                 <= 2)
                         .findFirst()
                         .orElseThrow();
-                assertFalse(cluster.command(Verb.RECOVER, shard.id() + " force").ok(), "it has a leader");
+                assertFalse(
+                        cluster.command(AdminCommand.RECOVER, shard.id() + " force")
+                                .ok(),
+                        "it has a leader");
                 for (int i = 0; i < lost; i++) cluster.destroy(cluster.addressOf(shard.nodes()[i]));
                 cluster.run(40_000 * MS);
                 assertTrue(cluster.status()
                         .problems()
                         .toString()
                         .contains("can't tell whether shard " + shard.id() + " has a leader"));
-                String dryRun = cluster.command(Verb.RECOVER, "" + shard.id()).text();
+                String dryRun =
+                        cluster.command(AdminCommand.RECOVER, "" + shard.id()).text();
                 assertTrue(
                         dryRun.contains(lost == 3 ? "EMPTY" : "are lost") && dryRun.contains("Nothing has been done"),
                         dryRun);
 
                 for (ClusterStatus.Group group : cluster.status().shards()) {
                     if (group.leader() != 0) continue;
-                    assertTrue(
-                            cluster.command(Verb.RECOVER, group.id() + " force").ok());
+                    assertTrue(cluster.command(AdminCommand.RECOVER, group.id() + " force")
+                            .ok());
                     assertFalse(
-                            cluster.command(Verb.RECOVER, group.id() + " force").ok(), "a repeat forces nothing");
+                            cluster.command(AdminCommand.RECOVER, group.id() + " force")
+                                    .ok(),
+                            "a repeat forces nothing");
                 }
                 assertEquals(
                         1,
@@ -160,7 +166,7 @@ class OperationsTest {
             }
             for (String address : List.of("n1", "n2")) cluster.start(address);
             cluster.run(5000 * MS);
-            TestCluster.Answer answer = cluster.ask("n1", Role.OPERATOR, Verb.RECOVER, "0 force");
+            TestCluster.Answer answer = cluster.ask("n1", Role.OPERATOR, AdminCommand.RECOVER, "0 force");
             assertTrue(answer.ok(), answer.text());
             cluster.run(5000 * MS);
             assertTrue(cluster.status().problems().toString().contains("driftwood recover 1"));
@@ -175,7 +181,8 @@ class OperationsTest {
             for (String address : List.of("n1", "n2")) cluster.destroy(address);
             cluster.start("n4");
             cluster.run(5000 * MS);
-            assertTrue(cluster.ask("n3", Role.OPERATOR, Verb.RECOVER, "0 force").ok());
+            assertTrue(cluster.ask("n3", Role.OPERATOR, AdminCommand.RECOVER, "0 force")
+                    .ok());
             cluster.run(5000 * MS);
             for (int shard = 1; shard <= 3; shard++) force(cluster, shard);
             cluster.run(5000 * MS);
@@ -193,20 +200,21 @@ class OperationsTest {
             cluster.destroy("n1");
             cluster.destroy("n2");
             cluster.run(5000 * MS);
-            ClusterStatus status = ClusterStatus.read(
-                    Reader.of(cluster.ask("n3", Role.PROGRAM, Verb.STATUS, "").bytes()));
+            ClusterStatus status = ClusterStatus.read(Reader.of(
+                    cluster.ask("n3", Role.PROGRAM, AdminCommand.STATUS, "").bytes()));
             assertEquals(0, status.coordinator());
             assertTrue(status.problems()
                     .toString()
                     .contains("whether the directory has a leader, since it does not hear from nodes 1, 2"));
-            assertTrue(cluster.ask("n3", Role.OPERATOR, Verb.RECOVER, "0 force")
+            assertTrue(cluster.ask("n3", Role.OPERATOR, AdminCommand.RECOVER, "0 force")
                     .text()
                     .contains("Start another"));
 
             cluster.start("n4");
             cluster.start("n5");
             cluster.run(3000 * MS);
-            assertTrue(cluster.ask("n3", Role.OPERATOR, Verb.RECOVER, "0 force").ok());
+            assertTrue(cluster.ask("n3", Role.OPERATOR, AdminCommand.RECOVER, "0 force")
+                    .ok());
             cluster.run(5000 * MS);
             for (int shard = 1; shard <= 3; shard++) force(cluster, shard);
             assertEquals(1, cluster.awaitSettled(3).directory().epoch());
@@ -224,7 +232,7 @@ class OperationsTest {
             members.forEach(cluster::destroy);
             cluster.run(5000 * MS);
             String asked = cluster.addressOf(cluster.nodes().getFirst().id());
-            TestCluster.Answer answer = cluster.ask(asked, Role.OPERATOR, Verb.RECOVER, "0 force");
+            TestCluster.Answer answer = cluster.ask(asked, Role.OPERATOR, AdminCommand.RECOVER, "0 force");
             assertTrue(answer.ok() && answer.text().contains("EMPTY"), answer.text());
             ClusterStatus after = cluster.status();
             assertEquals(before.cluster(), after.cluster());

@@ -6,31 +6,34 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link.Role;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Verb;
 import io.driftwood.wire.Writer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ProgramsTest {
     record Joined(int id, long key) {
-        Writer frame(Message type) {
+        Writer frame(MessageType type) {
             return new Writer().begin(type, 0).i32(id).i64(key).i64(0);
         }
     }
 
     static Joined join(TestCluster cluster, long nonce, long leaseMs) {
-        Writer frame =
-                new Writer().begin(Message.JOIN, 0).i64(nonce).string("test").i64(leaseMs);
-        Reader joined = cluster.call(cluster.coordinator(), Role.PROGRAM, frame, Message.JOINED);
+        Writer frame = new Writer()
+                .begin(MessageType.JOIN, 0)
+                .i64(nonce)
+                .string("test")
+                .i64(leaseMs);
+        Reader joined = cluster.call(cluster.coordinator(), Role.PROGRAM, frame, MessageType.JOINED);
         assertEquals(nonce, joined.i64());
         return new Joined(joined.i32(), joined.i64());
     }
 
-    private static void expect(TestCluster cluster, Writer frame, Message reply) {
+    private static void expect(TestCluster cluster, Writer frame, MessageType reply) {
         cluster.call(cluster.coordinator(), Role.PROGRAM, frame, reply);
     }
 
@@ -42,7 +45,7 @@ class ProgramsTest {
             assertEquals(2, join(cluster, 78, 0).id);
             cluster.kill(cluster.coordinator());
             assertEquals(first, join(cluster, 77, 0));
-            expect(cluster, first.frame(Message.LEAVE), Message.EXPIRED);
+            expect(cluster, first.frame(MessageType.LEAVE), MessageType.EXPIRED);
             assertEquals(first, join(cluster, 77, 0));
             assertEquals(
                     List.of(2),
@@ -58,12 +61,12 @@ class ProgramsTest {
             Joined brief = join(cluster, 1, 2000);
             Joined lasting = join(cluster, 2, -1);
             cluster.run(1500 * MS);
-            expect(cluster, brief.frame(Message.RENEW), Message.RENEWED);
+            expect(cluster, brief.frame(MessageType.RENEW), MessageType.RENEWED);
             cluster.run(2200 * MS);
-            expect(cluster, brief.frame(Message.RENEW), Message.EXPIRED);
-            expect(cluster, lasting.frame(Message.RENEW), Message.RENEWED);
-            assertTrue(cluster.command(Verb.EVICT, "2").ok());
-            expect(cluster, lasting.frame(Message.RENEW), Message.EXPIRED);
+            expect(cluster, brief.frame(MessageType.RENEW), MessageType.EXPIRED);
+            expect(cluster, lasting.frame(MessageType.RENEW), MessageType.RENEWED);
+            assertTrue(cluster.command(AdminCommand.EVICT, "2").ok());
+            expect(cluster, lasting.frame(MessageType.RENEW), MessageType.EXPIRED);
         }
     }
 
@@ -73,7 +76,7 @@ class ProgramsTest {
             Joined program = join(cluster, 1, 3000);
             TestCluster.SEEDS.forEach(address -> cluster.pause(address, 60_000 * MS));
             cluster.run(61_000 * MS);
-            expect(cluster, program.frame(Message.RENEW), Message.RENEWED);
+            expect(cluster, program.frame(MessageType.RENEW), MessageType.RENEWED);
         }
     }
 
@@ -82,7 +85,7 @@ class ProgramsTest {
         try (TestCluster cluster = TestCluster.of(3)) {
             Joined program = join(cluster, 1, 0);
             Joined forged = new Joined(join(cluster, 2, 0).id, program.key);
-            for (Writer frame : List.of(forged.frame(Message.LEAVE), program.frame(Message.MEMBERSHIP))) {
+            for (Writer frame : List.of(forged.frame(MessageType.LEAVE), program.frame(MessageType.MEMBERSHIP))) {
                 cluster.send("n2", Role.PROGRAM, frame);
                 assertThrows(MalformedException.class, () -> cluster.run(10 * MS));
             }
@@ -94,7 +97,7 @@ class ProgramsTest {
         try (TestCluster cluster = TestCluster.of(3)) {
             Joined program = join(cluster, 1, 0);
             for (int i = 0; i < 20_000; i++) {
-                Writer frame = new Writer().u8(cluster.random.nextInt(Message.values().length + 1));
+                Writer frame = new Writer().u8(cluster.random.nextInt(MessageType.values().length + 1));
                 frame.u16(cluster.random.nextBoolean() ? cluster.random.nextInt(5) : cluster.random.nextInt());
                 if (cluster.random.nextBoolean()) frame.i32(program.id).i64(program.key);
                 for (int left = cluster.random.nextInt(40); left > 0; left--)

@@ -8,10 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.directory.Words;
 import io.driftwood.platform.Link.Role;
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Verb;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +32,7 @@ class StatusUnderCutsTest {
             assertEquals(shard.leader(), status.shards().get(shard.id() - 1).leader());
             assertTrue(status.problems().toString().contains("still leads shard " + shard.id()), status::toString);
             assertFalse(status.problems().toString().matches(".*(no leader|recover).*"), status::toString);
-            TestCluster.Answer forced = cluster.command(Verb.RECOVER, shard.id() + " force");
+            TestCluster.Answer forced = cluster.command(AdminCommand.RECOVER, shard.id() + " force");
             assertFalse(forced.ok(), forced.text());
         }
     }
@@ -62,8 +62,8 @@ class StatusUnderCutsTest {
         boolean lost = node.health().problems().toString().contains("can't find a coordinator");
         if (node.status() == null && !lost) return 0;
         List<String> before = serving(cluster);
-        ClusterStatus status =
-                ClusterStatus.read(Reader.of(cluster.ask(cluster.addressOf(node.id()), Role.PROGRAM, Verb.STATUS, "")
+        ClusterStatus status = ClusterStatus.read(
+                Reader.of(cluster.ask(cluster.addressOf(node.id()), Role.PROGRAM, AdminCommand.STATUS, "")
                         .bytes()));
         String problems = "seed " + seed + ": " + status.problems();
         int unknown = 0;
@@ -110,7 +110,7 @@ class StatusUnderCutsTest {
             String problems = cluster.status().problems().toString();
             assertTrue(problems.contains("Its lease never ends"), problems);
 
-            assertTrue(cluster.command(Verb.EVICT, "1").ok());
+            assertTrue(cluster.command(AdminCommand.EVICT, "1").ok());
             assertFalse(cluster.status().problems().toString().contains("program 1"), "it is not waited for any more");
         }
     }

@@ -9,10 +9,10 @@ import io.driftwood.raft.ReplicationSettings;
 import io.driftwood.shard.ShardObserver;
 import io.driftwood.storage.MemoryDisk;
 import io.driftwood.storage.StorageSettings;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Verb;
 import io.driftwood.wire.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -275,11 +275,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Returns the body of the first reply, which must be of that type. */
-    Reader call(String to, Link.Role role, Writer frame, Message expected) {
+    Reader call(String to, Link.Role role, Writer frame, MessageType expected) {
         List<Reader> replies = send(to, role, frame);
         await("a reply", () -> !replies.isEmpty());
         Reader reply = replies.getFirst();
-        Message type = Message.read(reply);
+        MessageType type = MessageType.read(reply);
         assertTrue(type == expected, () -> "got " + type + " for " + expected);
         reply.u16();
         return reply;
@@ -291,16 +291,19 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    Answer ask(String to, Link.Role role, Verb verb, String arguments) {
-        Writer frame =
-                new Writer().begin(Message.ASK, 0).i64(1).string(verb.word()).string(arguments);
-        Reader reply = call(to, role, frame, Message.ANSWER);
+    Answer ask(String to, Link.Role role, AdminCommand command, String arguments) {
+        Writer frame = new Writer()
+                .begin(MessageType.ASK, 0)
+                .i64(1)
+                .string(command.word())
+                .string(arguments);
+        Reader reply = call(to, role, frame, MessageType.ANSWER);
         reply.i64();
         return new Answer(reply.bool(), reply.bytes());
     }
 
-    Answer command(Verb verb, String arguments) {
-        return ask(coordinator(), Link.Role.OPERATOR, verb, arguments);
+    Answer command(AdminCommand command, String arguments) {
+        return ask(coordinator(), Link.Role.OPERATOR, command, arguments);
     }
 
     @Override

@@ -12,7 +12,7 @@ import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.MemoryBudget.Usage;
 import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.raft.StateMachine;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -49,7 +49,7 @@ class BudgetTest {
         rig.allocate();
 
         Writer notice = new Writer().i64(1).i64(1).bool(false).i32(0).i32(0);
-        for (int program = 2; program < 302; program++) send(Message.NOTICE, program, notice);
+        for (int program = 2; program < 302; program++) send(MessageType.ROOT_UPDATE, program, notice);
         rig.settle();
         assertTrue(rig.follower.sizeBytes() < 3 * MIB);
         assertEquals(Outcome.OK, Outcome.read(rig.write(read(large))));
@@ -76,20 +76,20 @@ class BudgetTest {
 
     @Test
     void repliesToMalformedRequestsAreBoundedAndRepeatedExactly() {
-        List<Writer> malformed = Collections.nCopies(Message.MAX_REQUESTS, new Writer().code(Op.READ));
+        List<Writer> malformed = Collections.nCopies(MessageType.MAX_REQUESTS, new Writer().code(Op.READ));
         hoard(large(), 100);
         byte[] last = {};
         for (int program = 200; program < 204; program++) {
             for (int number = 1; number <= 70; number++) {
                 write(program, number, malformed);
                 rig.settle();
-                assertEquals(number <= Message.MAX_WRITES_IN_FLIGHT ? 1 : 0, rig.program.frames.size());
+                assertEquals(number <= MessageType.MAX_WRITES_IN_FLIGHT ? 1 : 0, rig.program.frames.size());
                 if (!rig.program.frames.isEmpty()) last = rig.program.frames.remove();
             }
         }
         assertTrue(rig.follower.sizeBytes() < LIMIT_BYTES);
         rig.failOver();
-        write(203, Message.MAX_WRITES_IN_FLIGHT, malformed);
+        write(203, MessageType.MAX_WRITES_IN_FLIGHT, malformed);
         assertArrayEquals(last, rig.program.frames.remove());
     }
 
@@ -99,7 +99,10 @@ class BudgetTest {
         long digest = rig.follower.digest();
         StateMachine.Checkpoint checkpoint = rig.follower.beginCheckpoint();
         for (int program = 2; program < 30; program++)
-            send(Message.WRITE, program, new Writer().i64(2).i64(program % 2).i64(1));
+            send(
+                    MessageType.WRITE,
+                    program,
+                    new Writer().i64(2).i64(program % 2).i64(1));
         rig.settle();
         long before = javaHeapBytes();
         Shard copy = rig.newMember();
@@ -120,14 +123,14 @@ class BudgetTest {
         Writer padding = new Writer();
         padding.reserve(20_000);
         for (int program = 2; program < 200; program++) {
-            send(Message.READ, program, new Writer().i64(1).i64(0).bytes(padding.toArray()));
+            send(MessageType.READ, program, new Writer().i64(1).i64(0).bytes(padding.toArray()));
             write(program, 1, List.of(padding));
         }
         assertTrue(usage(Use.READS).refusals() > 0);
         assertWithinBudget();
         Rig.Wire modest = new Rig.Wire();
         Writer frame = new Writer().i64(1).i64(0).bytes(read(object).toArray());
-        rig.leader.fromProgram(Message.READ, 300, modest, Reader.of(frame.toArray()));
+        rig.leader.fromProgram(MessageType.READ, 300, modest, Reader.of(frame.toArray()));
         rig.settle();
         assertEquals(1, modest.frames.size());
     }
@@ -152,7 +155,7 @@ class BudgetTest {
     @Test
     void acknowledgementsThatAwaitConfirmationAreBounded() {
         Writer notice = new Writer().i64(1).i64(0).bool(true).i32(0).i32(0);
-        for (int i = 0; i < 100_000; i++) send(Message.NOTICE, 2, notice);
+        for (int i = 0; i < 100_000; i++) send(MessageType.ROOT_UPDATE, 2, notice);
         assertWithinBudget();
         rig.settle();
         assertTrue(rig.program.frames.size() < 10_000);
@@ -178,7 +181,7 @@ class BudgetTest {
         for (int i = 0; i < 5000; i++) {
             watcher = new Rig.Wire();
             rig.leader.fromProgram(
-                    Message.WATCH,
+                    MessageType.WATCH,
                     2,
                     watcher,
                     Reader.of(new Writer().i64(channel).toArray()));
@@ -213,10 +216,10 @@ class BudgetTest {
     private void write(int program, long number, List<Writer> requests) {
         Writer frame = new Writer().i64(number).i64(0).i64(number - 1);
         for (Writer request : requests) frame.bytes(request.toArray());
-        send(Message.WRITE, program, frame);
+        send(MessageType.WRITE, program, frame);
     }
 
-    private void send(Message type, int program, Writer frame) {
+    private void send(MessageType type, int program, Writer frame) {
         rig.leader.fromProgram(type, program, rig.program, Reader.of(frame.toArray()));
     }
 

@@ -11,7 +11,7 @@ import io.driftwood.gc.Phase;
 import io.driftwood.gc.ShardGcStatus;
 import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
@@ -110,7 +110,7 @@ final class FuzzRun implements ShardObserver {
         unanswered = frame;
         // So the collector decides on one state, and its records are applied just before the frame or just after it.
         slices();
-        rig.submit(mayWrite ? Message.WRITE : Message.READ, frame);
+        rig.submit(mayWrite ? MessageType.WRITE : MessageType.READ, frame);
         slices();
     }
 
@@ -226,7 +226,7 @@ final class FuzzRun implements ShardObserver {
         }
         if (next != null) state.departing.put(id, new ModelState.Departure(move.object(), move.home(), next));
         noteGarbage();
-        rig.fromOtherShard(Message.MOVE_ACK, moveFrame(id, move.stage()).i64(copy));
+        rig.fromOtherShard(MessageType.MOVE_ACK, moveFrame(id, move.stage()).i64(copy));
     }
 
     /** Plays the source of a move to this shard. */
@@ -234,7 +234,7 @@ final class FuzzRun implements ShardObserver {
         ModelState state = model.state;
         if (!state.arriving.isEmpty()) {
             long id = state.arriving.pollFirstEntry().getKey();
-            rig.fromOtherShard(Message.MOVE, moveFrame(id, Move.Stage.UNPIN).i64(id));
+            rig.fromOtherShard(MessageType.MOVE, moveFrame(id, Move.Stage.UNPIN).i64(id));
             return;
         }
         var object = ModelObject.empty(0, 2, random.nextInt(40)).withRef(0, Rig.REMOTE);
@@ -247,7 +247,7 @@ final class FuzzRun implements ShardObserver {
             model.state = state;
         }
         rig.fromOtherShard(
-                Message.MOVE, object.write(moveFrame(id, Move.Stage.SAVE).i64(id)));
+                MessageType.MOVE, object.write(moveFrame(id, Move.Stage.SAVE).i64(id)));
     }
 
     private static Writer moveFrame(long id, Move.Stage stage) {

@@ -92,7 +92,7 @@ final class HostileRequests {
 
     private Runnable operands(Op op) {
         return switch (op) {
-            case READ, VISIT, PROBE -> () -> target(_ -> true);
+            case READ, VISIT, LOCATE -> () -> target(_ -> true);
             case EXPECT_TYPE -> () -> target(_ -> true).u16(number(2));
             case FOLLOW -> () -> out.u16(number(2)).i32(number(3));
             case GET_REF, GET_LONG, GET_BYTES -> this::field;

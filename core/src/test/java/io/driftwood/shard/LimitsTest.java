@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.StateMachine;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
@@ -69,10 +69,10 @@ class LimitsTest {
         for (int number = 1; number <= 1000; number++) {
             write(2, number, 0, List.of(read(object)));
             Writer frame = new Writer().i64(number).i64(0).bytes(read(object).toArray());
-            rig.leader.fromProgram(Message.READ, 3, rig.program, Reader.of(frame.toArray()));
+            rig.leader.fromProgram(MessageType.READ, 3, rig.program, Reader.of(frame.toArray()));
         }
         rig.settle();
-        assertEquals(2 * Message.MAX_WRITES_IN_FLIGHT, rig.program.frames.size());
+        assertEquals(2 * MessageType.MAX_WRITES_IN_FLIGHT, rig.program.frames.size());
     }
 
     @Test
@@ -116,15 +116,15 @@ class LimitsTest {
     void aLoanOutlastsEarlierNoticesHoweverManyFramesHaveGoneBefore() {
         long number = (1L << 38) + 1;
         Writer frame = new Writer().i64(number).i64(number - 1).i64(0);
-        Reader reply =
-                rig.send(Message.WRITE, frame.bytes(Rig.allocation(new Writer()).toArray()));
+        Reader reply = rig.send(
+                MessageType.WRITE, frame.bytes(Rig.allocation(new Writer()).toArray()));
         reply.skip(5);
         long object = reply.i64();
         for (long resolved = number - 2; resolved <= number; resolved++) {
             assertTrue(rig.leader.contains(object));
             Writer notice =
                     new Writer().i64(resolved).i64(resolved).bool(false).i32(0).i32(0);
-            rig.leader.fromProgram(Message.NOTICE, 1, rig.program, Reader.of(notice.toArray()));
+            rig.leader.fromProgram(MessageType.ROOT_UPDATE, 1, rig.program, Reader.of(notice.toArray()));
             rig.nowNs += 60_000_000_000L;
             rig.settle();
         }
@@ -175,7 +175,7 @@ class LimitsTest {
     private void write(int program, long number, long resolved, List<Writer> requests) {
         Writer frame = new Writer().i64(number).i64(resolved).i64(number - 1);
         for (Writer request : requests) frame.bytes(request.toArray());
-        rig.leader.fromProgram(Message.WRITE, program, rig.program, Reader.of(frame.toArray()));
+        rig.leader.fromProgram(MessageType.WRITE, program, rig.program, Reader.of(frame.toArray()));
     }
 
     /** All that a follower keeps but its objects, which a checkpoint's last chunks hold. */

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.Phase;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.OutageBoundary;
@@ -94,11 +94,11 @@ class RacesTest {
         Writer save =
                 new Writer().u16(Rig.OTHER_SHARD).i64(1).code(Move.Stage.SAVE).i64(0);
         save.i64(ObjectLayout.header(0, 1, 0, 0)).i64(object + 1);
-        rig.leader.fromNode(Message.MOVE, rig.otherShard, Reader.of(save.toArray()));
+        rig.leader.fromNode(MessageType.MOVE, rig.otherShard, Reader.of(save.toArray()));
         rig.barrierOn(1);
         rig.trace(1);
         Writer mark = new Writer().u16(Rig.OTHER_SHARD).i64(1).i64(1).longs(new long[] {object});
-        rig.leader.fromNode(Message.SHARD_MARK, rig.otherShard, Reader.of(mark.toArray()));
+        rig.leader.fromNode(MessageType.SHARD_MARK, rig.otherShard, Reader.of(mark.toArray()));
         rig.setRef(rig.leader.pins()[0], 0, Refs.NULL);
         rig.failOver();
         rig.settle();
@@ -114,7 +114,7 @@ class RacesTest {
         Writer save =
                 new Writer().u16(Rig.OTHER_SHARD).i64(1).code(Move.Stage.SAVE).i64(0);
         save.i64(ObjectLayout.header(0, 1, 0, 0)).i64(nextSlot + 1);
-        rig.leader.fromNode(Message.MOVE, rig.otherShard, Reader.of(save.toArray()));
+        rig.leader.fromNode(MessageType.MOVE, rig.otherShard, Reader.of(save.toArray()));
         rig.command(new GcCommand.BarrierOn(1, boundary, shards), 0);
         rig.otherShard.frames.clear();
         rig.trace(1);

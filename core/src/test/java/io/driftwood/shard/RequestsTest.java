@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.StateMachine;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
@@ -113,7 +113,8 @@ class RequestsTest {
         Writer add = new Writer().code(Op.ADD).i64(counter).i32(0).i64(1);
         assertEquals(0, rig.results(add).i64());
         rig.failOver();
-        Reader again = rig.send(Message.WRITE, new Writer().i64(2).i64(1).i64(1).bytes(add.toArray()));
+        Reader again =
+                rig.send(MessageType.WRITE, new Writer().i64(2).i64(1).i64(1).bytes(add.toArray()));
         again.skip(5);
         assertEquals(0, again.i64());
         assertEquals(1, rig.results(add).i64());

@@ -11,7 +11,7 @@ import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.raft.Group;
 import io.driftwood.wire.ClusterMap;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.OutageBoundary;
@@ -110,21 +110,21 @@ final class Rig implements AutoCloseable {
 
     /** Sends one request in a new WRITE frame, and returns the reply from its outcome on. */
     Reader write(Writer request) {
-        submit(Message.WRITE, List.of(request.toArray()));
+        submit(MessageType.WRITE, List.of(request.toArray()));
         settle();
         return nextReply();
     }
 
-    Reader send(Message type, Writer frame) {
+    Reader send(MessageType type, Writer frame) {
         leader.fromProgram(type, 1, program, Reader.of(frame.toArray()));
         settle();
         return nextReply();
     }
 
     /** Hands the leader a new READ or WRITE frame, and lets nothing else happen yet. */
-    void submit(Message type, List<byte[]> requests) {
+    void submit(MessageType type, List<byte[]> requests) {
         Writer frame = new Writer().i64(++number).i64(number - 1);
-        if (type == Message.WRITE) {
+        if (type == MessageType.WRITE) {
             frame.i64(lastWrite);
             lastWrite = number;
         }
@@ -132,14 +132,14 @@ final class Rig implements AutoCloseable {
         leader.fromProgram(type, 1, program, Reader.of(frame.toArray()));
     }
 
-    void fromOtherShard(Message type, Writer body) {
+    void fromOtherShard(MessageType type, Writer body) {
         leader.fromNode(type, otherShard, Reader.of(body.toArray()));
         settle();
     }
 
     Reader nextReply() {
         Reader reply = Reader.of(program.frames.remove());
-        assertEquals(Message.REPLY, Message.read(reply));
+        assertEquals(MessageType.REPLY, MessageType.read(reply));
         reply.skip(10);
         return reply;
     }
@@ -177,7 +177,7 @@ final class Rig implements AutoCloseable {
                 .bool(false)
                 .longs(held)
                 .longs(sent);
-        leader.fromProgram(Message.NOTICE, 1, program, Reader.of(frame.toArray()));
+        leader.fromProgram(MessageType.ROOT_UPDATE, 1, program, Reader.of(frame.toArray()));
         nowNs += 60_000_000_000L;
         settle();
         program.frames.clear();
@@ -207,11 +207,11 @@ final class Rig implements AutoCloseable {
         List<Long> marks = new ArrayList<>();
         while (!otherShard.frames.isEmpty()) {
             Reader frame = Reader.of(otherShard.frames.remove());
-            if (Message.read(frame) != Message.SHARD_MARK) continue;
+            if (MessageType.read(frame) != MessageType.SHARD_MARK) continue;
             frame.skip(4);
             Writer ack = new Writer().u16(OTHER_SHARD).i64(frame.i64()).i64(frame.i64());
             for (long ref : frame.longs()) marks.add(ref);
-            fromOtherShard(Message.SHARD_MARK_ACK, ack);
+            fromOtherShard(MessageType.SHARD_MARK_ACK, ack);
         }
         return marks;
     }

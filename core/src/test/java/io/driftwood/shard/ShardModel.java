@@ -81,7 +81,7 @@ final class ShardModel {
             case GET_REF -> out.i64(refField());
             case GET_LONG -> out.i64(longField());
             case GET_BYTES -> out.bytes(pick(visible().blobs()));
-            case PROBE -> probe(in.i64());
+            case LOCATE -> locate(in.i64());
             case EXPECT_REF -> expect(refField() == target());
             case EXPECT_LONG -> expect(longField() == in.i64());
             case EXPECT_TYPE -> expectType(visible(), in.u16());
@@ -212,7 +212,7 @@ final class ShardModel {
         return visit(ref);
     }
 
-    private Writer probe(long ref) {
+    private Writer locate(long ref) {
         ModelObject object = state.objects.get(ref);
         if (object == null) return out.code(Presence.GONE).i64(Refs.NULL);
         if (object.type() == ObjectLayout.FORWARDER)

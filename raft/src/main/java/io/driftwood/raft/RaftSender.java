@@ -2,7 +2,7 @@ package io.driftwood.raft;
 
 import io.driftwood.platform.Link;
 import io.driftwood.raft.config.Identity;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Writer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ final class RaftSender {
 
     Writer begin(int group, RaftMessageType signal, Identity from, Identity to, long term) {
         destination = to.node();
-        from.write(frame.begin(Message.REPLICATION, group).code(signal));
+        from.write(frame.begin(MessageType.REPLICATION, group).code(signal));
         return frame.i64(to.incarnation()).i64(term);
     }
 

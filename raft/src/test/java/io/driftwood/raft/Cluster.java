@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -93,7 +93,7 @@ final class Cluster {
                     100_000 + random.nextLong(jitterNs),
                     () -> node(to).deliver(replication -> {
                         Reader body = Reader.of(Arrays.copyOf(frame, frame.length));
-                        assertTrue(Message.read(body) == Message.REPLICATION);
+                        assertTrue(MessageType.read(body) == MessageType.REPLICATION);
                         replication.receive(body.u16(), body);
                     }));
         }

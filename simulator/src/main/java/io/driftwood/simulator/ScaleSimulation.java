@@ -20,10 +20,10 @@ import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.CycleStatus;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Verb;
 import java.io.PrintStream;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -45,14 +45,14 @@ public final class ScaleSimulation {
 
     private static final int PLANNERS_PER_100_NODES = 30;
     private static final long LATENCY_NS = 400 * US;
-    private static final Set<Message> OF_CYCLES = EnumSet.of(
-            Message.CYCLE,
-            Message.ROOTS,
-            Message.REPORTED,
-            Message.MARK,
-            Message.MARK_ACK,
-            Message.SHARD_MARK,
-            Message.SHARD_MARK_ACK);
+    private static final Set<MessageType> OF_CYCLES = EnumSet.of(
+            MessageType.CYCLE,
+            MessageType.ROOTS,
+            MessageType.REPORTED,
+            MessageType.MARK,
+            MessageType.MARK_ACK,
+            MessageType.SHARD_MARK,
+            MessageType.SHARD_MARK_ACK);
 
     private final World world = new World(null);
     private final int nodes;
@@ -148,7 +148,7 @@ public final class ScaleSimulation {
     /** Under a light load: the coordinator is killed in a mark, and a tenth are cut off. */
     private void surviveFaults(ReplanWorkload planners) {
         planners.work(5L * nodes);
-        operator.ask(Verb.COLLECT, "");
+        operator.ask(AdminCommand.COLLECT, "");
         await("no mark begins", MS / 2, () -> cycle().phase().equals("MARK"));
         Machine coordinator = cluster.leaderOf(Refs.DIRECTORY);
         if (coordinator == null) return;
@@ -185,7 +185,7 @@ public final class ScaleSimulation {
 
     private void collect() {
         long before = cluster.fullCycles();
-        operator.ask(Verb.COLLECT, "");
+        operator.ask(AdminCommand.COLLECT, "");
         await("a cycle does not complete", MS, () -> cluster.fullCycles() > before);
     }
 

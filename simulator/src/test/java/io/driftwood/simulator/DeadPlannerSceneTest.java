@@ -20,8 +20,8 @@ import io.driftwood.simulator.world.NetworkProfile;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
-import io.driftwood.wire.Verb;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -100,7 +100,7 @@ class DeadPlannerSceneTest {
                     problems);
             assertFalse(problems.contains("add nodes"), problems);
 
-            scene.operator.ask(Verb.EVICT, "" + insistent);
+            scene.operator.ask(AdminCommand.EVICT, "" + insistent);
             scene.run(3);
             assertTrue(scene.cluster.hasExpired(ordinary));
             int refusals = scene.plans.refusals();

@@ -60,7 +60,7 @@ class ArchitectureTest {
     private static final Set<String> STILL_TANGLED = Set.of("raft", "storage", "transport");
 
     /** The simple names that are still shared. Nothing may be added. */
-    private static final Set<String> STILL_SHARED = Set.of("Health", "Ledger", "Message", "Node");
+    private static final Set<String> STILL_SHARED = Set.of("Health", "Ledger", "Node");
 
     private static final Pattern WORLDLY_CLASS = Pattern.compile(String.join(
             "|",
@@ -231,7 +231,7 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching("io\\.driftwood\\.(client\\.internal\\..*|platform\\..*|wire\\."
-                        + "(?!ClusterStatus|CycleStatus|ShardStats|ProcessStats|OutageBoundary|Verb).*)")
+                        + "(?!ClusterStatus|CycleStatus|ShardStats|ProcessStats|OutageBoundary|AdminCommand).*)")
                 .allowEmptyShould(true)
                 .check(CLASSES);
     }

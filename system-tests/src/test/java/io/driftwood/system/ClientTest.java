@@ -27,7 +27,7 @@ import io.driftwood.client.RefusedException;
 import io.driftwood.client.Result;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
-import io.driftwood.wire.Verb;
+import io.driftwood.wire.AdminCommand;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -221,7 +221,7 @@ class ClientTest extends SmallCluster {
         Scope scope = doomed.scope();
         Ref object = scope.allocate(Draft.of());
         try (Operator operator = Operator.connect(options())) {
-            operator.ask(Verb.EVICT, String.valueOf(doomed.programId()));
+            operator.ask(AdminCommand.EVICT, String.valueOf(doomed.programId()));
         }
         cycles(3);
         assertFalse(heap.automatic().exists(object.id()));

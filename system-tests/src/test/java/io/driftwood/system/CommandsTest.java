@@ -25,7 +25,7 @@ import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.Credentials;
 import io.driftwood.transport.EventLoop;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -206,11 +206,12 @@ class CommandsTest {
 
     @Test
     void aProgramCannotSpeakAsANodeOrAsAnotherProgram() {
-        assertHangsUp(new Writer().begin(Message.CYCLE, 0).i64(cluster.status().cluster()));
+        assertHangsUp(
+                new Writer().begin(MessageType.CYCLE, 0).i64(cluster.status().cluster()));
         try (Driftwood victim = Driftwood.connect(cluster.options());
                 Scope scope = victim.scope()) {
             assertHangsUp(new Writer()
-                    .begin(Message.LEAVE, 0)
+                    .begin(MessageType.LEAVE, 0)
                     .i32(victim.programId())
                     .i64(12_345)
                     .i64(0));
@@ -241,7 +242,7 @@ class CommandsTest {
                 }
             });
             loop.execute(() -> loop.link(cluster.address(1))
-                    .send(new Writer().begin(Message.GET_MAP, 0).i64(0).i64(0)));
+                    .send(new Writer().begin(MessageType.GET_MAP, 0).i64(0).i64(0)));
             assertTrue(hungUp.orTimeout(30, TimeUnit.SECONDS).join());
         }
     }

@@ -24,7 +24,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.transport.Credentials;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,7 +62,7 @@ class LateOutcomesTest extends SmallCluster {
 
         @Override
         public boolean send(byte[] frame, int at, int length) {
-            boolean lost = frame[at] == Message.WRITE.code() && deafShards.contains(Bytes.u16(frame, at + 1));
+            boolean lost = frame[at] == MessageType.WRITE.code() && deafShards.contains(Bytes.u16(frame, at + 1));
             return lost || link.send(frame, at, length);
         }
 

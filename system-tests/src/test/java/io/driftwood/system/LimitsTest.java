@@ -18,8 +18,8 @@ import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.Verb;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -136,9 +136,11 @@ class LimitsTest extends SmallCluster {
 
     @Test
     void commands() {
-        atLimit(Limit.COMMAND_CHARS, n -> heap.operator().ask(Verb.STATUS, "x".repeat(n)));
+        atLimit(Limit.COMMAND_CHARS, n -> heap.operator().ask(AdminCommand.STATUS, "x".repeat(n)));
         try (Operator operator = Operator.connect(options())) {
-            names(Limit.SEARCH_CHARS, () -> operator.ask(Verb.REFERRERS, "x".repeat(Limit.SEARCH_CHARS.max() + 1)));
+            names(
+                    Limit.SEARCH_CHARS,
+                    () -> operator.ask(AdminCommand.REFERRERS, "x".repeat(Limit.SEARCH_CHARS.max() + 1)));
         }
     }
 

@@ -15,7 +15,7 @@ import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
-import io.driftwood.wire.Verb;
+import io.driftwood.wire.AdminCommand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -53,7 +53,7 @@ class MisuseTest extends SmallCluster {
                         () -> scope.set(box, Box.LABEL, half),
                         () -> scope.compareAndSet(box, Box.LABEL, half, "matched"),
                         () -> options().name(half),
-                        () -> heap.operator().ask(Verb.STATUS, half));
+                        () -> heap.operator().ask(AdminCommand.STATUS, half));
                 for (Executable call : calls) assertThrows(BadArgumentException.class, call);
             }
             for (String whole : List.of(SHIP, "\uFFFD")) {

@@ -1,6 +1,6 @@
 package io.driftwood.transport;
 
-import io.driftwood.wire.Longest;
+import io.driftwood.wire.RecentMax;
 
 /**
  * What a loop has done since it started. A packet is one write to a socket, or one read from it.
@@ -30,7 +30,7 @@ public record Traffic(
         long framesDropped;
         long peersRefused;
         long turns;
-        final Longest longestTurn = new Longest();
+        final RecentMax longestTurn = new RecentMax();
         long slowTurns;
 
         void turnTook(long startNs, long endNs) {

@@ -3,7 +3,7 @@ package io.driftwood.wire;
 import java.util.List;
 
 /**
- * The answer to {@link Verb#STATUS}. It is put together from the nodes' latest heartbeats, so each figure is as old as
+ * The answer to {@link AdminCommand#STATUS}. It is put together from the nodes' latest heartbeats, so each figure is as old as
  * its node's {@link Node#silentMs}. No method here looks like a getter, so it prints as JSON just as it is declared.
  *
  * @param cluster 0 until the cluster has formed

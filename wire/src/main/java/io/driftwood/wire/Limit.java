@@ -15,15 +15,15 @@ public enum Limit {
     DECLARED_TYPES(4064, "declared types in a heap"),
 
     /** A frame's, less room for its header. */
-    REQUEST_BYTES(Message.MAX_REQUEST_BYTES - 64, "bytes in a request"),
+    REQUEST_BYTES(MessageType.MAX_REQUEST_BYTES - 64, "bytes in a request"),
     RESULT_BYTES(5 << 19, "bytes in a request's results"),
     /** It bounds both the memory and the time that a request can take. */
     REWRITTEN_BYTES(4 << 20, "bytes of objects rewritten by a request"),
     NEW_OBJECTS(1 << 16, "objects created by a request"),
     RESERVED_OBJECTS(4096, "objects reserved by an operation"),
     PATH_EDGES(1024, "edges in a path"),
-    FRAME_BYTES(Message.MAX_REQUEST_BYTES, "bytes of requests in a frame"),
-    FRAME_REQUESTS(Message.MAX_REQUESTS, "requests in a frame"),
+    FRAME_BYTES(MessageType.MAX_REQUEST_BYTES, "bytes of requests in a frame"),
+    FRAME_REQUESTS(MessageType.MAX_REQUESTS, "requests in a frame"),
 
     ROOT_NAME_BYTES(256, "bytes in a root's name"),
     ROOTS(1 << 14, "named roots"),

@@ -23,7 +23,7 @@ public enum Op implements Coded {
     /** {@code target field -> bytes} */
     GET_BYTES(5, Access.READS),
     /** {@code i64 -> presence:u8 location:i64}. See {@link Presence}. The location is a hint, and not held. */
-    PROBE(6, Access.READS),
+    LOCATE(6, Access.READS),
     /** {@code target field ref ->}. The request ends in CONFLICT unless the field has this value. */
     EXPECT_REF(7, Access.READS),
     /** {@code target field i64 ->} */
@@ -85,7 +85,7 @@ public enum Op implements Coded {
     REDEEM_TICKET(31, Access.WRITES),
     /**
      * {@code target home:i64 destination:u16 ->}. Starts a move (T4), and must be alone in its request. Home is the
-     * reference that the program holds; the target is where the object is now. PROBE tells when the move is over.
+     * reference that the program holds; the target is where the object is now. LOCATE tells when the move is over.
      */
     MIGRATE(32, Access.WRITES);
 

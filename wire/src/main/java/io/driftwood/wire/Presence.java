@@ -1,6 +1,6 @@
 package io.driftwood.wire;
 
-/** What {@link Op#PROBE} finds. */
+/** What {@link Op#LOCATE} finds. */
 public enum Presence implements Coded {
     GONE(0),
     HERE(1),

@@ -72,9 +72,9 @@ public final class Reader {
     }
 
     /** Reads a count of items, checked against the bytes left so that a lie cannot make us allocate. */
-    public int count(int leastBytesEach) {
+    public int count(int minBytesEach) {
         int count = i32();
-        if (count < 0 || (long) count * leastBytesEach > remaining())
+        if (count < 0 || (long) count * minBytesEach > remaining())
             throw new MalformedException("a count is too large");
         return count;
     }

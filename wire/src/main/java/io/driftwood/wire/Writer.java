@@ -19,7 +19,7 @@ public final class Writer {
     }
 
     /** Starts a frame afresh. Every frame begins with its type and the group that it is to or from. */
-    public Writer begin(Message type, int group) {
+    public Writer begin(MessageType type, int group) {
         length = 0;
         return code(type).u16(group);
     }

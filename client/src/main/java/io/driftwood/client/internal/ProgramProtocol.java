@@ -29,7 +29,7 @@ import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.AnswerMessage;
@@ -175,19 +175,20 @@ public final class ProgramProtocol implements Actor {
     }
 
     /** Asks the node at the address, or the coordinator if there is none. The program need not have joined. */
-    public void ask(@Nullable String address, String verb, byte[] arguments, long deadlineNs, Caller<byte[]> caller) {
-        if (isRunning(caller)) admin.ask(address, verb, arguments, deadlineNs, caller);
+    public void ask(
+            @Nullable String address, String command, byte[] arguments, long deadlineNs, Caller<byte[]> caller) {
+        if (isRunning(caller)) admin.ask(address, command, arguments, deadlineNs, caller);
     }
 
     @Override
     public void receive(Link from, Reader frame) {
         if (isRunning()) sessions.midTurn();
         else readClock();
-        Message type = Message.read(frame);
+        MessageType type = MessageType.read(frame);
         int group = frame.u16();
-        if (type == Message.EXPIRED) {
+        if (type == MessageType.EXPIRED) {
             expired(ExpiredMessage.read(frame));
-        } else if (group == Refs.DIRECTORY || type == Message.MAP) {
+        } else if (group == Refs.DIRECTORY || type == MessageType.MAP) {
             fromDirectory(type, from, frame);
         } else {
             ShardSession session = sessions.find(group);
@@ -195,7 +196,7 @@ public final class ProgramProtocol implements Actor {
         }
     }
 
-    private void fromDirectory(Message type, Link from, Reader in) {
+    private void fromDirectory(MessageType type, Link from, Reader in) {
         switch (type) {
             case MAP -> {
                 boolean first = maps.isEmpty();
@@ -230,11 +231,11 @@ public final class ProgramProtocol implements Actor {
     }
 
     private void unwrap(Link from, Reader in) {
-        Message type = Message.read(in);
+        MessageType type = MessageType.read(in);
         int group = in.u16();
-        if (type == Message.EXPIRED) expired(ExpiredMessage.read(in));
+        if (type == MessageType.EXPIRED) expired(ExpiredMessage.read(in));
         else if (group != Refs.DIRECTORY) byDetour(type, sessions.find(group), in);
-        else if (type != Message.RENEWED) fromDirectory(type, viaPeer, in);
+        else if (type != MessageType.RENEWED) fromDirectory(type, viaPeer, in);
         else {
             // Not the lease's business: the coordinator itself is as silent as before.
             viaPeer.heard(from);
@@ -243,19 +244,19 @@ public final class ProgramProtocol implements Actor {
     }
 
     /** A redirect is left to the coordinator, which finds the leader by itself. */
-    private void byDetour(Message type, @Nullable ShardSession session, Reader in) {
-        boolean isAnswer = type == Message.REPLY || type == Message.MARK_ACK;
+    private void byDetour(MessageType type, @Nullable ShardSession session, Reader in) {
+        boolean isAnswer = type == MessageType.REPLY || type == MessageType.MARK_ACK;
         if (isAnswer && session != null && isRunning()) fromShard(type, session, viaCoordinator, in);
     }
 
-    private void fromShard(Message type, ShardSession session, Link from, Reader in) {
+    private void fromShard(MessageType type, ShardSession session, Link from, Reader in) {
         switch (type) {
             case REPLY -> session.replied(from, reply.read(in), in);
             case PROVISIONAL_REPLY -> session.repliedProvisionally(from, provisionalReply.read(in), in);
-            case VOUCH -> session.termChecked(from, termCheckReply.read(in));
+            case TERM_CHECK_REPLY -> session.termChecked(from, termCheckReply.read(in));
             case REDIRECT -> session.redirected(from, RedirectMessage.read(in));
             case MARK_ACK -> roots.report().acknowledged(session.shard, from, MarkAckMessage.read(in));
-            case NOTICE_ACK ->
+            case ROOT_UPDATE_ACK ->
                 roots.updates()
                         .acknowledged(
                                 session.shard, RootUpdateAckMessage.read(in).sequence());

@@ -2,7 +2,7 @@ package io.driftwood.gc.coordinator;
 
 import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.ShardGcStatus;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.MessageBody;
@@ -56,7 +56,7 @@ sealed interface CycleMessage extends MessageBody {
     }
 
     @Override
-    default Message type() {
-        return Message.CYCLE;
+    default MessageType type() {
+        return MessageType.CYCLE;
     }
 }

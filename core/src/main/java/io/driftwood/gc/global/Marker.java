@@ -12,7 +12,7 @@ import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
@@ -163,7 +163,7 @@ public final class Marker implements Tracer.Policy {
      * acknowledgement waits for the log: until then the sender is not passive, and will tell the next leader.
      */
     public void receive(long cycle, long[] refs, int count, Runnable acknowledge) {
-        if (count > Message.MAX_REFS) throw new MalformedException("too many marks in one frame");
+        if (count > MessageType.MAX_REFS) throw new MalformedException("too many marks in one frame");
         if (cycle != state.cycle() || !state.phase().isMarking()) return;
         Writer record = GcLogRecord.MARK_ROOTS.begin(log, 8 + 4 * count);
         if (record == null) return;

@@ -6,7 +6,7 @@ import io.driftwood.heap.Heap;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.RootUpdateMessage;
 import java.util.Arrays;
@@ -80,7 +80,7 @@ public final class ClientRootSet {
 
     /** Returns whether it exported anything, and so wants an acknowledgement. */
     public boolean update(RootUpdateMessage update) {
-        if (update.held().length > Message.MAX_REFS) throw new MalformedException("a notice holds too much");
+        if (update.held().length > MessageType.MAX_REFS) throw new MalformedException("a notice holds too much");
         // Exports first. Once the loan ends, nothing else here knows that another shard points to the object.
         if (update.exportAll()) exportAll();
         for (long ref : update.sent()) export(ref);

@@ -1,7 +1,7 @@
 package io.driftwood.server.jvm;
 
-import io.driftwood.wire.Longest;
 import io.driftwood.wire.ProcessStats;
+import io.driftwood.wire.RecentMax;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -15,7 +15,7 @@ public final class Safepoints {
     private static final MethodHandle WAITED_NS = counter("sun.rt.safepointSyncTime");
     private static final MethodHandle STOPPED_NS = counter("sun.rt.safepointTime");
 
-    private final Longest pauses = new Longest();
+    private final RecentMax pauses = new RecentMax();
     private long waitedNs = read(WAITED_NS);
     private long stoppedNs = read(STOPPED_NS);
     private long countedNs = waitedNs + stoppedNs;

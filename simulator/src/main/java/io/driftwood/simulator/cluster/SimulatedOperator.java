@@ -5,9 +5,9 @@ import io.driftwood.platform.Link;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.SimulatedProcess;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Verb;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.AskMessage;
 import java.nio.charset.StandardCharsets;
@@ -24,13 +24,13 @@ public final class SimulatedOperator implements Actor {
         process.begin(this, () -> {});
     }
 
-    public void ask(Verb verb, String arguments) {
+    public void ask(AdminCommand command, String arguments) {
         Machine coordinator = cluster.leaderOf(Refs.DIRECTORY);
-        if (coordinator != null) ask(coordinator, verb, arguments);
+        if (coordinator != null) ask(coordinator, command, arguments);
     }
 
-    public void ask(Machine node, Verb verb, String arguments) {
-        Writer frame = new AskMessage(++asked, verb.word(), arguments.getBytes(StandardCharsets.UTF_8))
+    public void ask(Machine node, AdminCommand command, String arguments) {
+        Writer frame = new AskMessage(++asked, command.word(), arguments.getBytes(StandardCharsets.UTF_8))
                 .frame(new Writer(), Refs.DIRECTORY);
         process.run(() -> process.link(node.host().address()).send(frame));
     }

@@ -15,10 +15,10 @@ import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.CycleStatus;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Verb;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,21 +28,21 @@ import org.jspecify.annotations.Nullable;
  * in one. Most therefore lie in ambush for some message, and fall on its sender or receiver.
  */
 public final class FaultInjector {
-    private static final List<Message> CUES = List.of(
-            Message.CYCLE,
-            Message.CYCLE,
-            Message.CYCLE,
-            Message.ROOTS,
-            Message.REPORTED,
-            Message.MARK,
-            Message.SHARD_MARK,
-            Message.SHARD_MARK_ACK,
-            Message.MOVE,
-            Message.MOVE_ACK,
-            Message.NOTICE,
-            Message.WRITE,
-            Message.REPLY,
-            Message.PROVISIONAL_REPLY);
+    private static final List<MessageType> CUES = List.of(
+            MessageType.CYCLE,
+            MessageType.CYCLE,
+            MessageType.CYCLE,
+            MessageType.ROOTS,
+            MessageType.REPORTED,
+            MessageType.MARK,
+            MessageType.SHARD_MARK,
+            MessageType.SHARD_MARK_ACK,
+            MessageType.MOVE,
+            MessageType.MOVE_ACK,
+            MessageType.ROOT_UPDATE,
+            MessageType.WRITE,
+            MessageType.REPLY,
+            MessageType.PROVISIONAL_REPLY);
     private static final int MAX_ACTIVE_FAULTS = 5;
 
     private final World world;
@@ -64,7 +64,7 @@ public final class FaultInjector {
     private final int strandPercent;
     private final int sweepAmbushPercent;
     private boolean raging;
-    private @Nullable Message cue;
+    private @Nullable MessageType cue;
     private int cuesToSkip;
 
     public FaultInjector(
@@ -116,21 +116,22 @@ public final class FaultInjector {
                 strike(anyVictim());
             } else {
                 cue = random.pick(CUES);
-                cuesToSkip = random.nextInt(cue == Message.CYCLE ? 40 : 4);
+                cuesToSkip = random.nextInt(cue == MessageType.CYCLE ? 40 : 4);
             }
             scheduleStrike();
         });
     }
 
     private void watch(FrameInFlight frame) {
-        Message type = frame.type();
-        if (type == Message.DETOUR_BACK) world.count("frames: answered by a detour");
-        if (type == Message.PROVISIONAL_REPLY) world.count("frames: answered provisionally");
+        MessageType type = frame.type();
+        if (type == MessageType.DETOUR_BACK) world.count("frames: answered by a detour");
+        if (type == MessageType.PROVISIONAL_REPLY) world.count("frames: answered provisionally");
         if (!raging) return;
-        boolean isOfCycle = type == Message.CYCLE || type == Message.ROOTS || type == Message.SHARD_MARK;
+        boolean isOfCycle = type == MessageType.CYCLE || type == MessageType.ROOTS || type == MessageType.SHARD_MARK;
         if (isOfCycle && active.size() < MAX_ACTIVE_FAULTS && random.chance(stallPercent))
             network.stall(random.spread(3 * MS, 100 * MS));
-        if (type == Message.MOVE && active.size() < MAX_ACTIVE_FAULTS && random.chance(strandPercent)) strandMoves();
+        if (type == MessageType.MOVE && active.size() < MAX_ACTIVE_FAULTS && random.chance(strandPercent))
+            strandMoves();
         if (type != cue || cuesToSkip-- > 0) return;
         cue = null;
         var host = random.chance(50) ? frame.from() : frame.to();
@@ -143,7 +144,8 @@ public final class FaultInjector {
 
     /** T4: the pins matter only if a move outlasts whole cycles, and the program that asked for it. */
     private void strandMoves() {
-        network.stallEverywhere(random.chance(50) ? Message.MOVE : Message.MOVE_ACK, random.spread(100 * MS, SECOND));
+        network.stallEverywhere(
+                random.chance(50) ? MessageType.MOVE : MessageType.MOVE_ACK, random.spread(100 * MS, SECOND));
         if (faults.contains(FaultKind.PROGRAM_CLOSE) && random.chance(60))
             world.after(0, () -> workload.programs().forEach(SimulatedProgram::close));
     }
@@ -240,7 +242,7 @@ public final class FaultInjector {
 
     /** As an operator does for a dead program with a long lease. */
     public void evict(int program) {
-        operator.ask(Verb.EVICT, Integer.toString(program));
+        operator.ask(AdminCommand.EVICT, Integer.toString(program));
     }
 
     public LostMajority lostMajority() {

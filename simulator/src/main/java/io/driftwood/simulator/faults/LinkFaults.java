@@ -11,7 +11,7 @@ import io.driftwood.simulator.world.NetworkProfile;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedNetwork;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,27 +25,27 @@ import java.util.stream.Stream;
 /** Loss, delay, cuts and stalls. */
 final class LinkFaults {
     /** By code, so that reordering the enum changes no seed. */
-    private static final List<Message> ALL = Stream.of(Message.values())
-            .sorted(Comparator.comparingInt(Message::code))
+    private static final List<MessageType> ALL = Stream.of(MessageType.values())
+            .sorted(Comparator.comparingInt(MessageType::code))
             .toList();
 
     /** The collector's races are between these. */
-    private static final List<Message> RACY = List.of(
-            Message.CYCLE,
-            Message.CYCLE,
-            Message.SHARD_MARK,
-            Message.SHARD_MARK,
-            Message.SHARD_MARK_ACK,
-            Message.ROOTS,
-            Message.MARK,
-            Message.WRITE,
-            Message.REPLY,
-            Message.PROVISIONAL_REPLY,
-            Message.VOUCH,
-            Message.NOTICE,
-            Message.MOVE,
-            Message.MOVE_ACK,
-            Message.REPLICATION);
+    private static final List<MessageType> RACY = List.of(
+            MessageType.CYCLE,
+            MessageType.CYCLE,
+            MessageType.SHARD_MARK,
+            MessageType.SHARD_MARK,
+            MessageType.SHARD_MARK_ACK,
+            MessageType.ROOTS,
+            MessageType.MARK,
+            MessageType.WRITE,
+            MessageType.REPLY,
+            MessageType.PROVISIONAL_REPLY,
+            MessageType.TERM_CHECK_REPLY,
+            MessageType.ROOT_UPDATE,
+            MessageType.MOVE,
+            MessageType.MOVE_ACK,
+            MessageType.REPLICATION);
 
     private final SimulatedNetwork net;
     private final SeededRandom random;
@@ -84,7 +84,7 @@ final class LinkFaults {
     }
 
     void stall(long durationNs) {
-        Message type = random.pick(random.chance(80) ? RACY : ALL);
+        MessageType type = random.pick(random.chance(80) ? RACY : ALL);
         List<SimulatedHost> hosts = some(random.oneOf(35, 50, 100));
         boolean inbound = random.chance(70);
         Predicate<FrameInFlight> frames =
@@ -92,7 +92,7 @@ final class LinkFaults {
         active.add(type + (inbound ? " to " : " from ") + hosts + " is held up", durationNs, net.stall(frames));
     }
 
-    void stallEverywhere(Message type, long durationNs) {
+    void stallEverywhere(MessageType type, long durationNs) {
         active.add(type + " is held up", durationNs, net.stall(frame -> frame.type() == type));
     }
 
@@ -173,7 +173,7 @@ final class LinkFaults {
     void hideFromCoordinator(Machine victim, long durationNs) {
         SimulatedHost host = victim.host();
         Predicate<FrameInFlight> frames =
-                frame -> frame.type() == Message.CYCLE && (frame.from() == host || frame.to() == host);
+                frame -> frame.type() == MessageType.CYCLE && (frame.from() == host || frame.to() == host);
         active.add(victim + " takes no part in cycles", durationNs, net.drop(frames));
     }
 }

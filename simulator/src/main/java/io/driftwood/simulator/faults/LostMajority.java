@@ -8,9 +8,9 @@ import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.cluster.SimulatedOperator;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.World;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Verb;
 import java.util.List;
 
 /**
@@ -46,11 +46,11 @@ public record LostMajority(World world, SeededRandom random, Cluster cluster, Si
     /** Asks for every group without a leader to be forced on. The command must refuse those that need no forcing. */
     public void forceWhatIsStuck() {
         if (cluster.leaderOf(Refs.DIRECTORY) == null) {
-            operator.ask(random.pick(cluster.machines()), Verb.RECOVER, Refs.DIRECTORY + " force");
+            operator.ask(random.pick(cluster.machines()), AdminCommand.RECOVER, Refs.DIRECTORY + " force");
             return;
         }
         for (int shard : cluster.openShards()) {
-            if (cluster.leaderOf(shard) == null) operator.ask(Verb.RECOVER, shard + " force");
+            if (cluster.leaderOf(shard) == null) operator.ask(AdminCommand.RECOVER, shard + " force");
         }
     }
 

@@ -10,7 +10,7 @@ import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
-import io.driftwood.wire.Verb;
+import io.driftwood.wire.AdminCommand;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -183,13 +183,13 @@ final class MachineFaults {
         if (cluster.machines().size() < 4) return false;
         String address = victim.host().address();
         drained.add(address);
-        operator.ask(Verb.DRAIN, address);
-        active.add(victim + " is drained", durationNs, () -> operator.ask(Verb.UNDRAIN, address));
+        operator.ask(AdminCommand.DRAIN, address);
+        active.add(victim + " is drained", durationNs, () -> operator.ask(AdminCommand.UNDRAIN, address));
         return true;
     }
 
     void undrainAll() {
-        for (String address : drained) operator.ask(Verb.UNDRAIN, address);
+        for (String address : drained) operator.ask(AdminCommand.UNDRAIN, address);
     }
 
     boolean pause(String who, @Nullable SimulatedProcess process, long durationNs) {

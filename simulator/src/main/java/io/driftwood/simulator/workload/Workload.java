@@ -12,7 +12,7 @@ import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedNetwork;
 import io.driftwood.simulator.world.World;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -90,7 +90,7 @@ public final class Workload implements ExternalRoots {
     }
 
     private void burstAtReports(FrameInFlight frame) {
-        CallPacer pacer = frame.type() == Message.ROOTS ? pacers.get(frame.to()) : null;
+        CallPacer pacer = frame.type() == MessageType.ROOTS ? pacers.get(frame.to()) : null;
         if (pacer != null && random.chance(50)) pacer.burst();
     }
 

@@ -1,7 +1,7 @@
 package io.driftwood.simulator.world;
 
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import java.util.HexFormat;
 
@@ -10,8 +10,8 @@ public record FrameInFlight(SimulatedHost from, SimulatedHost to, byte[] bytes) 
 
     private static final int HEADER_BYTES = 3;
 
-    public Message type() {
-        return Message.of(bytes[0]);
+    public MessageType type() {
+        return MessageType.of(bytes[0]);
     }
 
     public int group() {

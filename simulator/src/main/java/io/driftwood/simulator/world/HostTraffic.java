@@ -1,15 +1,15 @@
 package io.driftwood.simulator.world;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 
 /** What one host has sent and received. A packet is all that one turn sends on one link. */
 public final class HostTraffic {
-    final long[] frames = new long[Message.values().length];
+    final long[] frames = new long[MessageType.values().length];
     long packets;
     long bytes;
     int connections;
 
-    public long frames(Message type) {
+    public long frames(MessageType type) {
         return frames[type.ordinal()];
     }
 

@@ -1,7 +1,7 @@
 package io.driftwood.simulator.world;
 
 import io.driftwood.platform.Link;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -119,7 +119,7 @@ public final class SimulatedNetwork {
         }
     }
 
-    private static void count(HostTraffic traffic, Message type, int bytes) {
+    private static void count(HostTraffic traffic, MessageType type, int bytes) {
         traffic.frames[type.ordinal()]++;
         traffic.bytes += bytes;
     }

@@ -14,7 +14,7 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.ClusterMap;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Writer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -57,7 +57,7 @@ class FrameFuzzTest {
                 for (String address : SmallCluster.SEEDS) {
                     stranger.link(address).send(frame, 0, frame.length);
                     stranger.link(address)
-                            .send(new Writer().begin(Message.MEMBERSHIP, 0).raw(frame, 0, frame.length));
+                            .send(new Writer().begin(MessageType.MEMBERSHIP, 0).raw(frame, 0, frame.length));
                 }
                 cluster.run(2_000_000);
                 at = end;

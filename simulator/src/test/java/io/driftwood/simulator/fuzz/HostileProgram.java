@@ -3,7 +3,7 @@ package io.driftwood.simulator.fuzz;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Bytes;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
@@ -34,7 +34,7 @@ final class HostileProgram implements Actor {
         party = cluster.new Party(Link.Role.PROGRAM);
         party.actor = this;
         broadcast(new Writer()
-                .begin(Message.JOIN, 0)
+                .begin(MessageType.JOIN, 0)
                 .i64(1)
                 .string("hostile")
                 .i64(0)
@@ -44,7 +44,7 @@ final class HostileProgram implements Actor {
 
     @Override
     public void receive(Link from, Reader frame) {
-        Message type = Message.read(frame);
+        MessageType type = MessageType.read(frame);
         int group = frame.u16();
         switch (type) {
             case JOINED -> {
@@ -53,7 +53,8 @@ final class HostileProgram implements Actor {
                 program = frame.i32();
                 key = frame.i64();
             }
-            case ROOTS -> from.send(signed(Message.REPORTED, 0).i64(frame.i64()).i64(0));
+            case ROOTS ->
+                from.send(signed(MessageType.REPORTED, 0).i64(frame.i64()).i64(0));
             case REPLY -> {
                 answered[group] = frame.i64();
                 if (answered[group] == sentWrite[group]) lastWrite[group] = sentWrite[group];
@@ -76,10 +77,10 @@ final class HostileProgram implements Actor {
     }
 
     void renew() {
-        broadcast(signed(Message.RENEW, 0).i64(0).toArray());
+        broadcast(signed(MessageType.RENEW, 0).i64(0).toArray());
     }
 
-    private Writer signed(Message type, int group) {
+    private Writer signed(MessageType type, int group) {
         return new Writer().begin(type, group).i32(program).i64(key);
     }
 
@@ -90,11 +91,11 @@ final class HostileProgram implements Actor {
     void strike(SplittableRandom random) {
         int shard = random.nextInt(1, 4);
         Writer out = switch (random.nextInt(12)) {
-            case 0 -> fields(signed(Message.NOTICE, shard), "nnz[[", random, shard);
-            case 1 -> fields(signed(Message.MARK, shard), "nn[", random, shard);
-            case 2 -> fields(signed(Message.WATCH, shard), "r", random, shard);
-            case 3 -> request(Message.READ, shard, random);
-            default -> request(Message.WRITE, shard, random);
+            case 0 -> fields(signed(MessageType.ROOT_UPDATE, shard), "nnz[[", random, shard);
+            case 1 -> fields(signed(MessageType.MARK, shard), "nn[", random, shard);
+            case 2 -> fields(signed(MessageType.WATCH, shard), "r", random, shard);
+            case 3 -> request(MessageType.READ, shard, random);
+            default -> request(MessageType.WRITE, shard, random);
         };
         byte[] frame = out.toArray();
         // The numbers at the front are spared: a wrong one would only shut the hostile program out.
@@ -106,20 +107,21 @@ final class HostileProgram implements Actor {
     /** A frame of any type, with this program's key in front of any bytes. */
     void strike(byte[] bytes) {
         if (bytes.length < 2) return;
-        Message type = Message.of((byte) ((bytes[0] & 0xFF) % Message.values().length));
-        Writer out = type.sender() == Message.Sender.PROGRAM ? signed(type, bytes[1] & 3) : new Writer().begin(type, 0);
+        MessageType type = MessageType.of((byte) ((bytes[0] & 0xFF) % MessageType.values().length));
+        Writer out =
+                type.sender() == MessageType.Sender.PROGRAM ? signed(type, bytes[1] & 3) : new Writer().begin(type, 0);
         broadcast(out.raw(bytes, 2, bytes.length - 2).toArray());
     }
 
-    private Writer request(Message type, int shard, SplittableRandom random) {
+    private Writer request(MessageType type, int shard, SplittableRandom random) {
         Writer out = signed(type, shard).i64(answered[shard] + 1).i64(answered[shard]);
-        if (type == Message.WRITE) out.i64(lastWrite[shard]);
-        sentWrite[shard] = type == Message.WRITE ? answered[shard] + 1 : 0;
+        if (type == MessageType.WRITE) out.i64(lastWrite[shard]);
+        sentWrite[shard] = type == MessageType.WRITE ? answered[shard] + 1 : 0;
         for (int requests = random.nextInt(1, 6); requests > 0; requests--) {
             int length = out.beginLength();
             for (int ops = random.nextBoolean() ? 1 : random.nextInt(5); ops > 0; ops--) {
                 Op op = random.nextInt(4) == 0 ? Op.ALLOCATE : Op.values()[random.nextInt(Op.values().length)];
-                if (type == Message.WRITE || !op.writes()) fields(out.code(op), signature(op), random, shard);
+                if (type == MessageType.WRITE || !op.writes()) fields(out.code(op), signature(op), random, shard);
             }
             out.endLength(length);
         }
@@ -128,7 +130,7 @@ final class HostileProgram implements Actor {
 
     private static String signature(Op op) {
         return switch (op) {
-            case READ, VISIT, PROBE, TAKE -> "r";
+            case READ, VISIT, LOCATE, TAKE -> "r";
             case FOLLOW -> "hi";
             case GET_REF, GET_LONG, GET_BYTES -> "ri";
             case EXPECT_REF, SET_REF, SWAP_REF -> "rir";

@@ -10,7 +10,7 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.platform.Link;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.io.IOException;
@@ -37,9 +37,9 @@ class BadInputTest extends ClusterCase {
                 greeting(Link.Role.PROGRAM).i32(Link.MAX_FRAME_BYTES + 1),
                 greeting(Link.Role.PROGRAM).i32(-1),
                 greeting(Link.Role.PROGRAM).bytes(new byte[] {(byte) 200, 0, 0}),
-                greeting(Link.Role.PROGRAM).bytes(frame(Message.WRITE, noise)), // a forged key
-                greeting(Link.Role.PROGRAM).bytes(frame(Message.REPLICATION, noise)), // only nodes may send it
-                greeting(Link.Role.NODE).bytes(frame(Message.REPLICATION, new byte[1])));
+                greeting(Link.Role.PROGRAM).bytes(frame(MessageType.WRITE, noise)), // a forged key
+                greeting(Link.Role.PROGRAM).bytes(frame(MessageType.REPLICATION, noise)), // only nodes may send it
+                greeting(Link.Role.NODE).bytes(frame(MessageType.REPLICATION, new byte[1])));
         for (int number = 1; number <= 3; number++) {
             assertWelcomed(number, Link.Role.PROGRAM);
             assertWelcomed(number, Link.Role.NODE);
@@ -71,7 +71,7 @@ class BadInputTest extends ClusterCase {
                         .toArray());
     }
 
-    private static byte[] frame(Message type, byte[] body) {
+    private static byte[] frame(MessageType type, byte[] body) {
         return new Writer().begin(type, 1).raw(body, 0, body.length).toArray();
     }
 

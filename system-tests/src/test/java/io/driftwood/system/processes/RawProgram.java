@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.platform.Link;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -39,11 +39,11 @@ final class RawProgram implements AutoCloseable {
             assertEquals("", answer.string());
         }
         Writer join = new Writer()
-                .begin(Message.JOIN, Refs.DIRECTORY)
+                .begin(MessageType.JOIN, Refs.DIRECTORY)
                 .i64(1)
                 .string("raw")
                 .i64(0);
-        Reader joined = askLeader(join, Message.JOINED);
+        Reader joined = askLeader(join, MessageType.JOINED);
         joined.skip(8);
         id = joined.i32();
         key = joined.i64();
@@ -51,20 +51,20 @@ final class RawProgram implements AutoCloseable {
 
     /** Sends one request, and returns the reply from its outcome on. All must go to the same shard. */
     Reader write(int shard, Writer request) throws IOException {
-        Writer frame = new Writer().begin(Message.WRITE, shard).i32(id).i64(key);
+        Writer frame = new Writer().begin(MessageType.WRITE, shard).i32(id).i64(key);
         frame.i64(++number).i64(number - 1).i64(number - 1).bytes(request.toArray());
-        Reader reply = askLeader(frame, Message.REPLY);
+        Reader reply = askLeader(frame, MessageType.REPLY);
         assertEquals(number, reply.i64());
         return reply;
     }
 
-    private Reader askLeader(Writer frame, Message wanted) throws IOException {
+    private Reader askLeader(Writer frame, MessageType wanted) throws IOException {
         for (int node = 0; ; node++) {
             Socket socket = sockets.get(node % sockets.size());
             send(socket, frame);
-            for (Message type = null; type != Message.REDIRECT; ) {
+            for (MessageType type = null; type != MessageType.REDIRECT; ) {
                 Reader answer = receive(socket);
-                type = Message.read(answer);
+                type = MessageType.read(answer);
                 answer.skip(2);
                 if (type == wanted) return answer;
             }

@@ -7,8 +7,8 @@ import io.driftwood.torture.machine.NodeProcess;
 import io.driftwood.torture.machine.Testbed;
 import io.driftwood.torture.record.LoadNames;
 import io.driftwood.torture.record.Recorder;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
-import io.driftwood.wire.Verb;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +34,7 @@ public final class ClusterRepair {
             if (whole.isPresent()) {
                 for (ClusterStatus.Node node : whole.get().nodes()) {
                     if (!StatusPoller.isFresh(node))
-                        command(poller, recorder, Verb.FORGET, Integer.toString(node.id()));
+                        command(poller, recorder, AdminCommand.FORGET, Integer.toString(node.id()));
                 }
                 entry.done(0);
                 return true;
@@ -86,17 +86,17 @@ public final class ClusterRepair {
                         .map(ClusterStatus.Group::id)
                         .toList())
                 .orElse(List.of(0));
-        for (int group : stuck) command(poller, recorder, Verb.RECOVER, group + " force");
+        for (int group : stuck) command(poller, recorder, AdminCommand.RECOVER, group + " force");
     }
 
     private static boolean hasSilentMember(ClusterStatus.Group shard) {
         return shard.members().stream().anyMatch(member -> member.state() == ClusterStatus.MemberState.SILENT);
     }
 
-    static void command(StatusPoller poller, Recorder recorder, Verb verb, String arguments) {
-        Recorder.Entry entry = recorder.begin(LoadNames.WATCH, verb.word(), arguments);
+    static void command(StatusPoller poller, Recorder recorder, AdminCommand command, String arguments) {
+        Recorder.Entry entry = recorder.begin(LoadNames.WATCH, command.word(), arguments);
         try {
-            entry.note(new String(poller.operator().ask(verb, arguments), StandardCharsets.UTF_8))
+            entry.note(new String(poller.operator().ask(command, arguments), StandardCharsets.UTF_8))
                     .done(1);
         } catch (DriftwoodException e) {
             entry.note(e.toString()).done(0);

@@ -7,8 +7,8 @@ import io.driftwood.torture.machine.ProgramProcess;
 import io.driftwood.torture.record.Clock;
 import io.driftwood.torture.record.LoadNames;
 import io.driftwood.torture.record.Recorder;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
-import io.driftwood.wire.Verb;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
@@ -57,7 +57,7 @@ public record DeadProgramScenario(
             fault.note("it never expired, at up to %d%% of shard %d"
                             .formatted(100 * maxBytes / shard.limitBytes(), shard.id()))
                     .done(0);
-            ClusterRepair.command(poller, recorder, Verb.EVICT, Integer.toString(id));
+            ClusterRepair.command(poller, recorder, AdminCommand.EVICT, Integer.toString(id));
         }
     }
 

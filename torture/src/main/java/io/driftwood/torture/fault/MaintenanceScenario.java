@@ -5,8 +5,8 @@ import io.driftwood.torture.machine.NodeProcess;
 import io.driftwood.torture.machine.Testbed;
 import io.driftwood.torture.record.LoadNames;
 import io.driftwood.torture.record.Recorder;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
-import io.driftwood.wire.Verb;
 import java.util.function.Predicate;
 
 /** What docs/operations.md says can be done to a healthy cluster with no call failing, done just as it says. */
@@ -44,13 +44,13 @@ public record MaintenanceScenario(Testbed testbed, StatusPoller poller, Recorder
     private void drainCoordinator() {
         int id = poller.last().coordinator();
         Recorder.Entry fault = recorder.begin(LoadNames.FAULT, "drain", "node with id " + id);
-        poller.operator().ask(Verb.DRAIN, Integer.toString(id));
+        poller.operator().ask(AdminCommand.DRAIN, Integer.toString(id));
         fault.done(0);
         await(
                 "a node was not drained",
                 status -> status.nodes().stream()
                         .anyMatch(node -> node.id() == id && node.state() == ClusterStatus.NodeState.DRAINED));
-        poller.operator().ask(Verb.UNDRAIN, Integer.toString(id));
+        poller.operator().ask(AdminCommand.UNDRAIN, Integer.toString(id));
         await("the cluster was not whole after a drain", StatusPoller::isWhole);
     }
 

@@ -2,7 +2,7 @@ package io.driftwood.torture.fault;
 
 import io.driftwood.torture.check.LeaseCheck;
 import io.driftwood.torture.record.Clock;
-import io.driftwood.wire.Verb;
+import io.driftwood.wire.AdminCommand;
 import java.util.List;
 
 /** Faults of a program, which is in the middle of every kind of call when it is struck. */
@@ -35,7 +35,7 @@ final class ProgramFaults {
         context.poller().last().programs().stream()
                 .filter(listed -> listed.name().equals(context.program().name()))
                 .forEach(listed -> ClusterRepair.command(
-                        context.poller(), context.recorder(), Verb.EVICT, Integer.toString(listed.id())));
+                        context.poller(), context.recorder(), AdminCommand.EVICT, Integer.toString(listed.id())));
     }
 
     static void cut(FaultContext context) {

@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -15,8 +15,8 @@ public record AnswerMessage(long id, boolean ok, byte[] bytes) implements Messag
     }
 
     @Override
-    public Message type() {
-        return Message.ANSWER;
+    public MessageType type() {
+        return MessageType.ANSWER;
     }
 
     @Override

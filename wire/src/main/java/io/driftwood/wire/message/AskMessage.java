@@ -1,14 +1,14 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Verb;
 import io.driftwood.wire.Writer;
 
 /**
  * Status, and operators' commands.
  *
- * @param command the {@link Verb#word word} of one
+ * @param command the {@link AdminCommand#word word} of one
  * @param arguments UTF-8 words with spaces between
  */
 public record AskMessage(long id, String command, byte[] arguments) implements MessageBody {
@@ -17,8 +17,8 @@ public record AskMessage(long id, String command, byte[] arguments) implements M
     }
 
     @Override
-    public Message type() {
-        return Message.ASK;
+    public MessageType type() {
+        return MessageType.ASK;
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -15,8 +15,8 @@ public record DetourBackMessage(int program, Reader inner) implements MessageBod
     }
 
     @Override
-    public Message type() {
-        return Message.DETOUR_BACK;
+    public MessageType type() {
+        return MessageType.DETOUR_BACK;
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -16,8 +16,8 @@ public record DetourMessage(Reader inner) implements MessageBody {
     }
 
     @Override
-    public Message type() {
-        return Message.DETOUR;
+    public MessageType type() {
+        return MessageType.DETOUR;
     }
 
     @Override

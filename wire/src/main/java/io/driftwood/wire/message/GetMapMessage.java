@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -13,8 +13,8 @@ public record GetMapMessage(long cluster, long version) implements MessageBody {
     }
 
     @Override
-    public Message type() {
-        return Message.GET_MAP;
+    public MessageType type() {
+        return MessageType.GET_MAP;
     }
 
     @Override

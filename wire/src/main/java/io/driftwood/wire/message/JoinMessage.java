@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -16,8 +16,8 @@ public record JoinMessage(long nonce, String name, long leaseMs) implements Mess
     }
 
     @Override
-    public Message type() {
-        return Message.JOIN;
+    public MessageType type() {
+        return MessageType.JOIN;
     }
 
     @Override

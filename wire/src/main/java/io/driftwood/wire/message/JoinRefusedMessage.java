@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -11,8 +11,8 @@ public record JoinRefusedMessage(long nonce, String reason) implements MessageBo
     }
 
     @Override
-    public Message type() {
-        return Message.JOIN_REFUSED;
+    public MessageType type() {
+        return MessageType.JOIN_REFUSED;
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
@@ -17,8 +17,8 @@ public record JoinedMessage(long nonce, int program, long key, long leaseMs, Out
     }
 
     @Override
-    public Message type() {
-        return Message.JOINED;
+    public MessageType type() {
+        return MessageType.JOINED;
     }
 
     @Override

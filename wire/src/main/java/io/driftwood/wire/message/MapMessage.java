@@ -1,7 +1,7 @@
 package io.driftwood.wire.message;
 
 import io.driftwood.wire.ClusterMap;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -12,8 +12,8 @@ public record MapMessage(ClusterMap map) implements MessageBody {
     }
 
     @Override
-    public Message type() {
-        return Message.MAP;
+    public MessageType type() {
+        return MessageType.MAP;
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -11,8 +11,8 @@ public record MarkAckMessage(long cycle, long token) implements MessageBody {
     }
 
     @Override
-    public Message type() {
-        return Message.MARK_ACK;
+    public MessageType type() {
+        return MessageType.MARK_ACK;
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -15,8 +15,8 @@ public record MarkMessage(long cycle, long token, long[] refs) implements Messag
     }
 
     @Override
-    public Message type() {
-        return Message.MARK;
+    public MessageType type() {
+        return MessageType.MARK;
     }
 
     @Override

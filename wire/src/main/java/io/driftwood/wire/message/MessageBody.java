@@ -1,11 +1,11 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Writer;
 
 /** What follows a frame's type and group. */
 public interface MessageBody {
-    Message type();
+    MessageType type();
 
     void write(Writer out);
 

@@ -1,10 +1,10 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
-/** What a frame {@link Message.Sender#PROGRAM from a program} has before its body. A flyweight. */
+/** What a frame {@link MessageType.Sender#PROGRAM from a program} has before its body. A flyweight. */
 public final class ProgramHeader {
     private int program;
     private long key;

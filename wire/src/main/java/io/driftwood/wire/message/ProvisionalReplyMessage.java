@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -25,8 +25,8 @@ public final class ProvisionalReplyMessage implements MessageBody {
     }
 
     @Override
-    public Message type() {
-        return Message.PROVISIONAL_REPLY;
+    public MessageType type() {
+        return MessageType.PROVISIONAL_REPLY;
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -31,8 +31,8 @@ public final class ReadMessage implements MessageBody {
     }
 
     @Override
-    public Message type() {
-        return isProvisional ? Message.PROVISIONAL_READ : Message.READ;
+    public MessageType type() {
+        return isProvisional ? MessageType.PROVISIONAL_READ : MessageType.READ;
     }
 
     @Override

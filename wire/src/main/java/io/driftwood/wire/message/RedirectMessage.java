@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -15,8 +15,8 @@ public record RedirectMessage(long term, int leader) implements MessageBody {
     }
 
     @Override
-    public Message type() {
-        return Message.REDIRECT;
+    public MessageType type() {
+        return MessageType.REDIRECT;
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -15,8 +15,8 @@ public record RenewMessage(long handles) implements MessageBody {
     }
 
     @Override
-    public Message type() {
-        return Message.RENEW;
+    public MessageType type() {
+        return MessageType.RENEW;
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -15,8 +15,8 @@ public record ReportedMessage(long cycle, long boundary) implements MessageBody 
     }
 
     @Override
-    public Message type() {
-        return Message.REPORTED;
+    public MessageType type() {
+        return MessageType.REPORTED;
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -18,8 +18,8 @@ public record RootUpdateMessage(long sequence, long resolved, boolean exportAll,
     }
 
     @Override
-    public Message type() {
-        return Message.NOTICE;
+    public MessageType type() {
+        return MessageType.ROOT_UPDATE;
     }
 
     @Override

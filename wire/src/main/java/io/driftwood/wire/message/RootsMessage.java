@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
@@ -16,8 +16,8 @@ public record RootsMessage(long cycle, OutageBoundary boundary, int[] shards) im
     }
 
     @Override
-    public Message type() {
-        return Message.ROOTS;
+    public MessageType type() {
+        return MessageType.ROOTS;
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -11,8 +11,8 @@ public record ShardMarkAckMessage(int destination, long cycle, long token) imple
     }
 
     @Override
-    public Message type() {
-        return Message.SHARD_MARK_ACK;
+    public MessageType type() {
+        return MessageType.SHARD_MARK_ACK;
     }
 
     @Override

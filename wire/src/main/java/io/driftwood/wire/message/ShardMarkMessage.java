@@ -2,7 +2,7 @@ package io.driftwood.wire.message;
 
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -21,7 +21,7 @@ public final class ShardMarkMessage {
     private int count;
 
     public static Writer begin(Writer frame, int destination, int source, long cycle, long token) {
-        return frame.begin(Message.SHARD_MARK, destination)
+        return frame.begin(MessageType.SHARD_MARK, destination)
                 .u16(source)
                 .i64(cycle)
                 .i64(token)
@@ -41,7 +41,7 @@ public final class ShardMarkMessage {
         cycle = in.i64();
         token = in.i64();
         count = in.count(Long.BYTES);
-        if (count > Message.MAX_REFS) throw new MalformedException("too many marks in one frame");
+        if (count > MessageType.MAX_REFS) throw new MalformedException("too many marks in one frame");
         if (count > refs.length) refs = new long[count];
         for (int i = 0; i < count; i++) refs[i] = in.i64();
         return this;

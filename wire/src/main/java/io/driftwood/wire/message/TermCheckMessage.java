@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -18,8 +18,8 @@ public final class TermCheckMessage implements MessageBody {
     }
 
     @Override
-    public Message type() {
-        return Message.ASK_VOUCH;
+    public MessageType type() {
+        return MessageType.TERM_CHECK;
     }
 
     @Override

@@ -1,13 +1,13 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Writer;
 
 /** A member that knows answers with a REDIRECT, even to itself. */
 public record WhoLeadsMessage() implements MessageBody {
     @Override
-    public Message type() {
-        return Message.WHO_LEADS;
+    public MessageType type() {
+        return MessageType.WHO_LEADS;
     }
 
     @Override

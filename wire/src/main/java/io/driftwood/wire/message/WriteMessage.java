@@ -1,6 +1,6 @@
 package io.driftwood.wire.message;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
@@ -28,8 +28,8 @@ public final class WriteMessage implements MessageBody {
     }
 
     @Override
-    public Message type() {
-        return Message.WRITE;
+    public MessageType type() {
+        return MessageType.WRITE;
     }
 
     @Override

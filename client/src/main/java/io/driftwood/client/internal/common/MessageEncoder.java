@@ -1,6 +1,6 @@
 package io.driftwood.client.internal.common;
 
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.MessageBody;
 import io.driftwood.wire.message.ProgramHeader;
@@ -24,7 +24,7 @@ public final class MessageEncoder {
 
     public Writer frame(Writer buffer, int group, MessageBody body) {
         buffer.begin(body.type(), group);
-        if (body.type().sender() == Message.Sender.PROGRAM) header.write(buffer);
+        if (body.type().sender() == MessageType.Sender.PROGRAM) header.write(buffer);
         body.write(buffer);
         return buffer;
     }

@@ -9,7 +9,7 @@ import io.driftwood.client.internal.rpc.RequestFrame;
 import io.driftwood.client.internal.rpc.SessionListener;
 import io.driftwood.client.internal.rpc.ShardSession;
 import io.driftwood.platform.Link;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.message.RootUpdateMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ final class BorrowedRefs implements SessionListener {
     private static final int BUSY_REQUESTS = 256;
     private static final long QUIET_NS = 500 * MS;
     private static final long RIDE_NS = 300 * MS;
-    private static final int EARLY_EXPORTS = Message.MAX_REFS / 2;
+    private static final int EARLY_EXPORTS = MessageType.MAX_REFS / 2;
     private static final int REMEMBERED = 16;
 
     private final ProgramLoop loop;
@@ -88,7 +88,7 @@ final class BorrowedRefs implements SessionListener {
     }
 
     void export(long ref) {
-        if (sent.size() == Message.MAX_REFS) {
+        if (sent.size() == MessageType.MAX_REFS) {
             // The shard is not keeping up. From here on, exportAll stands in for what is dropped.
             listedFrom += sent.size();
             sent.dropFirst(sent.size());
@@ -137,7 +137,7 @@ final class BorrowedRefs implements SessionListener {
     }
 
     void visit(long ref) {
-        if (preparing == null || preparing.held.size() > Message.MAX_REFS) return;
+        if (preparing == null || preparing.held.size() > MessageType.MAX_REFS) return;
         preparing.held.add(ref);
         preparing.digest += RefFilter.mix(ref);
     }
@@ -170,7 +170,7 @@ final class BorrowedRefs implements SessionListener {
     }
 
     private void send(Statement statement, Link leader) {
-        boolean exportAll = acknowledged < listedFrom || statement.held.size() > Message.MAX_REFS;
+        boolean exportAll = acknowledged < listedFrom || statement.held.size() > MessageType.MAX_REFS;
         latest = statement;
         sequence++;
         carried[(int) (sequence % REMEMBERED)] = exports();

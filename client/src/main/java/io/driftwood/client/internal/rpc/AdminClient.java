@@ -34,16 +34,16 @@ public final class AdminClient {
     private static final class Question {
         final long id;
         final @Nullable String address;
-        final String verb;
+        final String command;
         final byte[] arguments;
         final Caller<byte[]> caller;
         int sendings;
         int redirects;
 
-        Question(long id, @Nullable String address, String verb, byte[] arguments, Caller<byte[]> caller) {
+        Question(long id, @Nullable String address, String command, byte[] arguments, Caller<byte[]> caller) {
             this.id = id;
             this.address = address;
-            this.verb = verb;
+            this.command = command;
             this.arguments = arguments;
             this.caller = caller;
         }
@@ -56,12 +56,13 @@ public final class AdminClient {
         routes = maps.routes();
     }
 
-    public void ask(@Nullable String address, String verb, byte[] arguments, long deadlineNs, Caller<byte[]> caller) {
+    public void ask(
+            @Nullable String address, String command, byte[] arguments, long deadlineNs, Caller<byte[]> caller) {
         if (open.size() >= MAX_OPEN) {
             caller.failed(CallFailure.refused(Limit.OPEN_COMMANDS.reached()));
             return;
         }
-        Question question = new Question(++lastId, address, verb, arguments, caller);
+        Question question = new Question(++lastId, address, command, arguments, caller);
         open.put(question.id, question);
         repeat(question, deadlineNs);
     }
@@ -72,7 +73,7 @@ public final class AdminClient {
         if (leftNs <= 0) {
             open.remove(question.id);
             String who = question.address == null ? "the cluster at " + maps : question.address;
-            question.caller.failed(CallFailure.refused(who + " did not answer '" + question.verb + "' in time"));
+            question.caller.failed(CallFailure.refused(who + " did not answer '" + question.command + "' in time"));
             return;
         }
         boolean again = question.sendings++ > 0;
@@ -90,7 +91,7 @@ public final class AdminClient {
     }
 
     private void send(Question question, Link to) {
-        to.send(encoder.frame(Refs.DIRECTORY, new AskMessage(question.id, question.verb, question.arguments)));
+        to.send(encoder.frame(Refs.DIRECTORY, new AskMessage(question.id, question.command, question.arguments)));
     }
 
     /** There is a new guess at the coordinator. */

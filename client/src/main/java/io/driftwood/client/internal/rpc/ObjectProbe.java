@@ -15,7 +15,7 @@ abstract class ObjectProbe extends Request {
         this.home = home;
         this.at = at;
         where(new Where(Where.Kind.HOME, at));
-        op(Op.PROBE);
+        op(Op.LOCATE);
         // It holds the home, though it asks about the location.
         ref(home, Use.MENTION);
         aim(0, at);

@@ -10,7 +10,7 @@ import io.driftwood.client.internal.routing.LeaderLocators;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.Message;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
@@ -187,7 +187,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     /** The shard keeps results until they are resolved, so one lost frame must not let others run far ahead. */
     private boolean hasRoom(Link leader) {
         boolean tooFarAhead = !frames.isEmpty()
-                && frames.get(frames.size() - 1).number - resolved() >= Message.MAX_WRITES_IN_FLIGHT - 1;
+                && frames.get(frames.size() - 1).number - resolved() >= MessageType.MAX_WRITES_IN_FLIGHT - 1;
         return !tooFarAhead && leader.queuedBytes() < MAX_LINK_BYTES;
     }
 

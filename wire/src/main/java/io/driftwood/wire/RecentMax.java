@@ -1,7 +1,7 @@
 package io.driftwood.wire;
 
 /** The longest of some durations: ever, and in the last three to six seconds, which every heartbeat falls within. */
-public final class Longest {
+public final class RecentMax {
     private static final long PERIOD_NS = 3_000_000_000L;
 
     private long everNs;

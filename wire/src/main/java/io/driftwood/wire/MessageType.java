@@ -6,17 +6,17 @@ package io.driftwood.wire;
  *
  * <p>Each body has a class named after its type, in {@code io.driftwood.wire.message}: JOIN's is {@code JoinMessage}.
  */
-public enum Message implements Coded {
+public enum MessageType implements Coded {
     // A program and a shard
     READ(0, Sender.PROGRAM),
     PROVISIONAL_READ(34, Sender.PROGRAM),
     WRITE(1, Sender.PROGRAM),
     REPLY(2, Sender.NODE),
     PROVISIONAL_REPLY(35, Sender.NODE),
-    ASK_VOUCH(36, Sender.ANYONE),
-    VOUCH(37, Sender.NODE),
-    NOTICE(5, Sender.PROGRAM),
-    NOTICE_ACK(6, Sender.NODE),
+    TERM_CHECK(36, Sender.ANYONE),
+    TERM_CHECK_REPLY(37, Sender.NODE),
+    ROOT_UPDATE(5, Sender.PROGRAM),
+    ROOT_UPDATE_ACK(6, Sender.NODE),
     MARK(7, Sender.PROGRAM),
     MARK_ACK(8, Sender.NODE),
     WATCH(9, Sender.PROGRAM),
@@ -64,10 +64,10 @@ public enum Message implements Coded {
     /** The most requests in one READ or WRITE frame. */
     public static final int MAX_REQUESTS = 16_384;
 
-    /** The most references in one MARK, or in each list of a NOTICE. */
+    /** The most references in one MARK, or in each list of a ROOT_UPDATE. */
     public static final int MAX_REFS = 8192;
 
-    private static final Codes<Message> CODES = Codes.of(Message.class);
+    private static final Codes<MessageType> CODES = Codes.of(MessageType.class);
 
     /** Who may send a frame. */
     public enum Sender {
@@ -79,17 +79,17 @@ public enum Message implements Coded {
     private final int code;
     private final Sender sender;
 
-    Message(int code, Sender sender) {
+    MessageType(int code, Sender sender) {
         this.code = code;
         this.sender = sender;
     }
 
     /** The type of a frame that begins with this byte. */
-    public static Message of(byte first) {
+    public static MessageType of(byte first) {
         return CODES.get(first & 0xFF);
     }
 
-    public static Message read(Reader in) {
+    public static MessageType read(Reader in) {
         return CODES.read(in);
     }
 

@@ -4,10 +4,10 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an {@link Message#ASK} can ask. Arguments are UTF-8 words with spaces between, and an answer is UTF-8 text for a
+ * What an {@link MessageType#ASK} can ask. Arguments are UTF-8 words with spaces between, and an answer is UTF-8 text for a
  * person unless it says otherwise here. Ask any node, as group 0, and follow redirects. A repeat does no harm.
  */
-public enum Verb {
+public enum AdminCommand {
     /** Answers a {@link ClusterStatus}. A node that can't find the coordinator answers as for {@link #NODE_STATUS}. */
     STATUS(false),
     /** Answers a {@link ClusterStatus} of what this node knows by itself. It is never redirected. */
@@ -36,7 +36,7 @@ public enum Verb {
 
     private final boolean operatorsOnly;
 
-    Verb(boolean operatorsOnly) {
+    AdminCommand(boolean operatorsOnly) {
         this.operatorsOnly = operatorsOnly;
     }
 
@@ -49,9 +49,9 @@ public enum Verb {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
-    public static @Nullable Verb of(String word) {
-        for (Verb verb : values()) {
-            if (verb.word().equals(word)) return verb;
+    public static @Nullable AdminCommand of(String word) {
+        for (AdminCommand command : values()) {
+            if (command.word().equals(word)) return command;
         }
         return null;
     }
