@@ -55,7 +55,7 @@ class RootUpdatesTest {
     }
 
     @Test
-    void anUnresolvedRequestKeepsItsReferencesAndItsLoans() {
+    void anUnresolvedRequestKeepsItsReferencesAndWhatItBorrowed() {
         var swap = scope.async().swapRef(a, 0, null);
         Sent outstanding = stage.one(MessageType.WRITE);
         scope.close();

@@ -8,8 +8,8 @@ package io.driftwood.gc;
  * @param absentNs how long a shard or program is silent before cycles go on without it (Q1)
  * @param idleCycleNs the least time between cycles when nothing is being allocated
  * @param garbagePercent how much garbage, as a share of the live objects, the pace of cycles aims to stay under
- * @param leastGarbage allocations that are always allowed between cycles, and between local collections
- * @param maxOwed the bound on a shard's the remote SATB queue (G7); a sixteenth of it is sent early (G9)
+ * @param minGarbage allocations that are always allowed between cycles, and between local collections
+ * @param maxRemoteSatb the bound on a shard's remote SATB queue (G7); a sixteenth of it is sent early (G9)
  * @param filterSize entries in each half of a leader's filter of marks; a power of two
  * @param directShards the most shards that the coordinator asks itself, without a tree
  */

@@ -31,7 +31,7 @@ public final class CycleState {
     /** The local SATB set, and the marks that have arrived: objects to trace from, unless freed since or allocated black. */
     private final Bitmap markRoots = new Bitmap();
 
-    /** The remote SATB queue: references to other shards that the barrier has caught. Those before its start have been acknowledged (G9). */
+    /** References to other shards that the barrier has caught. Those before its start have been acknowledged (G9). */
     private final LongQueue remoteSatb = new LongQueue();
 
     /** Since BARRIER_ON. The sweep spares these. */

@@ -5,8 +5,8 @@ import io.driftwood.wire.Writer;
 import java.util.Arrays;
 
 /**
- * The fence (G3): every program that has ever expired, in space that grows only with the live ones: ids are given out in order,
- * so an id up to the highest that is not live has expired.
+ * The fence (G3): every program that has ever expired, in space that grows only with the live ones: ids are given out
+ * in order, so an id up to the highest that is not live has expired.
  *
  * @param live in order
  */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 public interface GcLog {
     long term();
 
-    /** Starts a record of at most so many bytes for {@link ShardCollector#apply}. Null if there is no room just now. */
+    /** Starts a record of at most so many bytes for every member's collector. Null if there is no room just now. */
     @Nullable
     Writer beginRecord(int bytes);
 

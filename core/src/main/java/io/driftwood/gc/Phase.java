@@ -14,7 +14,7 @@ public enum Phase implements Coded {
     SWEEPING(2),
     /** The cycle ran to its end here. Also the phase before the first cycle. */
     SWEPT(3),
-    /** G6, G7: this shard lost its marks or outgrew the remote SATB queue, and frees nothing more in this cycle. */
+    /** G6, G7: this shard lost its marks or overflowed its remote SATB queue, and frees nothing more in this cycle. */
     GAVE_UP(4);
 
     private static final Codes<Phase> CODES = Codes.of(Phase.class);

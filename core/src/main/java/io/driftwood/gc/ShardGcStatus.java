@@ -6,8 +6,8 @@ import io.driftwood.wire.Writer;
 /**
  * How a shard stands, from a leader that a majority has confirmed since the question came (G5).
  *
- * @param work changes whenever this leader does marking work
- * @param passive nothing is grey, and every mark sent or owed up to the latest work is acknowledged
+ * @param activityCount changes whenever this leader does marking work
+ * @param passive nothing is grey, and every mark sent or queued up to the latest activity is acknowledged
  * @param boundary the one that the shard still keeps, or 0 (Q4)
  */
 public record ShardGcStatus(

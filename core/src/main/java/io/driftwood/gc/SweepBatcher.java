@@ -25,7 +25,7 @@ public final class SweepBatcher {
     private int words;
     private int largeBytes;
 
-    /** In batcher. One that ends in a very large object counts as several. */
+    /** In batches. One that ends in a very large object counts as several. */
     private int inFlight;
 
     /** @param garbage the slots to free, given the number of a word */

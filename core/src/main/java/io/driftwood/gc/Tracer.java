@@ -7,7 +7,11 @@ import io.driftwood.wire.Refs;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Follows local edges in slices, without recursion, and hands remote ones on. Both kinds of collection use one. */
+/**
+ * Incremental tri-colour marking (Dijkstra et al.) of one shard. It follows local edges in slices, and hands remote ones
+ * on. Both kinds of collection use one. Its mark stack is bounded and overflows into a bitmap, and it takes grey objects
+ * in batches, as in Cher, Hosking and Vijaykumar's buffered prefetch.
+ */
 public final class Tracer {
     private static final int MAX_STACK = 1 << 14;
 
@@ -58,7 +62,7 @@ public final class Tracer {
     private final long[] pinned = new long[BATCH];
     private final ScanBatch fetched;
 
-    /** Q2: old garbage is a seed of every partial cycle, and its stale edges must not keep the slots' new objects. */
+    /** Q2: pre-outage garbage is a root of every partial cycle, and its stale edges must not keep the slots' new objects. */
     private boolean scansGarbage;
 
     private int wideSlot = -1;

@@ -3,7 +3,7 @@ package io.driftwood.heap;
 import io.driftwood.wire.Writer;
 
 /**
- * The heap at one instant, written out while it goes on changing. A cursor walks the slots, and a slot ahead of the
+ * A copy-on-write snapshot: the heap at one instant, written out while it goes on changing. A cursor walks the slots, and a slot ahead of the
  * cursor that is about to change is copied out first. So each slot is written once, in no fixed order.
  */
 public final class HeapSnapshot {

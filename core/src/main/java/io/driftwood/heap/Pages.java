@@ -9,7 +9,7 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the bodies of objects lie: pages of equal cells for small ones, and a page each for large ones. None of this is
+ * Where the bodies of objects lie, by segregated fits: pages of equal cells for small ones, and a page each for large ones. None of this is
  * replicated, so each member lays out and compacts its copy as it likes.
  *
  * <p>A <em>place</em> is {@code page << 12 | cell}. Place 0 is one shared image of a blank object.

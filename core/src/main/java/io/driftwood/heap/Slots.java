@@ -1,5 +1,7 @@
 package io.driftwood.heap;
 
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -7,7 +9,7 @@ import io.driftwood.wire.Writer;
 import java.util.Arrays;
 
 /**
- * The table that a reference indexes. Because of it an object can move or change size while its reference stays.
+ * The object table, which a reference indexes. Because of it an object can move or change size while its reference stays.
  *
  * <pre>
  * | place: 36 | frozen: 1 | live: 1 | generation: 24 |       generation = | epoch: 4 | count: 20 |
@@ -99,6 +101,7 @@ final class Slots {
      */
     int occupy(int slot, int epoch) {
         long generation = Math.max(get(slot) & GENERATION, (long) epoch << COUNT_BITS) + 1;
+        check(generation <= GENERATION && !live.get(slot), "H1: a reference is given out once");
         restore(slot, generation | LIVE);
         return (int) generation;
     }

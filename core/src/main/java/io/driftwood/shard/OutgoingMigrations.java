@@ -1,5 +1,7 @@
 package io.driftwood.shard;
 
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Limit;
@@ -43,7 +45,7 @@ final class OutgoingMigrations {
         moves.put(id, new Move(id, heap.refAt(slot), home, destination));
         heap.setFrozen(slot, true);
         collector.departing(slot);
-        // The copy will point to these from another shard, and no program will send a notice of that.
+        // The copy will point to these from another shard, and no program will say so in a root update.
         for (int field = ObjectLayout.refs(heap.header(slot)) - 1; field >= 0; field--)
             collector.export(heap.getRef(slot, field));
         hasNews = true;
@@ -96,6 +98,7 @@ final class OutgoingMigrations {
     /** Step 3. */
     private void saved(Move move, long copy) {
         int slot = Refs.slot(move.object);
+        check(heap.contains(move.object) && heap.isFrozen(slot), "T4: an object stays frozen until its copy is saved");
         heap.setFrozen(slot, false);
         if (copy == Refs.NULL) {
             finish(move);

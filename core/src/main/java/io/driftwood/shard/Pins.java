@@ -1,5 +1,7 @@
 package io.driftwood.shard;
 
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.gc.RootProvider;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
@@ -57,12 +59,12 @@ final class Pins {
     }
 
     void add(Ticket ticket) {
-        tickets.put(ticket.number(), ticket);
+        check(tickets.put(ticket.number(), ticket) == null, "T2: a ticket is issued once");
         byEnd.add(ticket);
     }
 
     void remove(Ticket ticket) {
-        tickets.remove(ticket.number());
+        check(tickets.remove(ticket.number()) != null, "T2: a ticket ends once");
         byEnd.remove(ticket);
     }
 

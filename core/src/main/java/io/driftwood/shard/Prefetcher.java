@@ -10,8 +10,8 @@ import io.driftwood.wire.Refs;
 
 /**
  * Pulls into the cache what some requests are about to touch. Run one by one, a request waits for memory twice at every
- * edge, for the slot and then the body. Here all the requests take each step together, so that their waits overlap.
- * It changes nothing, and may guess wrong or give up.
+ * edge, for the slot and then the body. Here all the requests take each step together, so that their waits overlap:
+ * group prefetching, as in Chen et al.'s hash joins. It changes nothing, and may guess wrong or give up.
  */
 final class Prefetcher {
     private static final int MAX_OBJECTS = 2048;

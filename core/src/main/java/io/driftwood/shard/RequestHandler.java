@@ -107,7 +107,7 @@ final class RequestHandler {
                     client.readsWaiting++;
             }
             case WRITE -> write(program, from, body);
-            case ROOT_UPDATE -> notice(program, from, RootUpdateMessage.read(body));
+            case ROOT_UPDATE -> updateRoots(program, from, RootUpdateMessage.read(body));
             case MARK -> mark(program, from, MarkMessage.read(body));
             case WATCH -> watches.watch(WatchMessage.read(body).channel(), from);
             default -> throw new MalformedException(type + " is not for a shard");
@@ -255,7 +255,7 @@ final class RequestHandler {
         collector.receiveMarks(mark.cycle(), mark.refs(), mark.refs().length, () -> from.send(ack.frame(out, shard)));
     }
 
-    private void notice(int program, Link from, RootUpdateMessage update) {
+    private void updateRoots(int program, Link from, RootUpdateMessage update) {
         if (!log.admitsTask(Priority.SMALL)) return;
         long sequence = update.sequence();
         forgetLargeReplies(program, update.resolved());

@@ -9,7 +9,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a request's results. Every reference goes out through here, so that none leaves without a loan (L2). */
+/** Writes a request's results. Every reference goes out through here, so that each is among the program's roots (L2). */
 final class Results {
     private static final int MAX_BYTES = Limit.RESULT_BYTES.max();
 
@@ -27,7 +27,7 @@ final class Results {
         this.heap = heap;
     }
 
-    /** @param roots null on a follower, which lends nothing */
+    /** @param roots null on a follower, which keeps no client roots */
     void beginFrame(Writer reply, long frameNumber, @Nullable ClientRootSet roots, int roomBytes, Outcome ifNoRoom) {
         out = reply;
         refusal = ifNoRoom;

@@ -30,7 +30,7 @@ final class ShardLeader {
     private final Routes routes;
     private final long resendNs;
     private final Alarm alarm;
-    private final Account loans;
+    private final Account clientRoots;
     private final long startNs;
     private final long startClockMs;
     private final Reader peek = new Reader();
@@ -54,8 +54,8 @@ final class ShardLeader {
         this.nextMoveCheckNs = startNs;
         this.nextSearchNs = startNs;
         this.log = new ProposalBatcher(group, routes, this::clockMs, context.budget());
-        this.loans = context.budget().open(Use.LOANS);
-        this.collector = state.collector.startLeading(log, loans);
+        this.clientRoots = context.budget().open(Use.CLIENT_ROOTS);
+        this.collector = state.collector.startLeading(log, clientRoots);
         this.handler = new RequestHandler(group, state, interpreter, log, collector, context);
         for (Move move : state.outgoing.all()) move.asked = false;
     }
@@ -64,7 +64,7 @@ final class ShardLeader {
     void close() {
         log.close();
         handler.close();
-        loans.giveBackAll();
+        clientRoots.giveBackAll();
     }
 
     private long clockMs() {

@@ -162,13 +162,13 @@ class BudgetTest {
     }
 
     @Test
-    void loansPastTheBudgetBecomeExportsAndAreNotFreed() {
+    void clientRootsPastTheBudgetBecomeExportsAndAreNotFreed() {
         int programs = 50;
         for (int program = 2; program < 2 + programs; program++) {
             write(program, 1, List.of(new Writer().code(Op.RESERVE).u16(4096)));
             rig.settle();
         }
-        assertTrue(usage(Use.LOANS).refusals() > 0);
+        assertTrue(usage(Use.CLIENT_ROOTS).refusals() > 0);
         assertWithinBudget();
         rig.notice(0, new long[0]);
         assertEquals(4096 * programs, rig.follower.objects().length);

@@ -113,7 +113,7 @@ class LimitsTest {
     }
 
     @Test
-    void aLoanOutlastsEarlierNoticesHoweverManyFramesHaveGoneBefore() {
+    void aClientRootOutlastsEarlierUpdatesHoweverManyFramesHaveGoneBefore() {
         long number = (1L << 38) + 1;
         Writer frame = new Writer().i64(number).i64(number - 1).i64(0);
         Reader reply = rig.send(

@@ -50,7 +50,7 @@ class RacesTest {
     }
 
     @Test
-    void g5ANewLeaderSendsWhatTheLastOneOwed() {
+    void g5ANewLeaderSendsWhatTheLastOneQueued() {
         long holder = rig.allocate(Rig.REMOTE);
         rig.barrierOn(1);
         rig.setRef(holder, 0, Refs.NULL);
@@ -155,7 +155,7 @@ class RacesTest {
     }
 
     @Test
-    void l2ALoanLastsUntilItsRequestIsResolvedAndTheObjectDropped() {
+    void l2AClientRootLastsUntilItsRequestIsResolvedAndTheObjectDropped() {
         long held = rig.allocate();
         long sent = rig.allocate();
         long dropped = rig.allocate();

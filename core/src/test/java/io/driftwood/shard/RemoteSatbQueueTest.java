@@ -14,10 +14,10 @@ import org.junit.jupiter.api.Test;
 
 /** G9: a cycle survives any number of writes, as long as their marks are acknowledged. */
 class RemoteSatbQueueTest {
-    private static final int MAX_OWED = 64;
+    private static final int MAX_QUEUED = 64;
 
-    private final Rig rig =
-            new Rig(1 << 30, new CollectorSettings(8192, 200_000_000, 1L << 40, 1L << 40, 42, 2000, MAX_OWED, 64, 24));
+    private final Rig rig = new Rig(
+            1 << 30, new CollectorSettings(8192, 200_000_000, 1L << 40, 1L << 40, 42, 2000, MAX_QUEUED, 64, 24));
     private final long holder = rig.allocate(remote(0));
     private final Set<Long> cut = new HashSet<>();
     private final Set<Long> acknowledged = new HashSet<>();
@@ -41,7 +41,7 @@ class RemoteSatbQueueTest {
 
     private void cutFarMoreThanTheBound() {
         for (int i = 0; i < 100; i++) {
-            cut(MAX_OWED / 4);
+            cut(MAX_QUEUED / 4);
             acknowledged.addAll(rig.acknowledgeMarks());
         }
     }
@@ -62,7 +62,7 @@ class RemoteSatbQueueTest {
         rig.trace(1);
         long work = rig.poll().activityCount();
         cutFarMoreThanTheBound();
-        cut(MAX_OWED / 2);
+        cut(MAX_QUEUED / 2);
         assertFalse(rig.otherShard.frames.isEmpty());
         assertTrue(rig.poll().passive());
         assertEquals(work, rig.poll().activityCount());
@@ -72,7 +72,7 @@ class RemoteSatbQueueTest {
     void aNewLeaderSendsAnInstalmentThatWasNotAcknowledged() {
         rig.barrierOn(1);
         cutFarMoreThanTheBound();
-        cut(MAX_OWED / 2);
+        cut(MAX_QUEUED / 2);
         rig.trace(1);
         rig.otherShard.frames.clear();
         rig.failOver();
@@ -85,7 +85,7 @@ class RemoteSatbQueueTest {
     @Test
     void g7AShardThatIsNotAnsweredGivesUpTheCycleAndNotTheWrites() {
         rig.barrierOn(1);
-        cut(2 * MAX_OWED);
+        cut(2 * MAX_QUEUED);
         assertEquals(Phase.GAVE_UP, rig.poll().phase());
         rig.barrierOn(2);
         cutFarMoreThanTheBound();

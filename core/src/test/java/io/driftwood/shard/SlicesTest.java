@@ -26,7 +26,7 @@ class SlicesTest {
     private static final long[] NOTHING = {};
     private static final long MINUTE_NS = 60_000_000_000L;
 
-    /** A slice takes one word of roots, one loan or one pin. */
+    /** A slice takes one word of roots, one client root or one pin. */
     private final Rig rig = new Rig(1 << 30, new CollectorSettings(1, 1000, 1000, 1000, 42, 1 << 20, 1 << 20, 4, 24));
 
     @AfterEach
@@ -51,7 +51,7 @@ class SlicesTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5})
-    void aLoanThatEndsDuringALocalCollectionWasStillARoot(int slices) {
+    void aClientRootThatEndsDuringALocalCollectionWasStillARoot(int slices) {
         long[] lent = allocate(3);
         rig.nowNs += MINUTE_NS;
         slices(slices);

@@ -32,7 +32,7 @@ public final class MemoryBudget {
         /** Reads and acknowledgements that wait for a leader to be confirmed, or for an entry to be applied. */
         READS(16),
         /** The lists of what programs may hold (L2). */
-        LOANS(48),
+        CLIENT_ROOTS(48),
         /** Who waits at which channel (T2). */
         WATCHES(16);
 

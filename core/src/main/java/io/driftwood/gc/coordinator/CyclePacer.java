@@ -8,7 +8,8 @@ import java.util.Map;
 
 /**
  * Decides when the next cycle starts. A cycle costs the same however much it frees, so it starts as late as still keeps
- * garbage within its bound and every shard clear of its limit.
+ * garbage within its bound and every shard clear of its limit. That is the goal of Go's pacer too, but here no
+ * program is ever made to assist.
  */
 final class CyclePacer {
     private static final long LONGEST_REST_NS = 60_000_000_000L;
@@ -112,8 +113,7 @@ final class CyclePacer {
         ShardGcStatus before = atStart.get(shard.shard());
         if (before == null || shard.allocated() == before.allocated() || shard.objects() == 0) return false;
         double allocatedBytes = (double) (shard.allocated() - before.allocated()) * shard.bytes() / shard.objects();
-        // Start while there is room for all that was allocated since the last BARRIER_ON to be allocated again, and
-        // more.
+        // Start while there is room for all that was allocated since the last start to be allocated again, and more.
         return shard.bytes() + allocatedBytes * growth >= 0.9 * limitBytes;
     }
 

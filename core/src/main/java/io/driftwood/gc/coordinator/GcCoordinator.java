@@ -192,7 +192,6 @@ public final class GcCoordinator {
         pacer.hurry();
     }
 
-    /** Takes the body of a REPORTED frame. */
     public void reported(int program, ReportedMessage report) {
         if (cycle != null) cycle.reported(program, report.cycle(), report.boundary());
     }

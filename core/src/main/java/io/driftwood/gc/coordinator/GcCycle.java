@@ -20,7 +20,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One cycle, from BARRIER_ON to SWEEP (G1 to G7). It waits for ever for whoever it needs; only the coordinator gives up. */
+/**
+ * One cycle, from BARRIER_ON to SWEEP (G1 to G7). Each stage is a ragged handshake, as in Doligez, Leroy and Gonthier's
+ * on-the-fly collector: everyone must answer before the next begins, but nobody stops meanwhile. It waits for ever for
+ * whoever it needs; only the coordinator gives up.
+ */
 final class GcCycle {
     private static final long MIN_POLL_GAP_NS = 2_000_000;
 
@@ -166,7 +170,7 @@ final class GcCycle {
     }
 
     private void sweep() {
-        // G6: a later coordinator may have opened a shard that this cycle never turned the barrier on in.
+        // G6: a later coordinator may have opened a shard whose barrier this cycle never turned on.
         confirm(() -> {
             if (!Arrays.equals(openAtStart, directory.openShards())) {
                 fail("the set of shards has changed");

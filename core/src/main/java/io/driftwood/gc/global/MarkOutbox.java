@@ -1,5 +1,7 @@
 package io.driftwood.gc.global;
 
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.gc.GcContext;
 import io.driftwood.gc.GcCounters;
 import io.driftwood.platform.Link;
@@ -125,6 +127,7 @@ final class MarkOutbox {
     }
 
     private Destination addDestination(int shard) {
+        check(shard != source, "G4: only marks for other shards are sent");
         if (shard >= byShard.length) byShard = Arrays.copyOf(byShard, 2 * shard);
         Destination to = new Destination(shard);
         byShard[shard] = to;
@@ -159,6 +162,7 @@ final class MarkOutbox {
             to.lastProgressNs = nowNs;
             to.doublings = 0;
             batchesInFlight--;
+            check(unacknowledged >= 0 && batchesInFlight >= 0, "G5: a batch is acknowledged once");
             noteIfFilled(to);
             sendFullBatches(nowNs);
             if (!to.unsent.isEmpty()) enqueue(to);

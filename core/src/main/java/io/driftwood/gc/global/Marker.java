@@ -1,5 +1,7 @@
 package io.driftwood.gc.global;
 
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.gc.CycleState;
 import io.driftwood.gc.GcContext;
 import io.driftwood.gc.GcCounters;
@@ -18,10 +20,12 @@ import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's part in the global mark (G3 to G5).
+ * A leader's part in the global mark (G3 to G5): tri-colour marking, in which an edge to another shard becomes a message,
+ * as in Hudak and Keller's marking tree. There is no tree here: a mark is acknowledged once it is in the receiver's log,
+ * not once all that it leads to is marked, and the coordinator detects the end.
  *
- * <p>G8. Whatever is marked here can be reached from the pins, the committed mark roots, or seeds that have been
- * proposed, along local edges that still exist: the barrier seeds the target of every edge or pin that goes. So a new
+ * <p>G8. Whatever is marked here can be reached from the pins or the mark roots, committed or proposed, along local edges
+ * that still exist: the barrier makes a mark root of the target of every edge or pin that goes. So a new
  * leader finds it all again, and a mark for an object that is marked already needs no place in the log.
  */
 public final class Marker implements Tracer.Policy {
@@ -41,7 +45,7 @@ public final class Marker implements Tracer.Policy {
 
     private long activityCount;
 
-    /** How much of the remote SATB queue has gone into the outbox, and how much of it dates from before the latest work. */
+    /** How much of the remote SATB queue has gone into the outbox, and how much of it dates from before the latest activity. */
     private long satbQueued;
 
     private long satbDue;
@@ -66,7 +70,7 @@ public final class Marker implements Tracer.Policy {
         tracer.setScansGarbage(!state.boundary().isNone());
         tracer.begin(state.isOpening() ? null : roots.walkPins());
         satbQueued = state.remoteSatb().start();
-        // G5. The last leader may have done work whose marks it never sent, so all of owed is due again.
+        // G5. The last leader may have scanned objects whose marks it never sent, so the whole queue is due again.
         countActivity();
     }
 
@@ -105,16 +109,22 @@ public final class Marker implements Tracer.Policy {
         if (isTracing()) tracer.shade(slot);
     }
 
+    /** Whether the mark bits are of the current cycle. */
+    boolean hasMarks() {
+        return outbox != null;
+    }
+
     long markedWord(int word) {
         return tracer.marked().word(word);
     }
 
     /**
-     * G5. An edge that is cut before its holder is scanned is owed before this work, and must be acknowledged. One
-     * that is cut later was seen by the scan. So marks owed after the latest work are not waited for, which is why
+     * G5. An edge that is cut before its holder is scanned is queued before this activity, and must be acknowledged. One
+     * that is cut later was seen by the scan. So marks queued after the latest activity are not waited for, which is why
      * traffic cannot keep a mark from ending.
      */
     private void countActivity() {
+        check(satbQueued <= state.remoteSatb().end(), "G9: the queue is not restarted under a mark");
         activityCount++;
         satbDue = state.remoteSatb().end();
     }
@@ -190,7 +200,7 @@ public final class Marker implements Tracer.Policy {
     }
 
     public void acknowledged(int destination, long cycle, long token) {
-        // G7: a mark of another cycle went into seeds that have been cleared since.
+        // G7: a mark of another cycle went into mark roots that have been cleared since.
         if (cycle != state.cycle()) return;
         long nowNs = context.loop().nanoTime();
         if (outbox != null) outbox.acknowledge(destination, token, nowNs);

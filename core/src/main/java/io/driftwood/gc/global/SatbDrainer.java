@@ -31,8 +31,7 @@ final class SatbDrainer {
     /** Null until the remote SATB queue first fills in a cycle. */
     private @Nullable MarkOutbox outbox;
 
-    // Positions in owed: the batch's end, how much of it is in the outbox, and what the log has been asked to
-    // drop.
+    // Positions in the queue: the batch's end, how much of it is in the outbox, and what the log is to drop.
     private long end;
     private long queued;
     private long proposed;
@@ -50,7 +49,7 @@ final class SatbDrainer {
         outbox = null;
     }
 
-    /** Returns whether it did any work. It needs no TRACE: a shard takes marks from its BARRIER_ON on, and none before. */
+    /** Returns whether it did any work. It needs no TRACE: a shard takes marks as soon as its barrier is on. */
     boolean slice(long nowNs, Alarm alarm) {
         if (!state.phase().isMarking()) return false;
         if ((outbox == null || state.remoteSatb().start() >= end) && isFilling()) beginBatch(nowNs);
@@ -61,7 +60,7 @@ final class SatbDrainer {
             long ref = state.remoteSatb().get(queued);
             if (!filter.isRepeat(ref)) marks.add(ref);
         }
-        // Not before: a mark that is only on its way dies with this leader, and the next one must find it in owed.
+        // Not before: a mark that is only on its way dies with this leader, and the next one must find it queued.
         if (queued == end && marks.isEmpty()) return proposeTrim();
         alarm.ringWithin(marks.send(queued == end || marks.isFull(), nowNs), nowNs);
         return queues;

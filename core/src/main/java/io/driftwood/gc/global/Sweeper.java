@@ -1,5 +1,7 @@
 package io.driftwood.gc.global;
 
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.CycleState;
 import io.driftwood.gc.GcContext;
@@ -60,6 +62,7 @@ public final class Sweeper {
 
     public void begin(long nowNs) {
         if (cycle == state.cycle()) return;
+        check(state.isOpening() || marker.hasMarks(), "G6: a leader sweeps only by mark bits of its own");
         cycle = state.cycle();
         proposed = 0;
         proposedNs = nowNs;

@@ -11,9 +11,13 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.RootUpdateMessage;
 import java.util.Arrays;
 
-/** L2: the unexported objects that a leader has handed to one program, and that the program may still hold. */
+/**
+ * L2: the unexported objects that a leader has handed to one program, and that the program may still hold. This is
+ * reference listing (Birrell's Network Objects), except that a reply adds its references without a call to say so, and
+ * that the list is not replicated and may overflow: either way they count as exported.
+ */
 public final class ClientRootSet {
-    /** Beyond this, or the node's budget (M1), they become exported, which is always safe, and the global mark deals with them. */
+    /** Beyond this, or the node's budget (M1), they become exported, and the global mark deals with them. */
     private static final int MAX_SIZE = 1 << 16;
 
     private static final int MIN_CAPACITY = 16;
@@ -26,12 +30,12 @@ public final class ClientRootSet {
     private final Tracer tracer;
     private final Account account;
 
-    /** {@code number << 26 | slot}, where the number is that of the frame whose reply made the loan. */
+    /** {@code number << 26 | slot}, where the number is that of the frame whose reply handed it out. */
     private long[] handedOut = NONE;
 
     private int count;
 
-    /** What the program's latest notice said that it still held. */
+    /** What the program's latest update said that it still held. */
     private long[] held = NONE;
 
     private long latestUpdate = Long.MIN_VALUE;
@@ -80,18 +84,18 @@ public final class ClientRootSet {
 
     /** Returns whether it exported anything, and so wants an acknowledgement. */
     public boolean update(RootUpdateMessage update) {
-        if (update.held().length > MessageType.MAX_REFS) throw new MalformedException("a notice holds too much");
-        // Exports first. Once the loan ends, nothing else here knows that another shard points to the object.
+        if (update.held().length > MessageType.MAX_REFS) throw new MalformedException("a root update holds too much");
+        // Exports first. Once it has left this set, nothing else here knows that another shard points to the object.
         if (update.exportAll()) exportAll();
         for (long ref : update.sent()) export(ref);
         if (update.sequence() > latestUpdate) {
-            // The program may have stored an object in a new object, which is never scanned, and then let go of it.
+            // The program may have stored an object in a new one, which is never scanned, and then let go of it.
             shade(unshaded);
             latestUpdate = update.sequence();
             boolean fits = update.held().length <= held.length
                     || admits(update.held().length - held.length, update.held().length);
             hold(update.held());
-            // A later reply may have lent the object again, after the program wrote this notice.
+            // A later reply may have handed the object out again, after the program wrote this update.
             int kept = 0;
             // By the difference, since only the low bits of the number are kept, and a busy program outgrows them.
             for (int i = 0; i < count; i++)

@@ -22,6 +22,9 @@ import java.util.function.LongConsumer;
 /**
  * A leader collects its shard alone, with no message to anyone (L1 to L5). Like the global mark it traces a snapshot,
  * in slices, behind a barrier of its own.
+ *
+ * <p>The exported objects are its remembered set. Unlike a generational collector's, that records the targets of edges
+ * from outside and not their sources, in one sticky bit each: only a global cycle can free an exported object.
  */
 public final class LocalCollector implements Tracer.Policy {
     /** A pass that finds little comes round again only after so long for each object: a few percent of a core. */
@@ -95,12 +98,10 @@ public final class LocalCollector implements Tracer.Policy {
 
     /** L2. An expired program will never say what it sent to other shards. */
     public void fenced(ExpiredPrograms fence) {
-        for (var all = clients.entrySet().iterator(); all.hasNext(); ) {
-            Map.Entry<Integer, ClientRootSet> client = all.next();
-            if (!fence.excludes(client.getKey())) continue;
-            client.getValue().exportAll();
-            all.remove();
-        }
+        clients.forEach((program, client) -> {
+            if (fence.excludes(program)) client.exportAll();
+        });
+        clients.keySet().removeIf(fence::excludes);
     }
 
     public void export(long ref) {
@@ -168,7 +169,7 @@ public final class LocalCollector implements Tracer.Policy {
     }
 
     private void trace(int budget, long nowNs) {
-        // These come first, so that a loan which is exported before it is shaded is still in time to be a root.
+        // These come first, so that a client root which is exported before it is shaded is still in time to be a root.
         while (budget > 0 && !unshaded.isEmpty()) {
             budget = unshaded.getFirst().shade(budget);
             if (budget > 0) unshaded.remove();

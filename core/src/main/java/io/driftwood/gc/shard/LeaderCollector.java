@@ -55,7 +55,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
             GcLog log,
             GcContext context,
             GcCounters counters,
-            Account loans) {
+            Account clientRoots) {
         this.heap = heap;
         this.state = state;
         this.log = log;
@@ -65,7 +65,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         this.alarm = new Alarm(loop);
         this.marker = new Marker(heap, state, roots, log, context, counters);
         this.sweeper = new Sweeper(heap, state, marker, log, context);
-        this.local = new LocalCollector(heap, state, roots, log, context.settings(), loans, loop.nanoTime());
+        this.local = new LocalCollector(heap, state, roots, log, context.settings(), clientRoots, loop.nanoTime());
         if (state.phase() == Phase.TRACING) marker.begin();
     }
 
@@ -130,7 +130,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
                 heap.allocated());
     }
 
-    /** G4: takes a counted list of references, from a program or a shard. */
+    /** G4: takes marks, from a program or a shard. */
     public void receiveMarks(long cycle, long[] refs, int count, Runnable acknowledge) {
         marker.receive(cycle, refs, count, acknowledge);
     }
@@ -143,7 +143,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         return local.clientRoots(program);
     }
 
-    /** A write or a notice may have left garbage for a local collection. */
+    /** A write or a root update may have left garbage for a local collection. */
     public void noteChange() {
         local.noteChange();
     }

@@ -42,9 +42,9 @@ public final class ShardCollector {
         this.barrier = new SatbBarrier(heap, state);
     }
 
-    /** @param loans what the lists of loans are counted in, for the term */
-    public LeaderCollector startLeading(GcLog log, Account loans) {
-        leader = new LeaderCollector(heap, state, roots, log, context, counters, loans);
+    /** @param clientRoots what the sets of client roots are counted in, for the term */
+    public LeaderCollector startLeading(GcLog log, Account clientRoots) {
+        leader = new LeaderCollector(heap, state, roots, log, context, counters, clientRoots);
         barrier.setListener(leader);
         return leader;
     }
@@ -113,7 +113,7 @@ public final class ShardCollector {
             case FORGET -> forgetBoundary();
             case SATB_TRIM -> satbTrimmed(record);
         }
-        // A follower does this aside, where it keeps no request waiting.
+        // A follower does this off the loop, where it keeps no request waiting.
         if (leader == null) counters.collectorNs += context.loop().nanoTime() - startNs;
         else endSlice(startNs, startCpuNs);
     }

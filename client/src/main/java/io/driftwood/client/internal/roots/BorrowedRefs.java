@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * al., Network Objects), but with the whole list sent now and then, in place of a message for each reference.
  *
  * <p>Every update carries every export that has not been acknowledged. If it did not, and an earlier update was lost,
- * the shard would end the loan of an object that another shard points to, and free it.
+ * the shard would cease to count as a root an object that another shard points to, and free it.
  */
 final class BorrowedRefs implements SessionListener {
     private static final int BUSY_REQUESTS = 256;
@@ -130,7 +130,7 @@ final class BorrowedRefs implements SessionListener {
     void beginScan() {
         preparing = new Statement(session.resolved());
         preparing.isNews = requestsSinceScan > 0;
-        // Replies beyond an unresolved frame made loans that this update cannot end, so another must follow it.
+        // Replies beyond an unresolved frame made client roots that this update cannot end, so another must follow it.
         requestsSinceScan = session.frames().isEmpty() ? 0 : 1;
         releasesAtScan = updates.releases();
         scannedNs = loop.now();
