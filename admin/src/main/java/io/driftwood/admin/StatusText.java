@@ -88,6 +88,7 @@ public final class StatusText {
                 "SHARDS",
                 "HEAP LIMIT",
                 "RESIDENT",
+                "BUFFERS",
                 "UP",
                 "JVM PAUSE",
                 "GC SLICE");
@@ -104,6 +105,7 @@ public final class StatusText {
                     members.getOrDefault(node.id(), 0),
                     Units.bytes(node.memoryLimitBytes()),
                     stale ? "-" : Units.bytes(node.process().residentBytes()),
+                    stale ? "-" : buffers(node.process()),
                     stale ? "-" : Units.time(node.uptimeMs()),
                     stale ? "-" : jvmPause(node.process()),
                     stale ? "-" : slices(status, node.id()));
@@ -128,6 +130,11 @@ public final class StatusText {
             }
         }
         return String.format(Locale.ROOT, "%.1f ms (%.1f CPU)", wallNs / 1e6, cpuNs / 1e6);
+    }
+
+    private static String buffers(ProcessStats process) {
+        String used = Units.bytes(process.bufferBytes()) + " of " + Units.bytes(process.bufferLimitBytes());
+        return process.bufferRefusals() == 0 ? used : used + ", " + Units.count(process.bufferRefusals(), "refusal");
     }
 
     private static boolean isSilent(ClusterStatus.Node node) {

@@ -8,6 +8,7 @@ import io.driftwood.directory.LeaseRange;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.server.Server;
 import io.driftwood.server.ServerSettings;
+import io.driftwood.server.jvm.MaxHeapSize;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.Credentials;
 import java.io.IOException;
@@ -119,8 +120,16 @@ final class NodeCommand implements Runnable {
             description = "How many programs may be connected with one token. Default: ${DEFAULT-VALUE}.")
     private int programsPerToken = DirectorySettings.DEFAULT.programsPerToken();
 
+    /** For the launcher, which must know this before it starts the node's JVM. */
+    @Option(names = "--print-max-heap", hidden = true)
+    private boolean printsMaxHeap;
+
     @Override
     public void run() {
+        if (printsMaxHeap) {
+            System.out.println(MaxHeapSize.option(withConfig().settings().maxJavaHeapBytes()));
+            return;
+        }
         Server server = Server.start(withConfig().settings());
         Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> die(thrown));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {

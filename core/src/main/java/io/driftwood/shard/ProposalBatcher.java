@@ -80,7 +80,11 @@ final class ProposalBatcher implements GcLog {
     /** Null if there is no room just now. */
     @Nullable
     Writer beginRecord(RecordKind kind, int bytes, Priority priority) {
-        if (closedBytes + entry.length() + bytes > roomFor(priority) || !records.admits(bytes, priority)) return null;
+        if (!records.admits(bytes, priority)) return null;
+        if (closedBytes + entry.length() + bytes > roomFor(priority)) {
+            records.countRefusal();
+            return null;
+        }
         if (!isEmpty() && entry.length() + bytes > TARGET_BYTES && !flush()) {
             closed.add(entry);
             closedBytes += entry.length();
@@ -92,7 +96,11 @@ final class ProposalBatcher implements GcLog {
     }
 
     private static int roomFor(Priority priority) {
-        return MAX_WAITING_BYTES - RESERVE_BYTES * (Priority.SYSTEM.ordinal() - priority.ordinal());
+        return switch (priority) {
+            case BULK -> MAX_WAITING_BYTES - 2 * RESERVE_BYTES;
+            case SMALL -> MAX_WAITING_BYTES - RESERVE_BYTES;
+            case SYSTEM -> MAX_WAITING_BYTES;
+        };
     }
 
     @Override

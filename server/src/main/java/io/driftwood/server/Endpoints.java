@@ -29,6 +29,9 @@ final class Endpoints implements AutoCloseable {
             Supplier<CompletableFuture<Metrics.Observation>> observation) {
         this.health = health;
         this.observation = observation;
+        // M1: 64 connections, each with one small request and one page, for a bounded time.
+        System.getProperties().putIfAbsent("sun.net.httpserver.maxReqHeaderSize", "16384");
+        System.getProperties().putIfAbsent("sun.net.httpserver.maxRspTime", "10");
         System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "64");
         System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "10");
         try {
@@ -58,12 +61,17 @@ final class Endpoints implements AutoCloseable {
             return switch (path) {
                 case "/health" -> check(Health::healthy, "healthy");
                 case "/ready" -> check(Health::ready, "ready");
-                case "/metrics" -> new Page(200, Metrics.scrape(await(observation)));
+                case "/metrics" -> new Page(200, scrape(await(observation)));
                 default -> new Page(404, "try /health, /ready or /metrics\n");
             };
         } catch (CompletionException e) {
             return new Page(503, "the node does not answer: " + e.getCause() + "\n");
         }
+    }
+
+    /** One at a time, since each holds a status of the whole cluster. */
+    private synchronized String scrape(Metrics.Observation seen) {
+        return Metrics.scrape(seen);
     }
 
     private Page check(Predicate<Health> test, String word) {

@@ -2,6 +2,7 @@ package io.driftwood.server;
 
 import io.driftwood.directory.Outlook;
 import io.driftwood.node.Health;
+import io.driftwood.platform.MemoryBudget;
 import io.driftwood.transport.Traffic;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
@@ -12,6 +13,8 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +27,11 @@ final class Metrics {
 
     /** @param cluster null unless this node is the coordinator */
     record Observation(
-            Health health, ClusterStatus status, @Nullable Outlook cluster, Traffic traffic) {}
+            Health health,
+            ClusterStatus status,
+            @Nullable Outlook cluster,
+            Traffic traffic,
+            List<MemoryBudget.Usage> budget) {}
 
     private Metrics() {}
 
@@ -38,6 +45,7 @@ final class Metrics {
             if (node.id() == self) metrics.process(node.process(), node.memoryLimitBytes());
         }
         if (seen.cluster() != null) metrics.cluster(seen.cluster().status());
+        for (var share : seen.budget()) metrics.budget(share);
         metrics.group(status.directory(), self);
         for (var shard : status.shards()) metrics.group(shard, self);
         String text = metrics.registry.scrape();
@@ -78,6 +86,13 @@ final class Metrics {
         gauge("cycle.phase.seconds", status.cycle().phaseMs() / 1e3, "How long the cycle has been in its phase");
         gauge("cluster.problems", status.problems().size(), "How many problems `driftwood status` would list");
         gauge("programs", status.programs().size(), "Programs that have a lease");
+    }
+
+    private void budget(MemoryBudget.Usage share) {
+        tags = Tags.of("use", share.use().name().toLowerCase(Locale.ROOT));
+        gauge("budget.used.bytes", share.bytes(), "Memory held for peers");
+        gauge("budget.limit.bytes", share.limitBytes(), "This use's share of the node's budget for that");
+        counter("budget.refusals", share.refusals(), "Times that something was dropped or refused to keep within it");
     }
 
     private void group(ClusterStatus.Group group, int self) {

@@ -2,6 +2,7 @@ package io.driftwood.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.driftwood.node.Host;
+import io.driftwood.platform.MemoryBudget;
 import io.driftwood.server.jvm.Safepoints;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.transport.Traffic;
@@ -18,15 +19,22 @@ final class ProcessMeter implements Host {
     private static final long RESIDENT_EVERY_NS = 1_000_000_000;
 
     private final EventLoop loop;
+    private final MemoryBudget budget;
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final Safepoints safepoints = new Safepoints();
     private volatile long residentBytes = readResidentBytes();
     private long residentAtNs = System.nanoTime();
     private boolean isReading;
 
-    ProcessMeter(EventLoop loop) {
+    ProcessMeter(EventLoop loop, MemoryBudget budget) {
+        this.budget = budget;
         this.loop = loop;
         loop.afterEachTurn(safepoints::look).cpuClock(new CpuClock()::at);
+    }
+
+    @Override
+    public MemoryBudget budget() {
+        return budget;
     }
 
     @Override
@@ -38,6 +46,14 @@ final class ProcessMeter implements Host {
             loop.offload(() -> residentBytes = readResidentBytes(), () -> isReading = false);
         }
         Traffic traffic = loop.traffic();
+        long bufferBytes = 0;
+        long bufferLimitBytes = 0;
+        long bufferRefusals = 0;
+        for (MemoryBudget.Usage share : budget.usage()) {
+            bufferBytes += share.bytes();
+            bufferLimitBytes += share.limitBytes();
+            bufferRefusals += share.refusals();
+        }
         return new ProcessStats(
                 Math.max(0, system.getProcessCpuTime()),
                 residentBytes,
@@ -48,7 +64,10 @@ final class ProcessMeter implements Host {
                 safepoints.longestPauseNs(),
                 traffic.longestTurnNs(),
                 safepoints.recentPauseNs(System.nanoTime()),
-                traffic.recentTurnNs());
+                traffic.recentTurnNs(),
+                bufferBytes,
+                bufferLimitBytes,
+                bufferRefusals);
     }
 
     private static long readResidentBytes() {

@@ -1,12 +1,16 @@
 package io.driftwood.server;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.driftwood.node.Node;
+import io.driftwood.platform.MemoryBudget;
 import io.driftwood.server.disk.FileDisk;
+import io.driftwood.server.jvm.MaxHeapSize;
 import io.driftwood.server.jvm.Preloader;
 import io.driftwood.server.jvm.SoftHeapLimit;
 import io.driftwood.server.jvm.ThreadPriorities;
 import io.driftwood.shard.ShardObserver;
 import io.driftwood.transport.EventLoop;
+import java.lang.management.ManagementFactory;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +23,9 @@ import org.slf4j.LoggerFactory;
 public final class Server implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
     private static final int HAND_OVER_SECONDS = 10;
+    private static final int FILE_DESCRIPTORS = 2048;
 
+    private final MemoryBudget budget = new MemoryBudget();
     private final EventLoop loop;
     private final FileDisk disk;
     private final SoftHeapLimit softHeapLimit = new SoftHeapLimit();
@@ -28,7 +34,8 @@ public final class Server implements AutoCloseable {
     private @Nullable ThreadPriorities priorities;
 
     private Server(ServerSettings settings) {
-        loop = EventLoop.forNode(settings.listen(), settings.node().address(), settings.credentials());
+        loop = EventLoop.forNode(settings.listen(), settings.node().address(), settings.credentials(), budget)
+                .limitConnections(maxConnections());
         disk = FileDisk.open(settings.data(), loop);
     }
 
@@ -45,8 +52,9 @@ public final class Server implements AutoCloseable {
     }
 
     private void serve(ServerSettings settings) {
+        warnOfSmallJavaHeap(settings.maxJavaHeapBytes());
         Preloader.start();
-        var meter = new ProcessMeter(loop);
+        var meter = new ProcessMeter(loop, budget);
         priorities = new ThreadPriorities(settings.loopCore());
         loop.start(() -> {
             var made = new Node(settings.node(), loop, loop, disk, meter, ShardObserver.NONE);
@@ -59,8 +67,24 @@ public final class Server implements AutoCloseable {
         LOG.info("listening on {}, with data in {}", settings.listen(), settings.data());
     }
 
+    /** M1: peers must not take the descriptors that the disk needs. */
+    private static int maxConnections() {
+        if (!(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix))
+            return Integer.MAX_VALUE;
+        long descriptors = unix.getMaxFileDescriptorCount();
+        return Math.clamp(Math.max(descriptors / 2, descriptors - FILE_DESCRIPTORS), 1, Integer.MAX_VALUE);
+    }
+
+    private static void warnOfSmallJavaHeap(long neededBytes) {
+        if (Runtime.getRuntime().maxMemory() < neededBytes)
+            LOG.warn(
+                    "with this --memory and --shards-per-node, the Java heap could run out. Start the node with `driftwood node`, or give its JVM {}",
+                    MaxHeapSize.option(neededBytes));
+    }
+
     private Metrics.Observation observe(Node running) {
-        return new Metrics.Observation(running.health(), running.localStatus(), running.outlook(), loop.traffic());
+        return new Metrics.Observation(
+                running.health(), running.localStatus(), running.outlook(), loop.traffic(), budget.usage());
     }
 
     private <T> CompletableFuture<T> ask(Function<Node, T> question) {

@@ -1,6 +1,7 @@
 package io.driftwood.server;
 
 import io.driftwood.node.NodeSettings;
+import io.driftwood.server.jvm.MaxHeapSize;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.Credentials;
 import java.net.InetSocketAddress;
@@ -34,5 +35,9 @@ public record ServerSettings(
             if (Address.parse(seed).port() == 0)
                 throw new IllegalArgumentException("the seed " + seed + " has no port");
         }
+    }
+
+    public long maxJavaHeapBytes() {
+        return MaxHeapSize.bytes(node.memoryLimitBytes(), node.directory().shardsPerNode());
     }
 }

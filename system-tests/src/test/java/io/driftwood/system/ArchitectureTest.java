@@ -57,7 +57,7 @@ class ArchitectureTest {
     private static final int MAX_CYCLE_CLASSES = 5;
 
     /** The areas that still have a larger cycle of classes. Nothing may be added. */
-    private static final Set<String> STILL_TANGLED = Set.of("raft", "storage", "transport");
+    private static final Set<String> STILL_TANGLED = Set.of("raft", "storage");
 
     /** The simple names that are still shared. Nothing may be added. */
     private static final Set<String> STILL_SHARED = Set.of("Health", "Ledger", "Node");

@@ -6,8 +6,8 @@ final class AcceptedLink extends SocketLink {
     private final String token;
     private final String name;
 
-    AcceptedLink(Sockets sockets, Role role, String token, String name) {
-        super(sockets);
+    AcceptedLink(SocketContext context, Role role, String token, String name) {
+        super(context, role);
         this.role = role;
         this.token = token;
         this.name = name;

@@ -33,6 +33,9 @@ public final class Credentials {
     public static final String OPERATOR_DIGESTS_FILE = "operator-tokens.sha256";
     public static final String TOKEN_FILE = "token";
 
+    /** The JDK would keep 20,480, and any stranger can make one. */
+    private static final int MAX_CACHED_SESSIONS = 256;
+
     final @Nullable SslContext dialing;
     final @Nullable SslContext accepting;
     final String token;
@@ -78,6 +81,7 @@ public final class Credentials {
                             .build(),
                     SslContextBuilder.forServer(stream(certificate), stream(key))
                             .trustManager(stream(authority))
+                            .sessionCacheSize(MAX_CACHED_SESSIONS)
                             .clientAuth(ClientAuth.OPTIONAL)
                             .protocols("TLSv1.3")
                             .build(),

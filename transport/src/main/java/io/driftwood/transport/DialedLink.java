@@ -3,6 +3,7 @@ package io.driftwood.transport;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,6 +14,7 @@ final class DialedLink extends SocketLink {
     private static final long MAX_BACKOFF_NS = 250_000_000;
 
     private final String address;
+    private final BiConsumer<DialedLink, InetSocketAddress> dialer;
     /** An attempt is under way, or the back-off after one. */
     private boolean busy;
 
@@ -20,8 +22,9 @@ final class DialedLink extends SocketLink {
     private long backoffNs = MIN_BACKOFF_NS;
     private String lastRefusal = "";
 
-    DialedLink(Sockets sockets, String address) {
-        super(sockets);
+    DialedLink(SocketContext context, String address, BiConsumer<DialedLink, InetSocketAddress> dialer) {
+        super(context, Role.NODE);
+        this.dialer = dialer;
         this.address = address;
     }
 
@@ -56,7 +59,7 @@ final class DialedLink extends SocketLink {
         wanted = busy;
         if (busy) return;
         busy = true;
-        sockets.deferred.add(this::resolve);
+        context.deferred.add(this::resolve);
     }
 
     private void resolve() {
@@ -70,22 +73,22 @@ final class DialedLink extends SocketLink {
         }
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(parsed.host());
         if (literal != null) {
-            sockets.dial(this, new InetSocketAddress(literal, parsed.port()));
+            dialer.accept(this, new InetSocketAddress(literal, parsed.port()));
             return;
         }
-        sockets.helpers.execute(() -> {
+        context.helpers.execute(() -> {
             InetSocketAddress resolved = parsed.resolve();
-            sockets.loop.execute(() -> sockets.deferred.add(() -> dial(resolved)));
+            context.loop.execute(() -> context.deferred.add(() -> dial(resolved)));
         });
     }
 
     private void dial(InetSocketAddress resolved) {
         if (resolved.isUnresolved()) closed();
-        else sockets.dial(this, resolved);
+        else dialer.accept(this, resolved);
     }
 
     @Override
-    void opened(TcpConnection opened) {
+    void opened(LinkConnection opened) {
         super.opened(opened);
         wanted = false;
         backoffNs = MIN_BACKOFF_NS;
@@ -95,7 +98,7 @@ final class DialedLink extends SocketLink {
     @Override
     void closed() {
         super.closed();
-        sockets.loop.schedule(backoffNs, () -> {
+        context.loop.schedule(backoffNs, () -> {
             busy = false;
             if (wanted) needsAttention();
         });
@@ -105,7 +108,7 @@ final class DialedLink extends SocketLink {
     void refused(String reason) {
         if (!reason.equals(lastRefusal)) LOG.warn("cannot connect to {}: {}", address, reason);
         lastRefusal = reason;
-        sockets.loop.refused(address, reason);
+        if (!reason.startsWith(Hello.BUSY)) context.loop.refused(address, reason);
     }
 
     @Override

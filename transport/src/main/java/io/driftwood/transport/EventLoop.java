@@ -3,6 +3,7 @@ package io.driftwood.transport;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.Network;
 import io.driftwood.wire.Reader;
 import io.netty.channel.ChannelFuture;
@@ -45,6 +46,8 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
 
     private final Thread thread;
     private final ManualIoEventLoop io;
+    private final LoopCallbacks callbacks = new Callbacks();
+    private final SocketContext context;
     private final Sockets sockets;
     private final Timers timers = new Timers();
     private final Map<String, DialedLink> links = new HashMap<>();
@@ -70,7 +73,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private volatile boolean woken;
     private volatile boolean closing;
 
-    private EventLoop(String name, Hello hello, Credentials credentials) {
+    private EventLoop(String name, Hello hello, Credentials credentials, MemoryBudget memory) {
         thread = new FastThreadLocalThread(this::run, name);
         thread.setDaemon(true);
         io = new ManualIoEventLoop(thread, Sockets.ioHandler()) {
@@ -80,18 +83,24 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
                 return !woken;
             }
         };
-        sockets = new Sockets(this, io, hello, credentials);
+        context = new SocketContext(callbacks, hello, credentials, memory);
+        sockets = new Sockets(context, io);
     }
 
     /** The loop of a program or an operator, which only dials. */
     public static EventLoop forClient(String threadName, Link.Role role, Credentials credentials) {
-        return new EventLoop(threadName, new Hello(role, "", credentials.token, 0), credentials);
+        return new EventLoop(threadName, new Hello(role, "", credentials.token, 0), credentials, new MemoryBudget());
     }
 
     /** The loop of a node, which listens too. */
     public static EventLoop forNode(Address listen, String advertised, Credentials credentials) {
+        return forNode(listen, advertised, credentials, new MemoryBudget());
+    }
+
+    /** @param memory what its connections and their buffers are counted in */
+    public static EventLoop forNode(Address listen, String advertised, Credentials credentials, MemoryBudget memory) {
         var hello = new Hello(Link.Role.NODE, advertised, "", new SecureRandom().nextLong());
-        var loop = new EventLoop("driftwood-node", hello, credentials);
+        var loop = new EventLoop("driftwood-node", hello, credentials, memory);
         loop.listen = listen;
         return loop;
     }
@@ -111,6 +120,12 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
      */
     public EventLoop spaceTurns(LongSupplier nanos) {
         spacingNs = nanos;
+        return this;
+    }
+
+    /** Before {@link #start}: it accepts no more than this, so that peers cannot take the descriptors that files need. */
+    public EventLoop limitConnections(int max) {
+        sockets.admission.limitConnections(max);
         return this;
     }
 
@@ -148,7 +163,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     }
 
     public Traffic traffic() {
-        return sockets.counters.snapshot(sockets.connections.size());
+        return context.counters.snapshot(sockets.connections.size());
     }
 
     public boolean inLoop() {
@@ -177,7 +192,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
                 work.run();
                 execute(then);
             } catch (Throwable e) {
-                execute(() -> fail(e));
+                execute(() -> callbacks.fail(e));
             }
         });
     }
@@ -197,7 +212,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     public Link link(String address) {
         DialedLink link = links.get(address);
         if (link == null) {
-            link = new DialedLink(sockets, address);
+            link = new DialedLink(context, address, sockets::dial);
             links.put(address, link);
         }
         return link;
@@ -233,7 +248,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         try {
             if (factory != null) serve(factory);
         } catch (Throwable e) {
-            fail(e);
+            callbacks.fail(e);
         }
         try {
             shutDown();
@@ -267,7 +282,7 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         if (sleepNs > 0) io.run(sleepNs);
         else io.runNow();
         if (failure != null) return false;
-        long nowNs = beginTurn();
+        long nowNs = callbacks.beginTurn();
         if (woken) {
             woken = false;
             runTasks();
@@ -276,9 +291,9 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         boolean more = Objects.requireNonNull(actor).endTurn();
         if (!hasSent) sockets.endTurn();
         hasSent = false;
-        sockets.deferred.doSlice(turnBeganNs);
+        context.deferred.doSlice(turnBeganNs);
         long endNs = System.nanoTime();
-        sockets.counters.turnTook(turnBeganNs, endNs);
+        context.counters.turnTook(turnBeganNs, endNs);
         turnBegun = false;
         afterTurn.accept(endNs);
         return more;
@@ -314,29 +329,44 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         while (!ended.isDone() && !io.isTerminated()) io.runNow();
     }
 
-    /** Returns the time, which is also the turn's start if nothing has happened in it yet. */
-    long beginTurn() {
-        long nowNs = System.nanoTime();
-        if (!turnBegun) turnBeganNs = nowNs;
-        turnBegun = true;
-        return nowNs;
-    }
+    private final class Callbacks implements LoopCallbacks {
+        @Override
+        public long beginTurn() {
+            long nowNs = System.nanoTime();
+            if (!turnBegun) turnBeganNs = nowNs;
+            turnBegun = true;
+            return nowNs;
+        }
 
-    void receive(Link from, Reader frame) {
-        if (failure == null) Objects.requireNonNull(actor).receive(from, frame);
-    }
+        @Override
+        public void receive(Link from, Reader frame) {
+            if (failure == null) Objects.requireNonNull(actor).receive(from, frame);
+        }
 
-    /** Through a timer, so that the actor is never entered from within its own call. */
-    void disconnected(Link link) {
-        schedule(0, () -> Objects.requireNonNull(actor).disconnected(link));
-    }
+        /** Through a timer, so that the actor is never entered from within its own call. */
+        @Override
+        public void disconnected(Link link) {
+            schedule(0, () -> Objects.requireNonNull(actor).disconnected(link));
+        }
 
-    void refused(String address, String reason) {
-        schedule(0, () -> onRefused.accept(address, reason));
-    }
+        @Override
+        public void refused(String address, String reason) {
+            schedule(0, () -> onRefused.accept(address, reason));
+        }
 
-    /** After this the actor gets no more calls, and nothing that it has queued is sent. */
-    void fail(Throwable thrown) {
-        if (failure == null) failure = thrown;
+        @Override
+        public void fail(Throwable thrown) {
+            if (failure == null) failure = thrown;
+        }
+
+        @Override
+        public void schedule(long delayNs, Runnable task) {
+            EventLoop.this.schedule(delayNs, task);
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            EventLoop.this.execute(task);
+        }
     }
 }

@@ -16,6 +16,10 @@ import io.driftwood.wire.Writer;
 record Hello(Role role, String advertised, String token, long process) {
     static final int VERSION = 4;
     static final int MAX_BYTES = 1024;
+
+    /** Begins a refusal that may not hold for long. */
+    static final String BUSY = "busy: ";
+
     private static final int MAGIC = 0x54465244; // "DRFT"
 
     Writer write() {

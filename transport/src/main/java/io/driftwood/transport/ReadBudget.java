@@ -5,28 +5,62 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.util.UncheckedBooleanSupplier;
+import java.util.function.Supplier;
 
-/** Bounds the input of a turn: one read from each socket, and only small ones once the turn has had its fill. */
+/**
+ * Bounds the input of a turn: one read from each socket, and only small ones once the turn has had its fill. A crowd of
+ * programs still makes turns long. So nodes may then read as much as the programs do, or replication would get one read
+ * in each long turn, and nothing that the programs sent would be committed.
+ */
 final class ReadBudget {
     /** An array of this size, with its header, still fits in one of ZGC's small pages. */
     static final int READ_BYTES = 255 << 10;
 
     private static final int LATE_READ_BYTES = 16 << 10;
+    private static final int MIN_READ_BYTES = 4 << 10;
     private static final int TURN_BYTES = 512 << 10;
 
+    /** What a connection's next bytes are. */
+    enum Source {
+        /** Its hello has not been accepted. */
+        STRANGER,
+        NODE,
+        CLIENT,
+        /** A client's large frame, which has been given room, and should finish and give that to another. */
+        ADMITTED_FRAME,
+        /** A client's frame that is being dropped. Reading it slowly is what pushes back. */
+        DROPPED_FRAME
+    }
+
     private final ByteBuf shared;
-    private int spentBytes;
+    private long nodesBytes;
+    private long clientsBytes;
+    private long lastClientsBytes;
 
     ReadBudget(ByteBufAllocator allocator) {
         shared = Unpooled.unreleasableBuffer(allocator.directBuffer(READ_BYTES));
     }
 
-    void spend(int bytes) {
-        spentBytes += bytes;
+    void spend(Source source, int bytes) {
+        if (source == Source.NODE) nodesBytes += bytes;
+        else clientsBytes += bytes;
     }
 
     void newTurn() {
-        spentBytes = 0;
+        lastClientsBytes = clientsBytes;
+        nodesBytes = 0;
+        clientsBytes = 0;
+    }
+
+    private int nextReadBytes(Source source) {
+        return switch (source) {
+            case STRANGER -> MIN_READ_BYTES;
+            case NODE -> nodesBytes < Math.max(TURN_BYTES, lastClientsBytes) ? READ_BYTES : LATE_READ_BYTES;
+            case CLIENT -> clientsBytes < TURN_BYTES ? READ_BYTES : LATE_READ_BYTES;
+            case ADMITTED_FRAME -> READ_BYTES;
+            case DROPPED_FRAME -> clientsBytes < TURN_BYTES ? READ_BYTES : MIN_READ_BYTES;
+        };
     }
 
     void close() {
@@ -34,20 +68,27 @@ final class ReadBudget {
     }
 
     /** Plain connections all read into one buffer. TLS keeps what it is given, so it needs buffers of its own. */
-    RecvByteBufAllocator allocator(boolean tls) {
+    RecvByteBufAllocator allocator(boolean tls, Supplier<Source> source) {
         return new DefaultMaxMessagesRecvByteBufAllocator(1) {
             @Override
             public ExtendedHandle newHandle() {
                 return new MaxMessageHandle() {
                     @Override
                     public int guess() {
-                        return spentBytes < TURN_BYTES ? READ_BYTES : LATE_READ_BYTES;
+                        return nextReadBytes(source.get());
                     }
 
                     @Override
                     public ByteBuf allocate(ByteBufAllocator allocator) {
-                        if (tls) return allocator.ioBuffer(guess());
-                        return guess() == READ_BYTES ? shared.clear() : allocator.ioBuffer(LATE_READ_BYTES);
+                        int bytes = guess();
+                        return !tls && bytes == READ_BYTES ? shared.clear() : allocator.ioBuffer(bytes);
+                    }
+
+                    @Override
+                    public boolean continueReading(UncheckedBooleanSupplier mayHaveMore) {
+                        return lastBytesRead() == READ_BYTES
+                                && nodesBytes < lastClientsBytes
+                                && source.get() == Source.NODE;
                     }
                 };
             }

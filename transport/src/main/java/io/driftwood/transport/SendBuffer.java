@@ -2,6 +2,7 @@ package io.driftwood.transport;
 
 import io.driftwood.wire.Bytes;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 
@@ -11,22 +12,26 @@ import java.util.ArrayDeque;
  */
 final class SendBuffer {
     /** Room for two of the largest frames. */
-    private static final int LIMIT_BYTES = 17 << 20;
-    /** Once all links together hold this much, only those that are keeping up may add to it. */
-    private static final long SHARED_LIMIT_BYTES = 128 << 20;
+    private static final int MAX_BYTES = 17 << 20;
 
-    private static final int KEEPING_UP_BYTES = 256 << 10;
     private static final int MIN_CHUNK_BYTES = 256;
     private static final int MAX_CHUNK_BYTES = 32 << 10;
 
-    private final Sockets sockets;
+    private final ByteBufAllocator allocator;
+    private final BufferCharge charge;
     private final ArrayDeque<ByteBuf> chunks = new ArrayDeque<>(2);
     private final byte[] prefix = new byte[4];
     private int bytes;
     private int lastWriteBytes;
 
-    SendBuffer(Sockets sockets) {
-        this.sockets = sockets;
+    /** Handed to the channel, and not yet known to have left it. */
+    private int unwrittenBytes;
+
+    private long handedOverBytes;
+
+    SendBuffer(ByteBufAllocator allocator, BufferCharge charge) {
+        this.allocator = allocator;
+        this.charge = charge;
     }
 
     int bytes() {
@@ -34,13 +39,14 @@ final class SendBuffer {
     }
 
     boolean hasRoomFor(int length) {
-        return bytes + length <= LIMIT_BYTES && (bytes < KEEPING_UP_BYTES || sockets.queuedBytes < SHARED_LIMIT_BYTES);
+        return bytes + length <= MAX_BYTES && charge.admitsAnother(length, bytes + unwrittenBytes);
     }
 
     void add(byte[] frame, int offset, int length) {
         Bytes.putI32(prefix, 0, length);
         append(prefix, 0, 4, length + 4);
         append(frame, offset, length, length);
+        charge.hold(bytes + unwrittenBytes);
     }
 
     private void append(byte[] source, int offset, int length, int comingBytes) {
@@ -49,7 +55,7 @@ final class SendBuffer {
             if (tail == null || !tail.isWritable()) {
                 // Guess that this turn will send what the last did, so that one chunk usually does.
                 int wanted = Math.max(Math.max(comingBytes, MIN_CHUNK_BYTES), Math.max(bytes, 2 * lastWriteBytes));
-                tail = sockets.allocator.directBuffer(Math.min(wanted, MAX_CHUNK_BYTES));
+                tail = allocator.directBuffer(Math.min(wanted, MAX_CHUNK_BYTES));
                 chunks.add(tail);
             }
             int count = Math.min(length - done, tail.writableBytes());
@@ -57,7 +63,6 @@ final class SendBuffer {
             done += count;
         }
         bytes += length;
-        sockets.queuedBytes += length;
     }
 
     /** Hands over as much as the channel will take, in one gathering write, and returns how much. */
@@ -67,18 +72,28 @@ final class SendBuffer {
             ByteBuf chunk = chunks.remove();
             written += chunk.readableBytes();
             bytes -= chunk.readableBytes(); // before the write, which may fail and so clear us
-            sockets.queuedBytes -= chunk.readableBytes();
             channel.write(chunk, channel.voidPromise());
         }
         if (written == 0) return 0;
         lastWriteBytes = written;
+        handedOverBytes += written;
         channel.flush();
         return written;
     }
 
+    void setUnwrittenBytes(int count) {
+        unwrittenBytes = count;
+        charge.hold(bytes + unwrittenBytes);
+    }
+
+    /** Called at each sweep: whether the peer reads too slowly to be left memory that others want. */
+    boolean isStalled() {
+        return charge.isStalled(handedOverBytes - unwrittenBytes);
+    }
+
     void clear() {
         while (!chunks.isEmpty()) chunks.remove().release();
-        sockets.queuedBytes -= bytes;
         bytes = 0;
+        setUnwrittenBytes(0);
     }
 }

@@ -1,15 +1,17 @@
 package io.driftwood.transport;
 
 import io.driftwood.platform.Link;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.platform.MemoryBudget.Use;
 import org.jspecify.annotations.Nullable;
 
 /** A link as its actor sees it. Sending only queues: the loop writes at the end of the turn. */
 abstract class SocketLink implements Link {
-    final Sockets sockets;
+    final SocketContext context;
     final SendBuffer sendBuffer;
     /** Set once the hello has been accepted. */
     @Nullable
-    TcpConnection connection;
+    LinkConnection connection;
 
     /** The other link with the same process, if the two share a connection. Kept by {@link ConnectionDeduper}. */
     @Nullable
@@ -19,15 +21,16 @@ abstract class SocketLink implements Link {
 
     private boolean listed;
 
-    SocketLink(Sockets sockets) {
-        this.sockets = sockets;
-        this.sendBuffer = new SendBuffer(sockets);
+    SocketLink(SocketContext context, Role peer) {
+        this.context = context;
+        Account account = context.memory.open(peer == Role.NODE ? Use.NODE_OUTPUT : Use.CLIENT_OUTPUT);
+        this.sendBuffer = new SendBuffer(context.allocator, new BufferCharge(account, peer));
     }
 
     @Override
     public boolean send(byte[] frame, int offset, int length) {
         if (length == 0 || length > MAX_FRAME_BYTES || isGone() || !sendBuffer.hasRoomFor(length)) {
-            sockets.counters.framesDropped++;
+            context.counters.framesDropped++;
             return false;
         }
         sendBuffer.add(frame, offset, length);
@@ -42,7 +45,7 @@ abstract class SocketLink implements Link {
 
     /** Asks for {@link #endTurn} to be called. */
     final void needsAttention() {
-        if (!listed) sockets.attend(this);
+        if (!listed) context.dueLinks.add(this);
         listed = true;
     }
 
@@ -52,7 +55,7 @@ abstract class SocketLink implements Link {
         else connect();
     }
 
-    void opened(TcpConnection opened) {
+    void opened(LinkConnection opened) {
         connection = opened;
         needsAttention();
     }
@@ -60,7 +63,7 @@ abstract class SocketLink implements Link {
     void closed() {
         connection = null;
         sendBuffer.clear();
-        sockets.loop.disconnected(this);
+        context.loop.disconnected(this);
     }
 
     /** Whether it can never connect again. */

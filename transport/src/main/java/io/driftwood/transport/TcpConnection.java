@@ -1,6 +1,9 @@
 package io.driftwood.transport;
 
 import io.driftwood.platform.Link;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.platform.MemoryBudget.Use;
+import io.driftwood.transport.ReadBudget.Source;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
@@ -28,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * hearing nothing for that long is owed something, and closes the connection if it does not come. An idle connection
  * costs no packets, and a busy one no extra ones. The wait is counted in sweeps, so our own pause condemns nobody.
  */
-final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameDecoder.FrameHandler {
+final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameDecoder.FrameHandler, LinkConnection {
     private static final Logger LOG = LoggerFactory.getLogger(TcpConnection.class);
     private static final long QUIET_NS = 250_000_000;
     private static final int DIALED_PATIENCE_SWEEPS = 4;
@@ -38,10 +41,14 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
 
     private static final byte[] EMPTY = {};
 
+    private final SocketContext context;
     private final Sockets sockets;
     private final Channel channel;
     private final @Nullable DialedLink dialer;
     private final FrameDecoder decoder = new FrameDecoder(this);
+    /** Of an accepted connection, until its hello. */
+    private @Nullable Handshake handshake;
+
     private @Nullable SocketLink link;
     private boolean closed;
     private long heardNs;
@@ -54,32 +61,48 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
 
     TcpConnection(Sockets sockets, Channel channel, @Nullable DialedLink dialer) {
         this.sockets = sockets;
+        this.context = sockets.context;
         this.channel = channel;
         this.dialer = dialer;
+        if (dialer == null) {
+            handshake = new Handshake();
+            channel.pipeline().addFirst(handshake);
+            sockets.admission.handshakeBegan();
+        }
         channel.closeFuture().addListener(done -> close());
     }
 
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-        if (dialer != null) greet(sockets.hello.write());
+    Source source() {
+        if (link == null) return Source.STRANGER;
+        if (link.role() == Link.Role.NODE) return Source.NODE;
+        if (decoder.isDropping()) return Source.DROPPED_FRAME;
+        return decoder.awaitsMuch() ? Source.ADMITTED_FRAME : Source.CLIENT;
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
+    public void channelActive(ChannelHandlerContext handler) {
+        if (dialer != null) greet(context.hello.write());
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext handler, Object message) {
         ByteBuf buffer = (ByteBuf) message;
         try {
-            heardNs = sockets.beginRead(buffer.readableBytes());
+            context.counters.packetsReceived++;
+            context.counters.bytesReceived += buffer.readableBytes();
+            context.reads.spend(source(), buffer.readableBytes());
+            heardNs = context.loop.beginTurn();
             sawFrame = false;
             while (buffer.isReadable() && !closed) {
-                int count = Math.min(buffer.readableBytes(), sockets.scratch.length);
-                buffer.readBytes(sockets.scratch, 0, count);
-                decoder.take(sockets.scratch, count);
+                int count = Math.min(buffer.readableBytes(), context.scratch.length);
+                buffer.readBytes(context.scratch, 0, count);
+                decoder.take(context.scratch, count);
             }
             if (link != null) heard(link);
         } catch (MalformedException e) {
             malformed(String.valueOf(e.getMessage()));
         } catch (Throwable e) {
-            sockets.loop.fail(e); // Netty would swallow it
+            context.loop.fail(e); // Netty would swallow it
         } finally {
             buffer.release();
         }
@@ -102,15 +125,22 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     @Override
     public void frame(byte[] bytes, int offset, int length) {
         if (closed || length == 0) return;
-        Reader frame = sockets.reader.wrap(bytes, offset, length);
+        Reader frame = context.reader.wrap(bytes, offset, length);
         if (link != null) {
             sawFrame = true;
-            sockets.loop.receive(link, frame);
+            context.loop.receive(link, frame);
         } else if (dialer != null) {
             answered(dialer, frame);
         } else {
             greeted(Hello.read(frame));
         }
+    }
+
+    @Override
+    public void droppedFrame() {
+        sawFrame = true;
+        context.counters.framesDropped++;
+        context.complain("dropped a frame from " + link + ": the memory for frames that are arriving is used up");
     }
 
     private void answered(DialedLink dialed, Reader answer) {
@@ -121,17 +151,18 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
 
     private void greeted(Hello hello) {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
-        String refusal = sockets.credentials.refusal(hello, tls != null, tls != null && isCertified(tls));
+        String refusal = context.credentials.refusal(hello, tls != null, tls != null && isCertified(tls));
+        if (refusal.isEmpty()) refusal = sockets.admission.refusal(hello.role());
         if (!refusal.isEmpty()) {
             refuse(refusal);
             return;
         }
-        greet(sockets.hello.answer(""));
+        greet(context.hello.answer(""));
         Object where = hello.advertised().isEmpty() ? channel.remoteAddress() : hello.advertised();
         String token = tls == null ? "" : Credentials.digest(hello.token());
         open(
                 new AcceptedLink(
-                        sockets, hello.role(), token, hello.role().name().toLowerCase(Locale.ROOT) + " " + where),
+                        context, hello.role(), token, hello.role().name().toLowerCase(Locale.ROOT) + " " + where),
                 hello.process());
     }
 
@@ -145,13 +176,23 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
 
     private void open(SocketLink opened, long process) {
         if (closed) return;
+        if (handshake != null) channel.pipeline().remove(handshake);
+        endHandshake();
+        sockets.admission.opened();
+        Account input = context.memory.open(opened.role() == Link.Role.NODE ? Use.NODE_INPUT : Use.CLIENT_INPUT);
+        decoder.chargeTo(new BufferCharge(input, opened.role()));
         link = opened;
         opened.opened(this);
         sockets.deduper.add(opened, process);
     }
 
+    private void endHandshake() {
+        if (handshake != null) sockets.admission.handshakeEnded();
+        handshake = null;
+    }
+
     private void greet(Writer frame) {
-        ByteBuf buffer = sockets.allocator.directBuffer(4 + frame.length());
+        ByteBuf buffer = context.allocator.directBuffer(4 + frame.length());
         buffer.writeIntLE(frame.length()).writeBytes(frame.array(), 0, frame.length());
         sentNs = System.nanoTime();
         channel.writeAndFlush(buffer, channel.voidPromise());
@@ -161,7 +202,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         if (link == null) {
             refuse(why);
         } else {
-            sockets.complain("closed the link with " + link + ": " + why);
+            context.complain("closed the link with " + link + ": " + why);
             close();
         }
     }
@@ -171,27 +212,30 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         if (dialer != null) {
             dialer.refused(why);
         } else {
-            sockets.counters.peersRefused++;
-            sockets.complain("refused " + channel.remoteAddress() + ": " + why);
-            greet(sockets.hello.answer(why));
+            context.counters.peersRefused++;
+            context.complain("refused " + channel.remoteAddress() + ": " + why);
+            greet(context.hello.answer(why));
         }
         close();
     }
 
-    void write(SendBuffer sendBuffer) {
+    @Override
+    public void write(SendBuffer sendBuffer) {
         boolean hasFrames = sendBuffer.bytes() > 0;
         if (owesAnswer && !hasFrames) sendBuffer.add(EMPTY, 0, 0);
         owesAnswer = false;
         int written = sendBuffer.writeTo(channel);
+        sendBuffer.setUnwrittenBytes(unwrittenBytes());
         if (written > 0) {
-            sentNs = sockets.writingNs;
-            sockets.counters.packetsSent++;
-            sockets.counters.bytesSent += written;
+            sentNs = context.writingNs;
+            context.counters.packetsSent++;
+            context.counters.bytesSent += written;
         }
-        if (hasFrames && sockets.writingNs - heardNs >= QUIET_NS) awaitsAnswer = true;
+        if (hasFrames && context.writingNs - heardNs >= QUIET_NS) awaitsAnswer = true;
     }
 
-    int unwrittenBytes() {
+    @Override
+    public int unwrittenBytes() {
         long bytes = channel.isWritable()
                 ? Sockets.WATER_MARK.high() + 1 - channel.bytesBeforeUnwritable()
                 : Sockets.WATER_MARK.low() + channel.bytesBeforeWritable();
@@ -199,19 +243,30 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     }
 
     @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        if (link != null && channel.isWritable() && link.sendBuffer.bytes() > 0) link.needsAttention();
+    public void channelWritabilityChanged(ChannelHandlerContext handler) {
+        if (link != null && channel.isWritable()) link.needsAttention();
     }
 
     void sweep() {
-        decoder.trim();
+        decoder.sweep();
+        if (handshake != null) handshake.sweep();
+        if (link != null) {
+            link.sendBuffer.setUnwrittenBytes(unwrittenBytes());
+            if (link.sendBuffer.isStalled()) {
+                context.complain("closed the link with " + link
+                        + ": it reads too slowly, and the memory for frames that are leaving is running out");
+                close();
+                return;
+            }
+        }
         if (awaitsAnswer) silentSweeps++;
         if (condemned || !isSilent()) return;
         condemned = true;
-        sockets.deferred.add(this::closeIfSilent);
+        context.deferred.add(this::closeIfSilent);
     }
 
     private boolean isSilent() {
+        if (handshake != null && handshake.isOverdue() && sockets.isCrowded()) return true;
         return awaitsAnswer && silentSweeps > patienceSweeps();
     }
 
@@ -226,33 +281,37 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         if (link != null && link.twin != null) return DIALED_PATIENCE_SWEEPS;
         if (dialer == null) return LONG_PATIENCE_SWEEPS;
         if (link != null) return DIALED_PATIENCE_SWEEPS;
-        return sockets.credentials.dialing == null ? HELLO_PATIENCE_SWEEPS : LONG_PATIENCE_SWEEPS;
+        return context.credentials.dialing == null ? HELLO_PATIENCE_SWEEPS : LONG_PATIENCE_SWEEPS;
     }
 
     /** A failed handshake is announced here, and closes the channel, before it is thrown. */
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    public void userEventTriggered(ChannelHandlerContext handler, Object event) {
         if (event instanceof SslHandshakeCompletionEvent ended && !ended.isSuccess())
-            exceptionCaught(context, ended.cause());
+            exceptionCaught(handler, ended.cause());
     }
 
     @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    public void exceptionCaught(ChannelHandlerContext handler, Throwable thrown) {
         Throwable cause = thrown.getCause() instanceof SSLException ? thrown.getCause() : thrown;
-        if (cause instanceof Error) sockets.loop.fail(cause);
+        if (cause instanceof Error) context.loop.fail(cause);
         else if (link == null && cause instanceof NotSslRecordException) refuse("the node does not use TLS");
         else if (link == null && cause instanceof SSLHandshakeException)
             refuse("TLS failed; are both certificates this cluster's? " + cause.getMessage());
         // TLS goes on reading for a while after a close, and by then a loop that is ending has stopped its helpers.
         else if (!closed && !(cause instanceof IOException))
-            sockets.complain(channel.remoteAddress() + " failed: " + cause);
+            context.complain(channel.remoteAddress() + " failed: " + cause);
         close();
     }
 
-    void close() {
+    @Override
+    public void close() {
         if (closed) return;
         closed = true;
         sockets.connections.remove(this);
+        endHandshake();
+        decoder.close();
+        if (link != null) sockets.admission.closed();
         channel.close();
         SocketLink ended = link != null ? link : dialer;
         link = null;

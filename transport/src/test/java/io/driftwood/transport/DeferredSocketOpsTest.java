@@ -11,10 +11,10 @@ class DeferredSocketOpsTest {
     private int done;
     private final DeferredSocketOps ops = new DeferredSocketOps(() -> nowNs);
 
-    private int doneInSlice(long turnNs, long choreNs) {
+    private int doneInSlice(long turnNs, long opNs) {
         for (int i = 0; i < 1000; i++) {
             ops.add(() -> {
-                nowNs += choreNs;
+                nowNs += opNs;
                 done++;
             });
         }

@@ -3,7 +3,11 @@ package io.driftwood.platform;
 import static io.driftwood.wire.Invariants.check;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * M1: the memory that peers can make one node hold, on the Java heap or in direct buffers. Whoever would keep something
@@ -19,8 +23,8 @@ public final class MemoryBudget {
     public enum Use {
         /** Connections that have not yet said who they are. */
         HANDSHAKES(64),
-        /** Sockets, and the state of TLS. */
-        CONNECTIONS(192),
+        /** Sockets, and the state of TLS. At most half of it is on the Java heap. */
+        CONNECTIONS(384),
         /** Frames that have partly arrived from programs and operators. */
         CLIENT_INPUT(48),
         /** Frames that they have not yet read. */
@@ -64,7 +68,7 @@ public final class MemoryBudget {
 
     public static final long DEFAULT_BYTES = defaultBytes();
 
-    private final Share[] shares = new Share[Use.values().length];
+    private final Map<Use, Share> shares = new EnumMap<>(Use.class);
 
     private static final class Share {
         final long limitBytes;
@@ -81,31 +85,24 @@ public final class MemoryBudget {
     }
 
     public MemoryBudget(long limitBytes) {
-        for (Use use : Use.values())
-            shares[use.ordinal()] = new Share((long) ((double) limitBytes / DEFAULT_BYTES * use.defaultBytes));
+        for (Use use : EnumSet.allOf(Use.class))
+            shares.put(use, new Share((long) ((double) limitBytes / DEFAULT_BYTES * use.defaultBytes)));
     }
 
     private static long defaultBytes() {
         long sum = 0;
-        for (Use use : Use.values()) sum += use.defaultBytes;
+        for (Use use : EnumSet.allOf(Use.class)) sum += use.defaultBytes;
         return sum;
     }
 
     public Account open(Use use) {
-        return new Account(shares[use.ordinal()]);
-    }
-
-    public long limitBytes(Use use) {
-        return shares[use.ordinal()].limitBytes;
+        return new Account(Objects.requireNonNull(shares.get(use)));
     }
 
     /** Other threads may ask, and get figures that are a moment old. */
     public List<Usage> usage() {
         List<Usage> all = new ArrayList<>();
-        for (Use use : Use.values()) {
-            Share share = shares[use.ordinal()];
-            all.add(new Usage(use, share.bytes, share.limitBytes, share.refusals));
-        }
+        shares.forEach((use, share) -> all.add(new Usage(use, share.bytes, share.limitBytes, share.refusals)));
         return all;
     }
 
@@ -126,8 +123,12 @@ public final class MemoryBudget {
         /** As {@link #hasRoom}, for a caller that will refuse something if there is none. */
         public boolean admits(long wantedBytes, Priority priority) {
             if (hasRoom(wantedBytes, priority)) return true;
-            share.refusals++;
+            countRefusal();
             return false;
+        }
+
+        public void countRefusal() {
+            share.refusals++;
         }
 
         public boolean tryTake(long wantedBytes, Priority priority) {

@@ -2,6 +2,7 @@ package io.driftwood.admin.local;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.driftwood.admin.CommandException;
+import io.driftwood.server.jvm.MaxHeapSize;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -11,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** How to start a {@link LocalCluster}. Each node takes two ports in a row: its own, and one for HTTP. */
@@ -23,6 +26,7 @@ public final class ClusterPlan {
 
     public static final int DEFAULT_PORT = 7400;
     private static final int SPARE_NODES = 2;
+    private static final Pattern SHARDS_PER_NODE = Pattern.compile("--shards-per-node[= ](\\d{1,2})");
 
     final Path directory;
     final int nodes;
@@ -92,6 +96,13 @@ public final class ClusterPlan {
     public ClusterPlan nodeOptions(String... options) {
         nodeOptions.addAll(List.of(options));
         return this;
+    }
+
+    /** What the launcher would work out for such a node. */
+    String maxHeapOption() {
+        Matcher shards = SHARDS_PER_NODE.matcher(String.join(" ", nodeOptions));
+        return MaxHeapSize.option(
+                MaxHeapSize.bytes(memoryBytes, shards.find() ? Integer.parseInt(shards.group(1)) : 1));
     }
 
     public ClusterPlan jvmOptions(String... options) {

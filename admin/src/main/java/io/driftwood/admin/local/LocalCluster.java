@@ -214,7 +214,7 @@ public final class LocalCluster implements AutoCloseable {
         if (plan.detached && Files.isExecutable(Path.of("/usr/bin/setsid"))) command.add("/usr/bin/setsid");
         String cores = plan.cores.apply(number);
         if (!cores.isEmpty()) command.addAll(List.of("taskset", "-c", cores));
-        command.addAll(LocalNode.command(plan.jvmOptions.toArray(String[]::new)));
+        command.addAll(LocalNode.command(List.of(plan.maxHeapOption()), plan.jvmOptions));
         command.addAll(
                 List.of("--listen", address(number), "--http", httpAddress(number), "--host", "local-" + number));
         command.addAll(List.of(

@@ -26,6 +26,11 @@ public final class LocalNode {
 
     /** What {@code ./driftwood node} runs, with this process's JDK and class path. The node's options go after it. */
     public static List<String> command(String... moreJvmOptions) {
+        return command(List.of(), List.of(moreJvmOptions));
+    }
+
+    /** The user's own options override the first of these, and are overridden by the second. */
+    static List<String> command(List<String> defaultJvmOptions, List<String> moreJvmOptions) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         try (InputStream in = Objects.requireNonNull(LocalNode.class.getResourceAsStream("/node.options"))) {
@@ -36,10 +41,11 @@ public final class LocalNode {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        command.addAll(defaultJvmOptions);
         String fromUser =
                 System.getenv().getOrDefault("DRIFTWOOD_JVM_OPTIONS", "").strip();
         if (!fromUser.isEmpty()) command.addAll(List.of(fromUser.split("\\s+", -1)));
-        command.addAll(List.of(moreJvmOptions));
+        command.addAll(moreJvmOptions);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), "io.driftwood.cli.Main", "node"));
         return command;
     }

@@ -59,7 +59,7 @@ class BadInputTest extends ClusterCase {
         ledger.verify(connect());
     }
 
-    private static Writer greeting(Link.Role role) {
+    static Writer greeting(Link.Role role) {
         Writer hello = new Writer()
                 .raw("DRFT".getBytes(StandardCharsets.UTF_8), 0, 4)
                 .u16(4)

@@ -1,0 +1,41 @@
+package io.driftwood.server.jvm;
+
+import io.driftwood.directory.DirectorySettings;
+
+/**
+ * M3: how large a node's Java heap may have to grow. It is only a ceiling, since {@link SoftHeapLimit} keeps the heap
+ * near what is live. journal/memory-budget.md has the sums.
+ */
+public final class MaxHeapSize {
+    private static final long MIB = 1 << 20;
+
+    /** As in node.options, which says why. */
+    private static final long MIN_BYTES = 1000 * MIB;
+
+    /** The shares of the memory budget that are on the Java heap, the entry cache, the log's index, and HTTP. */
+    private static final long NODE_BYTES = 576 * MIB;
+
+    /** Roots, tickets, sessions, marks that are owed, and the buffers for one entry, reply, chunk and copy. */
+    private static final long MEMBER_BYTES = 48 * MIB;
+
+    /** Twelve bitmaps over all the slots that a shard can have. */
+    private static final long MAX_BITMAPS_BYTES = 96 * MIB;
+
+    private MaxHeapSize() {}
+
+    public static long bytes(long memoryLimitBytes, int shardsPerNode) {
+        // A node gets more members as shards outgrow their cap.
+        long members = 3L * shardsPerNode + Math.ceilDiv(memoryLimitBytes, DirectorySettings.DEFAULT.shardCapBytes());
+        // The least that an object can take is its slot, of 8 bytes.
+        long bitmapBytes = Math.min(memoryLimitBytes / 64 * 12, members * MAX_BITMAPS_BYTES);
+        // An object of just over 8 KiB has a page to itself.
+        long pageTableBytes = memoryLimitBytes / 64;
+        long needed = NODE_BYTES + members * MEMBER_BYTES + bitmapBytes + pageTableBytes;
+        return Math.max(MIN_BYTES, Math.ceilDiv(needed, MIB) * MIB);
+    }
+
+    /** The JVM's option for that. */
+    public static String option(long bytes) {
+        return "-Xmx" + bytes / MIB + "m";
+    }
+}

@@ -1,0 +1,64 @@
+package io.driftwood.transport;
+
+import io.driftwood.platform.MemoryBudget;
+import io.driftwood.wire.Reader;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayDeque;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a loop's links and connections share. Only the loop's thread touches it. */
+final class SocketContext {
+    private static final Logger LOG = LoggerFactory.getLogger(SocketContext.class);
+    private static final long COMPLAINT_GAP_NS = 5_000_000_000L;
+    /** Arenas grow by 1 MiB, which keeps an idle node small. */
+    private static final ByteBufAllocator POOL = new PooledByteBufAllocator(true, 2, 4, 8192, 7, 256, 64, false);
+
+    final LoopCallbacks loop;
+    final Hello hello;
+    final Credentials credentials;
+    final MemoryBudget memory;
+    final ByteBufAllocator allocator = POOL;
+    final Traffic.TrafficCounters counters = new Traffic.TrafficCounters();
+    final DeferredSocketOps deferred = new DeferredSocketOps(System::nanoTime);
+    final ReadBudget reads = new ReadBudget(POOL);
+    final byte[] scratch = new byte[ReadBudget.READ_BYTES];
+    final Reader reader = new Reader();
+    /** For DNS and the arithmetic of TLS handshakes. A link has at most one task here, and {@link Admission} bounds the rest. */
+    final ThreadPoolExecutor helpers = new ThreadPoolExecutor(
+            4, 4, 5, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory("driftwood-dial", true));
+
+    /** The links that have something to write, or want to connect, at the end of this turn. */
+    final ArrayDeque<SocketLink> dueLinks = new ArrayDeque<>();
+
+    /** When this turn's writing began. */
+    long writingNs;
+
+    private long complainedNs = System.nanoTime() - COMPLAINT_GAP_NS;
+
+    SocketContext(LoopCallbacks loop, Hello hello, Credentials credentials, MemoryBudget memory) {
+        this.loop = loop;
+        this.hello = hello;
+        this.credentials = credentials;
+        this.memory = memory;
+        helpers.allowCoreThreadTimeOut(true);
+    }
+
+    /** Logs what a peer did wrong, but not so often that a peer could fill the disk. */
+    void complain(String what) {
+        long nowNs = System.nanoTime();
+        if (nowNs - complainedNs < COMPLAINT_GAP_NS) return;
+        complainedNs = nowNs;
+        LOG.warn("{}", what);
+    }
+
+    void close() {
+        helpers.shutdownNow();
+        reads.close();
+    }
+}
