@@ -147,7 +147,7 @@ final class Interpreter {
         switch (op) {
             case READ -> image(visit(readable()));
             case VISIT -> visit(readable());
-            case FOLLOW -> follow(in.u16(), in.i32());
+            case FOLLOW -> follow();
             case GET_REF -> results.ref(nextRef(readable()));
             case GET_LONG -> results.plain().i64(nextLong(readable()));
             case GET_BYTES -> {
@@ -176,7 +176,7 @@ final class Interpreter {
             }
             case RESERVE -> reserve(in.u16());
             case FILL -> operands.fill(mutator.writable(operands.target(in)), in);
-            case GROW -> grow(writable(), in.i32(), in.i32(), in.i32());
+            case GROW -> grow(writable());
             case SET_REF, SWAP_REF, CAS_REF -> writeRef(op, writable());
             case SET_LONG, SWAP_LONG, CAS_LONG, ADD -> writeLong(op, writable());
             case SET_BYTES, SWAP_BYTES, CAS_BYTES -> writeBytes(op, writable());
@@ -192,9 +192,9 @@ final class Interpreter {
                 sentTo.addLong(channel);
             }
             case TAKE -> readIfHere(state.channels.take(operands.target(in)));
-            case ISSUE_TICKET -> issueTicket(operands.target(in), in.i64(), in.i64());
+            case ISSUE_TICKET -> issueTicket(operands.target(in));
             case REDEEM_TICKET -> redeemTicket(in.i64());
-            case MIGRATE -> migrate(first, writable(), in.i64(), in.u16());
+            case MIGRATE -> migrate(first, writable());
             default -> throw new AssertionError(op);
         }
     }
@@ -270,7 +270,9 @@ final class Interpreter {
         return slot;
     }
 
-    private void follow(int visit, int field) {
+    private void follow() {
+        int visit = in.u16();
+        int field = in.i32();
         if (visit >= visitCount)
             throw new RequestFailure("the request follows an edge from visit " + visit + ", which it has not made");
         int from = visits[visit];
@@ -300,7 +302,10 @@ final class Interpreter {
         for (int i = 0; i < count; i++) results.ref(mutator.create());
     }
 
-    private void grow(int slot, int refs, int longs, int blobs) {
+    private void grow(int slot) {
+        int refs = in.i32();
+        int longs = in.i32();
+        int blobs = in.i32();
         String excess = ObjectLayout.tooManyFields(refs, longs, blobs);
         if (excess != null) throw new RequestFailure(excess);
         long old = heap.header(slot);
@@ -367,7 +372,9 @@ final class Interpreter {
         mutator.onRollback(() -> pins.setRoot(name, old));
     }
 
-    private void issueTicket(long ref, long number, long lifeMs) {
+    private void issueTicket(long ref) {
+        long number = in.i64();
+        long lifeMs = in.i64();
         mutator.existing(ref);
         if (lifeMs <= 0) throw new RequestFailure("a ticket's life must be positive");
         if (state.pins.ticket(number) != null) throw new RequestFailure("that ticket exists already");
@@ -385,7 +392,9 @@ final class Interpreter {
         results.ref(ticket.ref());
     }
 
-    private void migrate(boolean first, int slot, long home, int destination) {
+    private void migrate(boolean first, int slot) {
+        long home = in.i64();
+        int destination = in.u16();
         if (!first || in.hasMore()) throw new RequestFailure("a migration must be alone in its request");
         if (destination == heap.shard()) return;
         if (destination == Refs.DIRECTORY) throw new RequestFailure("there is no shard " + destination);

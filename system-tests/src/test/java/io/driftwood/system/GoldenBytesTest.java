@@ -1,6 +1,7 @@
 package io.driftwood.system;
 
 import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -8,6 +9,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.driftwood.wire.Coded;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +46,17 @@ class GoldenBytesTest {
             if (specimen != null) records.add(specimen);
         }
         check("records.txt", records);
+    }
+
+    @Test
+    void theProtocolsDocumentGivesEveryCode() throws IOException {
+        String document = Files.readString(Path.of("..", "docs", "wire-protocol.md"));
+        List<String> missing = Stream.<Coded[]>of(MessageType.values(), Op.values(), Outcome.values())
+                .flatMap(Stream::of)
+                .map(constant -> "| " + constant.code() + " | `" + constant + "` |")
+                .filter(row -> !document.contains(row))
+                .toList();
+        assertEquals(List.of(), missing);
     }
 
     private static void check(String name, List<Specimen> specimens) throws IOException {
