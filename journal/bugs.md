@@ -417,3 +417,13 @@ It no longer waits for that while a read is failing (`KeepingCopiesTest.aLeaderT
 
 Found by swapping `SET_LONG` and `ADD`, which every test passed. Codes were positions, and no test read bytes that another build had written.
 Codes are now explicit, and formats are [pinned](golden-bytes.md) (`GoldenBytesTest`, `GoldenFramesTest`, `GoldenDiskTest`).
+
+## Torture passed a pause of 95 ms every second
+
+Found by a review, with made-up records. On a crowded machine such a spell was inconclusive, and that exited with 0. So did a record with no
+probes. Inconclusive now has its own exit status ([torture-blind-spots.md](torture-blind-spots.md), `PauseCheckTest`).
+
+## A JVM that hid its counters was reported as never pausing
+
+Found by reading. `Safepoints` fell back on 0 if it could not reach them. The status now says "unknown", the metric is left out, and the
+benchmark's figure is null (`SafepointsTest`).
