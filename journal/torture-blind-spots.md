@@ -54,6 +54,8 @@ where it has destroyed a node.
 - **The hostile client shares no code with the real one,** so it could drift into harmlessness, as [an earlier test did](bugs.md). It learns the version from
   a refused hello, counts the blows that got through, and reports an attack with none as skipped.
 - **The dead program's ballast hangs from another shard.** By reasoning, local collection would otherwise free it whoever was absent.
+- **A restart could find its own port taken.** The proxy closed its listener and bound again at once, while the old thread was still in `accept`. It ended one
+  run, and was reported as a violation. Closing now waits for that thread.
 
 ## A check that could not fail
 
@@ -70,7 +72,7 @@ read, which waits for no disk. It probed no writes, and the test suite subtracte
 | `--busy-machine`, with a test that is reported as skipped | a test that subtracts violations | The suite shares its machine. The option turns broken into inconclusive unless the control was steady, as the old test did, and never into kept |
 
 `PauseCheckTest` has made-up records for each. The first real spell under the new rule was kept: 7,500 probes, with a median of 0.5 ms for reads
-and 1.6 for writes, and 2.8 ms unexplained at most. Nearly every later one on this machine was inconclusive.
+and 1.6 for writes, and 2.8 ms unexplained at most. The next 23 runs, on busier cores, were all inconclusive.
 The planted spin of 8 ms needs idle cores, and has not been run against the new rule.
 
 ## The processor time of a slice

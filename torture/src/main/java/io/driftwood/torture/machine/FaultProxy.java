@@ -11,6 +11,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -74,8 +75,13 @@ public final class FaultProxy {
             ServerSocket listener = new ServerSocket();
             listener.setReuseAddress(true);
             listener.bind(advertised, 256);
-            Thread.ofPlatform().daemon().name("answer-" + node).start(() -> accept(listener, node, real));
-            return listener;
+            CompletableFuture<Void> acceptor = CompletableFuture.runAsync(
+                    () -> accept(listener, node, real),
+                    task -> Thread.ofPlatform().daemon().name("answer-" + node).start(task));
+            return () -> {
+                listener.close();
+                acceptor.join(); // the kernel keeps the port until this has left accept, and a restart needs it at once
+            };
         } catch (IOException e) {
             throw new UncheckedIOException("can't listen on " + advertised, e);
         }
