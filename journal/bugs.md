@@ -22,13 +22,13 @@ newly added member from one of them. We never send its appends, so it is now kep
 
 ## A cluster that was forming waited for an operator
 
-Two seeds had no log for the directory, so R4 would not go on. Found by `FormationTest`, which crashes seeds as they
+Two seeds had no log for the directory, so R4 would not go on. Found by `BootstrapTest`, which crashes seeds as they
 form. The first map had been committed by two seeds before the third had any log, and then one of the two lost its disk.
 The first map now waits until every founder has the log.
 
 ## Two leaders of the directory in one term, while forming
 
-A follower stopped on MicroRaft's assertion. Found by `FormationTest` with 3,000 seeds. The first seed was elected, lost
+A follower stopped on MicroRaft's assertion. Found by `BootstrapTest` with 3,000 seeds. The first seed was elected, lost
 its disk while its first entries were in flight, founded the group again and won the same term. Seeds now report their
 terms, and the founder stands only in later ones.
 
@@ -236,7 +236,7 @@ at 3a15ab1, and 29322 likewise). Newcomers were placed after two heartbeats, but
 coordinator saw four nodes: it made a fourth shard and moved members off two healthy nodes. Programs then filled more than
 three nodes could hold. Placing now waits until every node that counts as up has reported the map that lists the newcomer,
 and one empty node is kept aside for each that is doubtful. With that, the seed runs exactly as before up to the wrong plan,
-which is not made. `OperationsTest` and `PlannerTest` each fail without their half of the fix.
+which is not made. `OperationsTest` and `PlacementPlannerTest` each fail without their half of the fix.
 
 ## A program that could not reach one shard stopped all collection
 

@@ -33,7 +33,7 @@ to abandon an attempt: a second consensus protocol, in front of the first.
 
 ## Wrong guesses
 
-`FormationTest` restarts seeds up to seven times while they form, always wiping the disk of one of them, with delays of
+`BootstrapTest` restarts seeds up to seven times while they form, always wiping the disk of one of them, with delays of
 up to 60 ms. It runs 150 seeds in the build (`-Dseeds=N` for more), and passed 10,000 after these fixes.
 
 1. *Every seed can write the first entry, as a shard's founders do.* Found by reading. A shard's founders all read one

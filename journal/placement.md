@@ -26,7 +26,7 @@ The map is only a wish: each group's leader gets there by itself (R3). So a wron
 
 ## What it achieves
 
-Counted by `PlannerTest`, with one shard for each node and a cluster that obeys at once:
+Counted by `PlacementPlannerTest`, with one shard for each node and a cluster that obeys at once:
 
 | case | copies | members and leaders on each node |
 |---|---|---|

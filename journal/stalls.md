@@ -76,7 +76,7 @@ beside that. A scratch copy of torture with longer spells gathered these traces;
 
 | turn | cause | what was done |
 |---|---|---|
-| 4 ms, the commonest | The coordinator wrote a status, or planned, just after a phase of ZGC. | Both run aside, from an `Outlook` or a frozen `Census` (`0af8774`). |
+| 4 ms, the commonest | The coordinator wrote a status, or planned, just after a phase of ZGC. | Both run aside, from an `StatusSnapshot` or a snapshot of `NodeLiveness` (`0af8774`). |
 | 12 ms | A restarted node's first checkpoint linked a dozen lambdas and threw away 20 pieces of compiled code. | A small member rehearses one 1.5 s after it starts. The second then took 5.6 ms, and `a2be8da` took out the lambdas that it met first. |
 | 1 to 2.5 ms, at several hops | Slices of marking, in code that was not yet fully compiled. | They stop by the clock ([slices.md](slices.md)). |
 | 3 to 7 ms | Any turn just after a phase of ZGC. No one function stands out. | Not shortened, but made rarer: a node makes 7.9 MB of Java garbage a second where it made 17.7 (`553c7cc`, at 30,000 replans/s). |

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.cli.Main;
-import io.driftwood.node.Node;
+import io.driftwood.node.ServerNode;
 import io.driftwood.wire.MessageType;
 import io.microraft.RaftNode;
 import java.io.File;
@@ -46,7 +46,7 @@ class PrelinkerTest {
     void theProtocolHasNothingLeftToLinkAndRunsExactlyAsBefore() throws Exception {
         String plain = System.getProperty("java.class.path");
         List<String> prelinked = new ArrayList<>();
-        for (Class<?> member : List.of(MessageType.class, Node.class, RaftNode.class)) {
+        for (Class<?> member : List.of(MessageType.class, ServerNode.class, RaftNode.class)) {
             Path jar = prelinkedCopyOf(member);
             assertNothingToLink(jar);
             prelinked.add(jar.toString());

@@ -11,7 +11,7 @@ import io.driftwood.wire.Writer;
  * @param lastMs how long the latest to be completed took
  */
 public record CycleCounts(long begun, long full, long partial, long lastFull, long lastMs) {
-    static final CycleCounts NONE = new CycleCounts(0, 0, 0, 0, 0);
+    public static final CycleCounts NONE = new CycleCounts(0, 0, 0, 0, 0);
 
     CycleCounts begin(long cycle) {
         return new CycleCounts(cycle, full, partial, lastFull, lastMs);

@@ -4,7 +4,7 @@ import io.driftwood.wire.Coded;
 import io.driftwood.wire.Codes;
 import io.driftwood.wire.Reader;
 
-/** The first byte of a {@link Change}. */
+/** The first byte of a {@link DirectoryRecord}. */
 enum DirectoryRecordType implements Coded {
     ADOPT_CLUSTER(0),
     SET_MAP(1),

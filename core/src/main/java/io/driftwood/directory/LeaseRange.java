@@ -24,11 +24,11 @@ public record LeaseRange(long minMs, long maxMs) {
         return new LeaseRange(ms, ms);
     }
 
-    boolean mayEndAfter(long silentMs) {
+    public boolean mayEndAfter(long silentMs) {
         return minMs != NEVER_MS && silentMs > minMs;
     }
 
-    boolean mustEndAfter(long silentMs) {
+    public boolean mustEndAfter(long silentMs) {
         return maxMs != NEVER_MS && silentMs > maxMs;
     }
 

@@ -22,9 +22,9 @@ public record NodeReport(
         long mapVersion,
         ProcessStats process,
         String diskProblem,
-        List<Member> members) {
+        List<MemberReport> members) {
 
-    public record Member(int node, MemberStatus status, ShardStats stats) {
+    public record MemberReport(int node, MemberStatus status, ShardStats stats) {
         void write(Writer out) {
             out.i32(node).u16(status.group()).code(status.role()).i64(status.term());
             out.u8(status.epoch()).i32(status.leader());
@@ -41,7 +41,7 @@ public record NodeReport(
             out.list(nodes, (node, to) -> to.i32(node));
         }
 
-        static Member read(Reader in) {
+        static MemberReport read(Reader in) {
             int node = in.i32();
             MemberStatus status = new MemberStatus(
                     in.u16(),
@@ -58,7 +58,7 @@ public record NodeReport(
                     in.list(Reader::i32),
                     in.string(),
                     in.string());
-            return new Member(node, status, ShardStats.read(in));
+            return new MemberReport(node, status, ShardStats.read(in));
         }
     }
 
@@ -66,7 +66,7 @@ public record NodeReport(
         node.write(out);
         out.i64(incarnation).i64(uptimeNs).i64(mapVersion);
         process.write(out);
-        out.string(diskProblem).list(members, Member::write);
+        out.string(diskProblem).list(members, MemberReport::write);
     }
 
     public static NodeReport read(Reader in) {
@@ -77,6 +77,6 @@ public record NodeReport(
                 in.i64(),
                 ProcessStats.read(in),
                 in.string(),
-                in.list(Member::read));
+                in.list(MemberReport::read));
     }
 }

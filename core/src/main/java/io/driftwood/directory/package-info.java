@@ -1,8 +1,8 @@
 /**
- * The directory: group 0's replicated state (the map, the programs and the cycle numbers), and all that its leader, the
- * coordinator, does apart from running cycles. It is never on a request's path (R7).
+ * The directory is group 0. It holds the map, the programs and the cycle numbers, and is never on a request's path (R7).
  *
- * <p>{@link io.driftwood.directory.Directory} is the state machine, and {@code Leadership} is one term of leading it.
- * {@code Census} keeps what the nodes report, and {@code Planner} turns a map and a census into the next map.
+ * <p>This package has what it knows: the replicated {@link io.driftwood.directory.DirectoryState} with the records that
+ * change it, and {@link io.driftwood.directory.NodeLiveness}, which its leader builds from heartbeats and never logs.
+ * {@code placement} and {@code status} are functions of those two, and {@code coordinator} is the leader that acts on them.
  */
 package io.driftwood.directory;

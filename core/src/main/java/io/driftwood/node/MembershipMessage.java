@@ -1,6 +1,6 @@
 package io.driftwood.node;
 
-import io.driftwood.directory.Charter;
+import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.MessageType;
@@ -25,7 +25,7 @@ sealed interface MembershipMessage extends MessageBody {
      *
      * @param askerIncarnation since an answer to an earlier one may be from before the cluster formed
      */
-    record Unformed(long askerIncarnation, Formation.Seed seed) implements MembershipMessage {
+    record Unformed(long askerIncarnation, Bootstrap.SeedReport seed) implements MembershipMessage {
         @Override
         public void write(Writer out) {
             seed.write(out.code(MembershipMessageType.UNFORMED).i64(askerIncarnation));
@@ -33,10 +33,10 @@ sealed interface MembershipMessage extends MessageBody {
     }
 
     /** To a node whose map is older. */
-    record MapUpdate(Charter cluster) implements MembershipMessage {
+    record MapUpdate(ClusterIdentity identity) implements MembershipMessage {
         @Override
         public void write(Writer out) {
-            cluster.write(out.code(MembershipMessageType.MAP_UPDATE));
+            identity.write(out.code(MembershipMessageType.MAP_UPDATE));
         }
     }
 
@@ -64,10 +64,11 @@ sealed interface MembershipMessage extends MessageBody {
     }
 
     /** A new map or a new coordinator, passed down a tree. */
-    record Announcement(long term, int coordinator, Charter cluster) implements MembershipMessage {
+    record Announcement(long term, int coordinator, ClusterIdentity identity) implements MembershipMessage {
         @Override
         public void write(Writer out) {
-            cluster.write(out.code(MembershipMessageType.ANNOUNCEMENT).i64(term).i32(coordinator));
+            identity.write(
+                    out.code(MembershipMessageType.ANNOUNCEMENT).i64(term).i32(coordinator));
         }
     }
 
@@ -89,12 +90,12 @@ sealed interface MembershipMessage extends MessageBody {
     static MembershipMessage read(Reader in) {
         return switch (MembershipMessageType.read(in)) {
             case INTRODUCTION -> new Introduction(NodeEntry.read(in), in.i64(), in.i64());
-            case UNFORMED -> new Unformed(in.i64(), Formation.Seed.read(in));
-            case MAP_UPDATE -> new MapUpdate(Charter.read(in));
+            case UNFORMED -> new Unformed(in.i64(), Bootstrap.SeedReport.read(in));
+            case MAP_UPDATE -> new MapUpdate(ClusterIdentity.read(in));
             case WRONG_CLUSTER -> new WrongCluster(in.string());
             case HEARTBEAT -> new Heartbeat(NodeReport.read(in));
             case HEARTBEAT_ACK -> new HeartbeatAck(in.i64(), in.i32());
-            case ANNOUNCEMENT -> new Announcement(in.i64(), in.i32(), Charter.read(in));
+            case ANNOUNCEMENT -> new Announcement(in.i64(), in.i32(), ClusterIdentity.read(in));
             case REPORT_REQUEST -> new ReportRequest(in.i64());
             case REPORT_REPLY -> new ReportReply(NodeReport.read(in));
         };

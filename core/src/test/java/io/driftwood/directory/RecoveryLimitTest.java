@@ -3,6 +3,7 @@ package io.driftwood.directory;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.directory.coordinator.ForcedRecovery;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
@@ -21,8 +22,9 @@ class RecoveryLimitTest implements Link {
         int[] nodes = {1};
         var shard = new ShardEntry(1, nodes, true, 1 << 20, Limit.FORCED_RECOVERIES.max(), new long[0]);
         var map = new ClusterMap(1, 1, List.of(new NodeEntry(1, "a:1", "a")), nodes, List.of(shard), 1);
-        Census census = Census.of(map, List.of(), DirectorySettings.DEFAULT);
-        assertNull(Recovery.plan(map, shard, census, new Ask(this, 1, AdminCommand.RECOVER, List.of("1", "force"))));
+        NodeLiveness liveness = NodeLiveness.of(map, List.of(), DirectorySettings.DEFAULT);
+        assertNull(ForcedRecovery.plan(
+                map, shard, liveness, new AdminRequest(this, 1, AdminCommand.RECOVER, List.of("1", "force"))));
         assertTrue(answer.contains(Limit.FORCED_RECOVERIES.reached()), answer);
     }
 

@@ -99,7 +99,7 @@ class OperationsTest {
     @Test
     void aGracefulStopLeavesNothingLeaderless() {
         try (TestCluster cluster = TestCluster.of(3)) {
-            Node node = cluster.node(cluster.coordinator());
+            ServerNode node = cluster.node(cluster.coordinator());
             boolean[] done = {false};
             node.stopGracefully(() -> done[0] = true);
             cluster.await("handed over", () -> done[0]);

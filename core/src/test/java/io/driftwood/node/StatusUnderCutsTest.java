@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.directory.Words;
+import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.platform.Link.Role;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.wire.AdminCommand;
@@ -50,14 +50,14 @@ class StatusUnderCutsTest {
                         if (cluster.random.nextInt(10) <= seed % 7) cluster.cut("n" + a, "n" + b);
                 }
                 cluster.run(15_000 * MS);
-                for (Node node : cluster.nodes()) unknown += check(cluster, node, seed);
+                for (ServerNode node : cluster.nodes()) unknown += check(cluster, node, seed);
             }
         }
         assertTrue(unknown > 0, "some cut hid a majority");
     }
 
     /** Returns how many serving groups the node can't tell about. */
-    private static int check(TestCluster cluster, Node node, int seed) {
+    private static int check(TestCluster cluster, ServerNode node, int seed) {
         // A node that is in touch with the coordinator redirects to it.
         boolean lost = node.health().problems().toString().contains("can't find a coordinator");
         if (node.status() == null && !lost) return 0;
@@ -70,12 +70,13 @@ class StatusUnderCutsTest {
         for (String groupAndTerm : serving(cluster)) {
             if (!before.contains(groupAndTerm)) continue;
             int id = Integer.parseInt(groupAndTerm.substring(0, groupAndTerm.indexOf('/')));
-            assertFalse(problems.contains(Words.capital(Words.group(id)) + " has no leader"), problems);
+            assertFalse(problems.contains(StatusFormat.capital(StatusFormat.group(id)) + " has no leader"), problems);
             assertFalse(
-                    problems.matches(".*" + Words.capital(Words.group(id)) + " on node \\d+: it has no leader.*"),
+                    problems.matches(
+                            ".*" + StatusFormat.capital(StatusFormat.group(id)) + " on node \\d+: it has no leader.*"),
                     problems);
             assertFalse(problems.contains("recover " + id + "'"), problems);
-            if (problems.contains("can't tell whether " + Words.group(id))) unknown++;
+            if (problems.contains("can't tell whether " + StatusFormat.group(id))) unknown++;
         }
         assertFalse(problems.contains("hosts are needed"), problems);
         return unknown;

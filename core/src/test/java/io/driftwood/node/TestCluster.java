@@ -69,7 +69,7 @@ final class TestCluster implements AutoCloseable {
 
     final class Running implements Loop {
         final String address;
-        final Node node;
+        final ServerNode node;
         private final Map<String, Link> links = new HashMap<>();
         private boolean alive = true;
         long pausedUntilNs;
@@ -79,7 +79,7 @@ final class TestCluster implements AutoCloseable {
             address = settings.address();
             MemoryDisk disk = disks.compute(address, (_, old) -> old == null ? new MemoryDisk(this) : old.copy(this));
             if (firstFiles.containsKey(address)) disk.files().putAll(firstFiles.remove(address));
-            node = new Node(settings, this, this::link, disk, Host.NONE, ShardObserver.NONE);
+            node = new ServerNode(settings, this, this::link, disk, HostProcess.NONE, ShardObserver.NONE);
         }
 
         private Link link(String to) {
@@ -140,11 +140,11 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    Node start(String address) {
+    ServerNode start(String address) {
         return start(address, SEEDS);
     }
 
-    Node start(String address, List<String> seeds) {
+    ServerNode start(String address, List<String> seeds) {
         Running process = new Running(NodeSettings.of(address, "host-" + address, seeds, 300 << 20)
                 .with(SETTINGS)
                 .with(ReplicationSettings.SMALL)
@@ -158,11 +158,11 @@ final class TestCluster implements AutoCloseable {
         return Objects.requireNonNull(running.get(address));
     }
 
-    Node node(String address) {
+    ServerNode node(String address) {
         return process(address).node;
     }
 
-    List<Node> nodes() {
+    List<ServerNode> nodes() {
         return running.values().stream().map(process -> process.node).toList();
     }
 
@@ -238,7 +238,7 @@ final class TestCluster implements AutoCloseable {
 
     private @Nullable ClusterStatus statusOrNull() {
         return nodes().stream()
-                .map(Node::status)
+                .map(ServerNode::status)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);

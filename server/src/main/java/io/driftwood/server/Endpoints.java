@@ -2,7 +2,7 @@ package io.driftwood.server;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.driftwood.node.Health;
+import io.driftwood.node.NodeHealth;
 import io.driftwood.transport.Address;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -18,14 +18,14 @@ final class Endpoints implements AutoCloseable {
     private static final int LOOP_SECONDS = 2;
 
     private final HttpServer http;
-    private final Supplier<CompletableFuture<Health>> health;
+    private final Supplier<CompletableFuture<NodeHealth>> health;
     private final Supplier<CompletableFuture<Metrics.Observation>> observation;
 
     private record Page(int code, String text) {}
 
     Endpoints(
             Address address,
-            Supplier<CompletableFuture<Health>> health,
+            Supplier<CompletableFuture<NodeHealth>> health,
             Supplier<CompletableFuture<Metrics.Observation>> observation) {
         this.health = health;
         this.observation = observation;
@@ -59,8 +59,8 @@ final class Endpoints implements AutoCloseable {
     private Page page(String path) {
         try {
             return switch (path) {
-                case "/health" -> check(Health::healthy, "healthy");
-                case "/ready" -> check(Health::ready, "ready");
+                case "/health" -> check(NodeHealth::healthy, "healthy");
+                case "/ready" -> check(NodeHealth::ready, "ready");
                 case "/metrics" -> new Page(200, scrape(await(observation)));
                 default -> new Page(404, "try /health, /ready or /metrics\n");
             };
@@ -74,8 +74,8 @@ final class Endpoints implements AutoCloseable {
         return Metrics.scrape(seen);
     }
 
-    private Page check(Predicate<Health> test, String word) {
-        Health now = await(health);
+    private Page check(Predicate<NodeHealth> test, String word) {
+        NodeHealth now = await(health);
         boolean passes = test.test(now);
         var text = new StringBuilder(passes ? "" : "not ").append(word).append('\n');
         for (String problem : now.problems()) text.append(problem).append('\n');

@@ -1,7 +1,7 @@
 package io.driftwood.server;
 
-import io.driftwood.directory.Outlook;
-import io.driftwood.node.Health;
+import io.driftwood.directory.status.StatusSnapshot;
+import io.driftwood.node.NodeHealth;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.transport.Traffic;
 import io.driftwood.wire.ClusterStatus;
@@ -27,9 +27,9 @@ final class Metrics {
 
     /** @param cluster null unless this node is the coordinator */
     record Observation(
-            Health health,
+            NodeHealth health,
             ClusterStatus status,
-            @Nullable Outlook cluster,
+            @Nullable StatusSnapshot cluster,
             Traffic traffic,
             List<MemoryBudget.Usage> budget) {}
 
@@ -53,7 +53,7 @@ final class Metrics {
         return text;
     }
 
-    private void health(Health health) {
+    private void health(NodeHealth health) {
         gauge("healthy", health.healthy() ? 1 : 0, "0 if this node needs an operator");
         gauge("ready", health.ready() ? 1 : 0, "1 if it has joined and all its members have caught up");
     }

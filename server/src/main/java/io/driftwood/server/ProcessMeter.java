@@ -1,7 +1,7 @@
 package io.driftwood.server;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.driftwood.node.Host;
+import io.driftwood.node.HostProcess;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.server.jvm.Safepoints;
 import io.driftwood.transport.EventLoop;
@@ -14,7 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** What this process has used. */
-final class ProcessMeter implements Host {
+final class ProcessMeter implements HostProcess {
     private static final Path STATUS = Path.of("/proc/self/status");
     private static final long RESIDENT_EVERY_NS = 1_000_000_000;
 

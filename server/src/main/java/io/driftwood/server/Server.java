@@ -1,7 +1,7 @@
 package io.driftwood.server;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.driftwood.node.Node;
+import io.driftwood.node.ServerNode;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.server.disk.FileDisk;
 import io.driftwood.server.jvm.MaxHeapSize;
@@ -29,7 +29,7 @@ public final class Server implements AutoCloseable {
     private final EventLoop loop;
     private final FileDisk disk;
     private final SoftHeapLimit softHeapLimit = new SoftHeapLimit();
-    private @Nullable Node node;
+    private @Nullable ServerNode node;
     private @Nullable Endpoints endpoints;
     private @Nullable ThreadPriorities priorities;
 
@@ -57,13 +57,13 @@ public final class Server implements AutoCloseable {
         var meter = new ProcessMeter(loop, budget);
         priorities = new ThreadPriorities(settings.loopCore());
         loop.start(() -> {
-            var made = new Node(settings.node(), loop, loop, disk, meter, ShardObserver.NONE);
+            var made = new ServerNode(settings.node(), loop, loop, disk, meter, ShardObserver.NONE);
             made.start();
             node = made;
             return made;
         });
         if (settings.http() != null)
-            endpoints = new Endpoints(settings.http(), () -> ask(Node::health), () -> ask(this::observe));
+            endpoints = new Endpoints(settings.http(), () -> ask(ServerNode::health), () -> ask(this::observe));
         LOG.info("listening on {}, with data in {}", settings.listen(), settings.data());
     }
 
@@ -82,12 +82,12 @@ public final class Server implements AutoCloseable {
                     MaxHeapSize.option(neededBytes));
     }
 
-    private Metrics.Observation observe(Node running) {
+    private Metrics.Observation observe(ServerNode running) {
         return new Metrics.Observation(
-                running.health(), running.localStatus(), running.outlook(), loop.traffic(), budget.usage());
+                running.health(), running.localStatus(), running.statusSnapshot(), loop.traffic(), budget.usage());
     }
 
-    private <T> CompletableFuture<T> ask(Function<Node, T> question) {
+    private <T> CompletableFuture<T> ask(Function<ServerNode, T> question) {
         return CompletableFuture.supplyAsync(() -> question.apply(Objects.requireNonNull(node)), loop);
     }
 

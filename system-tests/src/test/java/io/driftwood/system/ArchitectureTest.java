@@ -60,7 +60,7 @@ class ArchitectureTest {
     private static final Set<String> STILL_TANGLED = Set.of("raft", "storage");
 
     /** The simple names that are still shared. Nothing may be added. */
-    private static final Set<String> STILL_SHARED = Set.of("Health", "Ledger", "Node");
+    private static final Set<String> STILL_SHARED = Set.of();
 
     private static final Pattern WORLDLY_CLASS = Pattern.compile(String.join(
             "|",

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class GoldenBytesTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
-            .withImportOption(location -> !location.contains("/test-classes/"))
+            .withImportOption(location -> !location.contains("/test-classes/") && !location.contains("-tests.jar"))
             .importPackages("io.driftwood");
 
     /** Only tools/golden sets it. */

@@ -1,6 +1,6 @@
 package io.driftwood.server.jvm;
 
-import io.driftwood.node.Node;
+import io.driftwood.node.ServerNode;
 import io.driftwood.server.disk.FileDisk;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.wire.MessageType;
@@ -27,7 +27,7 @@ public final class Preloader {
     }
 
     private static void load() {
-        for (Class<?> member : List.of(MessageType.class, Node.class, RaftNode.class, EventLoop.class))
+        for (Class<?> member : List.of(MessageType.class, ServerNode.class, RaftNode.class, EventLoop.class))
             loadJarOf(member, "");
         // The rest of this jar would bring in the libraries for metrics and certificates.
         loadJarOf(FileDisk.class, FileDisk.class.getPackageName().replace('.', '/'));

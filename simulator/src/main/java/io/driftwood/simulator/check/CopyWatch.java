@@ -1,6 +1,6 @@
 package io.driftwood.simulator.check;
 
-import io.driftwood.node.Node;
+import io.driftwood.node.ServerNode;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.simulator.world.World;
@@ -38,7 +38,7 @@ public final class CopyWatch {
         this.world = world;
     }
 
-    public Life started(String machine, Node node, SimulatedDisk disk) {
+    public Life started(String machine, ServerNode node, SimulatedDisk disk) {
         Life life = new Life(machine, node, disk);
         disk.onDestroy(life::destroyed);
         return life;
@@ -47,7 +47,7 @@ public final class CopyWatch {
     /** One process on one disk. */
     public final class Life {
         private final String machine;
-        private final Node node;
+        private final ServerNode node;
         private final SimulatedDisk disk;
         private final Map<Integer, SetAside> setAside = new TreeMap<>();
         private final Map<Integer, GroupLog> held = new TreeMap<>();
@@ -59,7 +59,7 @@ public final class CopyWatch {
 
         private boolean wasFailing;
 
-        private Life(String machine, Node node, SimulatedDisk disk) {
+        private Life(String machine, ServerNode node, SimulatedDisk disk) {
             this.machine = machine;
             this.node = node;
             this.disk = disk;

@@ -1,8 +1,8 @@
 package io.driftwood.simulator.cluster;
 
-import io.driftwood.directory.Directory;
+import io.driftwood.directory.coordinator.DirectoryMember;
 import io.driftwood.gc.ExpiredPrograms;
-import io.driftwood.node.Node;
+import io.driftwood.node.ServerNode;
 import io.driftwood.platform.Link;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.simulator.check.CopyWatch;
@@ -81,9 +81,9 @@ public final class Cluster implements AutoCloseable {
         return tuning;
     }
 
-    void observe(Node node) {
+    void observe(ServerNode node) {
         if (node.map().version() > map.version()) map = node.map();
-        Directory directory = node.directory();
+        DirectoryMember directory = node.directory();
         if (directory == null) return;
         ExpiredPrograms programs = directory.programs();
         if (isNews(programs)) {
@@ -149,14 +149,14 @@ public final class Cluster implements AutoCloseable {
 
     public @Nullable CycleStatus cycle() {
         Machine coordinator = leaderOf(Refs.DIRECTORY);
-        Node node = coordinator == null ? null : coordinator.node();
+        ServerNode node = coordinator == null ? null : coordinator.node();
         return node == null ? null : node.cycle();
     }
 
     /** The coordinator's, if there is one. */
     public @Nullable ClusterStatus status() {
         Machine coordinator = leaderOf(Refs.DIRECTORY);
-        Node node = coordinator == null ? null : coordinator.node();
+        ServerNode node = coordinator == null ? null : coordinator.node();
         return node == null ? null : node.status();
     }
 
@@ -194,7 +194,7 @@ public final class Cluster implements AutoCloseable {
     public boolean isAtRest() {
         boolean settled = false;
         for (Machine machine : machines) {
-            Node node = machine.node();
+            ServerNode node = machine.node();
             if (node == null) continue;
             if (!node.health().ready()) return false;
             ClusterStatus status = node.status();
@@ -231,7 +231,7 @@ public final class Cluster implements AutoCloseable {
             }
         });
         for (Machine machine : machines) {
-            Node node = machine.node();
+            ServerNode node = machine.node();
             text.append("\n  ").append(machine).append(' ').append(node == null ? "is down" : node.health());
         }
         CycleStatus cycle = cycle();

@@ -1,7 +1,7 @@
 package io.driftwood.simulator.cluster;
 
-import io.driftwood.node.Node;
 import io.driftwood.node.NodeSettings;
+import io.driftwood.node.ServerNode;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.shard.Shard;
@@ -25,7 +25,7 @@ public final class Machine {
     private final SeededRandom random;
     private SimulatedDisk disk;
     private @Nullable SimulatedProcess process;
-    private @Nullable Node node;
+    private @Nullable ServerNode node;
     private boolean gone;
 
     Machine(Cluster cluster, SimulatedHost host, SeededRandom random) {
@@ -57,9 +57,10 @@ public final class Machine {
         ShardObserver witness = cluster.shadows.witnessOf(toString(), this::shard, ref -> {
             if (termLeading(Refs.shard(ref)) >= 0) freedAsLeader.add(ref);
         });
-        Node started;
+        ServerNode started;
         try {
-            started = new Node(settings, loop, loop, disk.mount(loop), io.driftwood.node.Host.NONE, witness);
+            started =
+                    new ServerNode(settings, loop, loop, disk.mount(loop), io.driftwood.node.HostProcess.NONE, witness);
         } catch (StorageException e) {
             if (!disk.hasReadErrors()) throw e;
             giveUpStarting(loop);
@@ -98,7 +99,7 @@ public final class Machine {
 
     /** Lets the node hand over what it leads, and ends it when it says so. */
     public void stop(Runnable stopped) {
-        Node stopping = node;
+        ServerNode stopping = node;
         if (stopping == null || process == null) return;
         process.run(() -> stopping.stopGracefully(() -> cluster.world.after(0, () -> {
             if (node != stopping) return;
@@ -136,7 +137,7 @@ public final class Machine {
         return process;
     }
 
-    public @Nullable Node node() {
+    public @Nullable ServerNode node() {
         return node;
     }
 

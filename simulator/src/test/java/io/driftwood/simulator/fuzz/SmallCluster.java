@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
-import io.driftwood.node.Host;
-import io.driftwood.node.Node;
+import io.driftwood.node.HostProcess;
 import io.driftwood.node.NodeSettings;
+import io.driftwood.node.ServerNode;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
@@ -39,7 +39,7 @@ final class SmallCluster implements AutoCloseable {
 
     private static final long HOP_NS = 100_000;
 
-    final List<Node> nodes = new ArrayList<>();
+    final List<ServerNode> nodes = new ArrayList<>();
     private final TreeMap<Long, ArrayDeque<Runnable>> timers = new TreeMap<>();
     private final Map<String, Party> listeners = new HashMap<>();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -52,7 +52,7 @@ final class SmallCluster implements AutoCloseable {
                     .with(StorageSettings.SMALL)
                     .with(ReplicationSettings.SMALL);
             var disk = new SimulatedDisk(random.split()).mount(party);
-            Node node = new Node(settings, party, party, disk, Host.NONE, ShardObserver.NONE);
+            ServerNode node = new ServerNode(settings, party, party, disk, HostProcess.NONE, ShardObserver.NONE);
             party.actor = node;
             party.schedule(0, node::start);
             listeners.put(address, party);
@@ -67,7 +67,7 @@ final class SmallCluster implements AutoCloseable {
     @Nullable
     ClusterStatus status() {
         return nodes.stream()
-                .map(Node::status)
+                .map(ServerNode::status)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
@@ -104,7 +104,7 @@ final class SmallCluster implements AutoCloseable {
 
     @Override
     public void close() {
-        nodes.forEach(Node::close);
+        nodes.forEach(ServerNode::close);
     }
 
     /** One actor's loop and network. */

@@ -1,0 +1,81 @@
+package io.driftwood.directory;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.AnswerMessage;
+import io.driftwood.wire.message.AskMessage;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An {@link MessageType#ASK} that its sender is allowed to ask, and the means to answer it now or later. */
+public record AdminRequest(Link from, long id, AdminCommand command, List<String> arguments) {
+    private static final int MAX_WORDS = 8;
+
+    /** Returns null if it has answered with an error instead. */
+    public static @Nullable AdminRequest admit(Link from, AskMessage request) {
+        long id = request.id();
+        AdminCommand command = AdminCommand.of(request.command());
+        String text = new String(request.arguments(), StandardCharsets.UTF_8).strip();
+        // Thousands of questions may wait at the coordinator, so only a search, which is never queued, may be long.
+        Limit limit = command == AdminCommand.REFERRERS ? Limit.SEARCH_CHARS : Limit.COMMAND_CHARS;
+        String error;
+        if (command == null) error = "This node does not know that command.";
+        else if (command.isOperatorsOnly() && from.role() != Link.Role.OPERATOR)
+            error = "Only an operator may " + command.word() + ": connect with the operator's credential.";
+        else if (text.length() > limit.max()) error = limit.exceededBy(text.length()) + ".";
+        else
+            return new AdminRequest(
+                    from,
+                    id,
+                    command,
+                    text.isEmpty()
+                            ? List.of()
+                            : List.of(text.split("\\s+", command == AdminCommand.REFERRERS ? 0 : MAX_WORDS)));
+        send(from, id, false, text(error));
+        return null;
+    }
+
+    /** The word at the index, or an empty one. */
+    public String argument(int index) {
+        return index < arguments.size() ? arguments.get(index) : "";
+    }
+
+    /** The first word as a number, or -1 if it is none. */
+    public int number() {
+        String word = argument(0);
+        return word.matches("\\d{1,10}") && Long.parseLong(word) <= Integer.MAX_VALUE ? Integer.parseInt(word) : -1;
+    }
+
+    public boolean isForced() {
+        return argument(1).equals("force");
+    }
+
+    public void answer(Consumer<Writer> bytes) {
+        send(from, id, true, bytes);
+    }
+
+    public void answerText(String words) {
+        send(from, id, true, text(words));
+    }
+
+    public void refuse(String why) {
+        send(from, id, false, text(why));
+    }
+
+    private static Consumer<Writer> text(String words) {
+        byte[] bytes = words.getBytes(StandardCharsets.UTF_8);
+        return out -> out.raw(bytes, 0, bytes.length);
+    }
+
+    private static void send(Link to, long id, boolean ok, Consumer<Writer> bytes) {
+        Writer out = new Writer();
+        bytes.accept(out);
+        to.send(new AnswerMessage(id, ok, out.toArray()).frame(out, Refs.DIRECTORY));
+    }
+}

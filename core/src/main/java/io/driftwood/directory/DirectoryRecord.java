@@ -1,0 +1,70 @@
+package io.driftwood.directory;
+
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.OutageBoundary;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/** One step of the directory's log. An entry is a run of these. */
+public sealed interface DirectoryRecord {
+    void write(Writer out);
+
+    /** The first map of a new cluster, or the map that the nodes have after the directory has lost entries. */
+    record AdoptCluster(ClusterIdentity identity) implements DirectoryRecord {
+        @Override
+        public void write(Writer out) {
+            identity.write(out.code(DirectoryRecordType.ADOPT_CLUSTER));
+        }
+    }
+
+    /** The next version of the map. */
+    record SetMap(ClusterMap map) implements DirectoryRecord {
+        @Override
+        public void write(Writer out) {
+            map.write(out.code(DirectoryRecordType.SET_MAP));
+        }
+    }
+
+    /** Gives a program the next id, unless one has joined with this nonce. */
+    record AddProgram(long nonce, String name, LeaseRange lease) implements DirectoryRecord {
+        @Override
+        public void write(Writer out) {
+            lease.write(out.code(DirectoryRecordType.ADD_PROGRAM).i64(nonce).string(name));
+        }
+    }
+
+    /** @param boundary the one that the program named when it closed, or 0 (Q4) */
+    record ExpireProgram(int program, long boundary) implements DirectoryRecord {
+        @Override
+        public void write(Writer out) {
+            out.code(DirectoryRecordType.EXPIRE_PROGRAM).i32(program).i64(boundary);
+        }
+    }
+
+    /** Takes the next cycle number. */
+    record BeginCycle(OutageBoundary boundary) implements DirectoryRecord {
+        @Override
+        public void write(Writer out) {
+            boundary.write(out.code(DirectoryRecordType.BEGIN_CYCLE));
+        }
+    }
+
+    /** @param full whether no party was absent from it */
+    record CompleteCycle(long cycle, boolean full, long tookMs) implements DirectoryRecord {
+        @Override
+        public void write(Writer out) {
+            out.code(DirectoryRecordType.COMPLETE_CYCLE).i64(cycle).bool(full).i64(tookMs);
+        }
+    }
+
+    static DirectoryRecord read(Reader in) {
+        return switch (DirectoryRecordType.read(in)) {
+            case ADOPT_CLUSTER -> new AdoptCluster(ClusterIdentity.read(in));
+            case SET_MAP -> new SetMap(ClusterMap.read(in));
+            case ADD_PROGRAM -> new AddProgram(in.i64(), in.string(), LeaseRange.read(in));
+            case EXPIRE_PROGRAM -> new ExpireProgram(in.i32(), in.i64());
+            case BEGIN_CYCLE -> new BeginCycle(OutageBoundary.read(in));
+            case COMPLETE_CYCLE -> new CompleteCycle(in.i64(), in.bool(), in.i64());
+        };
+    }
+}

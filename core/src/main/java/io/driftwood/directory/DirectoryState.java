@@ -1,0 +1,93 @@
+package io.driftwood.directory;
+
+import io.driftwood.gc.coordinator.DirectoryView;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Invariants;
+import io.driftwood.wire.OutageBoundary;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/** The directory's replicated state, and what each {@link DirectoryRecord} does to it. */
+public final class DirectoryState {
+    /** Each epoch has its own range of program ids and cycle numbers, for when nothing is left of the one before. */
+    private static final int PROGRAM_EPOCH_SHIFT = 27;
+
+    private static final int CYCLE_EPOCH_SHIFT = 40;
+
+    /** More ids and numbers than lost entries can have given out. */
+    private static final int LOST_IDS = 1 << 20;
+
+    public final ProgramTable programs = new ProgramTable();
+    private ClusterIdentity identity = ClusterIdentity.NONE;
+    private CycleCounts cycles = CycleCounts.NONE;
+    private OutageBoundary boundary = OutageBoundary.NONE;
+
+    /** Not replicated: it is only asked about departures within one term (Q4). */
+    public boolean departuresKeptBoundary;
+
+    public ClusterIdentity identity() {
+        return identity;
+    }
+
+    public ClusterMap map() {
+        return identity.map();
+    }
+
+    public CycleCounts cycles() {
+        return cycles;
+    }
+
+    public OutageBoundary boundary() {
+        return boundary;
+    }
+
+    public void apply(DirectoryRecord record) {
+        switch (record) {
+            case DirectoryRecord.AdoptCluster(ClusterIdentity next) -> adopt(next);
+            case DirectoryRecord.SetMap(ClusterMap map) -> {
+                Invariants.check(map.version() == map().version() + 1, "each map is made from the one before");
+                identity = new ClusterIdentity(identity.secret(), map);
+            }
+            case DirectoryRecord.AddProgram(long nonce, String name, LeaseRange lease) ->
+                programs.join(nonce, name, lease);
+            case DirectoryRecord.ExpireProgram(int program, long named) -> {
+                if (programs.expire(program) && !boundary.lacksProgram(program))
+                    departuresKeptBoundary &= !boundary.isNone() && named == boundary.id();
+            }
+            case DirectoryRecord.BeginCycle(OutageBoundary next) -> {
+                cycles = cycles.begin(cycles.begun() + 1);
+                boundary = next.id() == DirectoryView.NEW_BOUNDARY
+                        ? new OutageBoundary(cycles.begun(), next.absentShards(), next.absentPrograms())
+                        : next;
+            }
+            case DirectoryRecord.CompleteCycle(long cycle, boolean full, long tookMs) ->
+                cycles = cycles.complete(cycle, full, tookMs);
+        }
+    }
+
+    private void adopt(ClusterIdentity next) {
+        identity = next;
+        if (next.map().version() == 1) return;
+        // Entries have been lost. A program that joined in one has a key that still works, and a shard may have seen a
+        // cycle that began in one: so neither kind of number may be given out again. Such programs count as expired.
+        long epoch = next.map().directoryGroup().epoch();
+        long highest = Math.max(programs.highest(), epoch << PROGRAM_EPOCH_SHIFT) + LOST_IDS;
+        programs.skipTo((int) Math.min(highest, Integer.MAX_VALUE));
+        cycles = cycles.begin(Math.max(cycles.begun(), epoch << CYCLE_EPOCH_SHIFT) + LOST_IDS);
+        boundary = OutageBoundary.NONE;
+    }
+
+    public void write(Writer out) {
+        identity.write(out);
+        cycles.write(out);
+        boundary.write(out);
+        programs.write(out);
+    }
+
+    public void restore(Reader in) {
+        identity = ClusterIdentity.read(in);
+        cycles = CycleCounts.read(in);
+        boundary = OutageBoundary.read(in);
+        programs.restore(in);
+    }
+}

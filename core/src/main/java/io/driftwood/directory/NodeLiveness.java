@@ -1,0 +1,269 @@
+package io.driftwood.directory;
+
+import io.driftwood.directory.NodeReport.MemberReport;
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.MemberStatus.Role;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A failure detector with fixed timeouts: the latest report from each node, and how long ago it came. It starts empty in
+ * each term, so everyone gets a fresh grace period.
+ */
+public final class NodeLiveness implements NodeObservations {
+    /** How many grace periods to wait when so many nodes are silent that the fault is more likely the network's. */
+    private static final int MASS_SILENCE_GRACE_PERIODS = 10;
+
+    private final LongSupplier clockNs;
+    private final DirectorySettings settings;
+    private final Map<Integer, LastHeartbeat> nodes = new HashMap<>();
+    private final Map<Integer, List<MemberReport>> groups = new HashMap<>();
+    private long silentAfterNs;
+    private boolean massSilence;
+
+    private static final class LastHeartbeat {
+        @Nullable
+        NodeReport report;
+
+        long atNs;
+        long writableAtNs;
+
+        LastHeartbeat copy() {
+            LastHeartbeat copy = new LastHeartbeat();
+            copy.report = report;
+            copy.atNs = atNs;
+            copy.writableAtNs = writableAtNs;
+            return copy;
+        }
+    }
+
+    /** A snapshot in which the nodes that made these reports are up, and the rest are silent. */
+    public static NodeLiveness of(ClusterMap map, Collection<NodeReport> reports, DirectorySettings settings) {
+        NodeLiveness liveness = new NodeLiveness(map, () -> 0, settings);
+        for (LastHeartbeat heard : liveness.nodes.values()) heard.atNs -= liveness.silentAfterNs;
+        reports.forEach(liveness::record);
+        return liveness;
+    }
+
+    public NodeLiveness(ClusterMap map, LongSupplier clockNs, DirectorySettings settings) {
+        this.clockNs = clockNs;
+        this.settings = settings;
+        track(map);
+    }
+
+    private NodeLiveness(NodeLiveness live, long nowNs) {
+        clockNs = () -> nowNs;
+        settings = live.settings;
+        silentAfterNs = live.silentAfterNs;
+        massSilence = live.massSilence;
+        for (var node : live.nodes.entrySet())
+            nodes.put(node.getKey(), node.getValue().copy());
+        for (var group : live.groups.entrySet()) groups.put(group.getKey(), List.copyOf(group.getValue()));
+    }
+
+    /** A copy in which time stands still, for another thread to read. */
+    public NodeLiveness snapshot() {
+        return new NodeLiveness(this, clockNs.getAsLong());
+    }
+
+    /** Starts to expect the map's nodes, and forgets any other. */
+    public void track(ClusterMap map) {
+        silentAfterNs = settings.silenceNs(map.nodes().size());
+        Map<Integer, LastHeartbeat> before = new HashMap<>(nodes);
+        for (NodeEntry node : map.nodes()) {
+            if (before.remove(node.id()) != null) continue;
+            LastHeartbeat heard = new LastHeartbeat();
+            heard.atNs = clockNs.getAsLong();
+            heard.writableAtNs = heard.atNs;
+            nodes.put(node.id(), heard);
+        }
+        before.forEach((id, heard) -> {
+            unlist(heard);
+            nodes.remove(id);
+        });
+    }
+
+    public void record(NodeReport report) {
+        LastHeartbeat heard = nodes.get(report.node().id());
+        if (heard == null) return;
+        NodeReport last = heard.report;
+        if (last != null && last.incarnation() == report.incarnation() && last.uptimeNs() > report.uptimeNs()) return;
+        unlist(heard);
+        heard.report = report;
+        heard.atNs = clockNs.getAsLong();
+        if (report.diskProblem().isEmpty()) heard.writableAtNs = heard.atNs;
+        for (MemberReport member : report.members())
+            groups.computeIfAbsent(member.status().group(), group -> new ArrayList<>())
+                    .add(member);
+    }
+
+    private void unlist(LastHeartbeat heard) {
+        if (heard.report == null) return;
+        for (MemberReport member : heard.report.members()) {
+            List<MemberReport> listed = groups.get(member.status().group());
+            if (listed != null) listed.removeIf(other -> other == member);
+        }
+    }
+
+    /** Looks for mass silence: more than a quarter of the nodes that hold something, and more than two. */
+    public void detectMassSilence(ClusterMap map) {
+        BitSet holders = new BitSet();
+        for (ShardEntry shard : map.shards()) {
+            for (int node : shard.nodes()) holders.set(node);
+        }
+        long silent =
+                holders.stream().filter(node -> silentNs(node) >= silentAfterNs).count();
+        massSilence = silent > Math.max(2, holders.cardinality() / 4);
+    }
+
+    public boolean isMassSilence() {
+        return massSilence;
+    }
+
+    public long graceNs() {
+        return settings.graceNs() * (massSilence ? MASS_SILENCE_GRACE_PERIODS : 1);
+    }
+
+    @Nullable
+    public NodeReport report(int node) {
+        LastHeartbeat heard = nodes.get(node);
+        return heard == null ? null : heard.report;
+    }
+
+    public long silentNs(int node) {
+        LastHeartbeat heard = nodes.get(node);
+        return heard == null ? 0 : clockNs.getAsLong() - heard.atNs;
+    }
+
+    /** Whether it has reported lately, well or not. */
+    public boolean isHeard(int node) {
+        return report(node) != null && silentNs(node) < silentAfterNs;
+    }
+
+    /** Whether every node has reported, or has had the time to. */
+    public boolean isComplete() {
+        long now = clockNs.getAsLong();
+        return nodes.values().stream().allMatch(heard -> heard.report != null || now - heard.atNs >= silentAfterNs);
+    }
+
+    /** Whether every node that is heard has shown that it outlived this version of the map. */
+    public boolean haveAllSeen(long mapVersion) {
+        for (var node : nodes.entrySet()) {
+            NodeReport report = node.getValue().report;
+            if (report != null && report.mapVersion() < mapVersion && isHeard(node.getKey())) return false;
+        }
+        return true;
+    }
+
+    /** Every member of the group that any node has reported, silent nodes included. */
+    public List<MemberReport> members(int group) {
+        return groups.getOrDefault(group, List.of());
+    }
+
+    /** The member that has claimed to lead in the latest term, unless its node has gone silent. */
+    @Nullable
+    public MemberReport leader(ShardEntry group) {
+        MemberReport leader = null;
+        for (MemberReport member : members(group.id())) {
+            if (member.status().role() != Role.LEADER || member.status().epoch() < group.epoch()) continue;
+            if (leader == null || member.status().term() > leader.status().term()) leader = member;
+        }
+        return leader != null && isHeard(leader.node()) ? leader : null;
+    }
+
+    /**
+     * The node that leads the group, or 0. A leader that is not heard itself may be serving all the same, and then its
+     * followers say so: each forgets its leader within an election timeout of last hearing from it.
+     */
+    public int leaderNode(ShardEntry group) {
+        MemberReport leader = leader(group);
+        if (leader != null) return leader.node();
+        List<MemberStatus> heard = members(group.id()).stream()
+                .filter(member -> isHeard(member.node()) && member.status().epoch() >= group.epoch())
+                .map(MemberReport::status)
+                .toList();
+        long term = heard.stream().mapToLong(MemberStatus::term).max().orElse(0);
+        for (MemberStatus member : heard) {
+            if (member.term() == term && member.leader() != 0 && !isHeard(member.leader())) return member.leader();
+        }
+        return 0;
+    }
+
+    /** Whether its leader says that it has just the members that the map names, all caught up. */
+    public boolean isSettled(ShardEntry group) {
+        MemberReport leader = leader(group);
+        if (leader == null || !leader.status().settled()) return false;
+        List<Integer> voters = leader.status().voters();
+        return voters.size() == group.nodes().length && voters.stream().allMatch(group::isOn);
+    }
+
+    /** Whether the map puts a member on the node, or some group has not yet got by without the one that it had there. */
+    public boolean isNeeded(int node, ClusterMap map) {
+        return isNeeded(node, map.directoryGroup()) || map.shards().stream().anyMatch(shard -> isNeeded(node, shard));
+    }
+
+    private boolean isNeeded(int node, ShardEntry group) {
+        if (group.isOn(node)) return true;
+        MemberReport leader = leader(group);
+        if (leader != null) return leader.status().members().contains(node);
+        List<MemberReport> members = members(group.id());
+        if (members.isEmpty()) return group.open();
+        return members.stream().anyMatch(member -> member.status().members().contains(node));
+    }
+
+    @Override
+    public Liveness stateOf(int node) {
+        LastHeartbeat heard = nodes.get(node);
+        if (heard == null) return Liveness.SUSPECT;
+        // A node that can't write acknowledges nothing, so for its groups it might as well be silent.
+        if (clockNs.getAsLong() - heard.writableAtNs >= graceNs()) return Liveness.DEAD;
+        boolean well = heard.report != null && heard.report.diskProblem().isEmpty();
+        return well && isHeard(node) ? Liveness.UP : Liveness.SUSPECT;
+    }
+
+    @Override
+    public long incarnation(int node) {
+        NodeReport report = report(node);
+        return report == null ? 0 : report.incarnation();
+    }
+
+    @Override
+    public int[] voters(ShardEntry group) {
+        MemberReport leader = leader(group);
+        int[] voters = new int[leader == null ? 0 : leader.status().voters().size()];
+        for (int i = 0; leader != null && i < voters.length; i++)
+            voters[i] = leader.status().voters().get(i);
+        return voters;
+    }
+
+    /** The member whose counts to believe: the one that has applied the most. */
+    @Nullable
+    public MemberReport mostAdvanced(int group) {
+        MemberReport furthest = null;
+        for (MemberReport member : members(group)) {
+            if (furthest == null || isAhead(member, furthest)) furthest = member;
+        }
+        return furthest;
+    }
+
+    private static boolean isAhead(MemberReport one, MemberReport other) {
+        if (one.status().epoch() != other.status().epoch())
+            return one.status().epoch() > other.status().epoch();
+        return one.status().appliedIndex() > other.status().appliedIndex();
+    }
+
+    @Override
+    public long bytes(int shard) {
+        MemberReport furthest = mostAdvanced(shard);
+        return furthest == null ? 0 : furthest.stats().bytes();
+    }
+}

@@ -1,0 +1,24 @@
+package io.driftwood.directory;
+
+import io.driftwood.wire.ClusterMap.ShardEntry;
+
+/** What the coordinator has heard from the nodes. It may be wrong, which costs copying and never data. */
+public interface NodeObservations {
+    public enum Liveness {
+        UP,
+        /** Silent or unable to write, but not yet for the grace period. */
+        SUSPECT,
+        DEAD
+    }
+
+    Liveness stateOf(int node);
+
+    /** As last heard, or 0. */
+    long incarnation(int node);
+
+    /** The nodes that vote in the group, by the account of a leader that is up. None if there is no such leader. */
+    int[] voters(ShardEntry group);
+
+    /** What the shard's objects take on one member. */
+    long bytes(int shard);
+}

@@ -1,0 +1,131 @@
+package io.driftwood.directory.coordinator;
+
+import static io.driftwood.directory.DirectorySettings.REPLICATION_FACTOR;
+
+import io.driftwood.directory.AdminRequest;
+import io.driftwood.directory.DirectoryState;
+import io.driftwood.directory.NodeLiveness;
+import io.driftwood.directory.NodeObservations.Liveness;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.Refs;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Operators' commands. Each is answered once it is committed, and a repeat finds its work already done. */
+final class AdminCommandHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminCommandHandler.class);
+
+    private final DirectoryState state;
+    private final MapEditor editor;
+    private final NodeLiveness liveness;
+    private final LeaseManager leases;
+
+    AdminCommandHandler(DirectoryState state, MapEditor editor, NodeLiveness liveness, LeaseManager leases) {
+        this.state = state;
+        this.editor = editor;
+        this.liveness = liveness;
+        this.leases = leases;
+    }
+
+    void evict(AdminRequest request) {
+        int program = request.number();
+        if (program <= 0 || program > state.programs.highest()) {
+            request.refuse("There is no program '" + request.argument(0) + "'.");
+        } else if (state.programs.live(program) == null) {
+            request.answerText("Program " + program + " has expired.");
+        } else {
+            LOG.info("An operator evicts program {}", program);
+            leases.evict(
+                    program,
+                    () -> request.answerText("Program " + program + " has expired. What only it held is garbage."));
+        }
+    }
+
+    void drain(AdminRequest request, boolean draining) {
+        NodeEntry node = find(request);
+        if (node == null) return;
+        long others = state.map().nodes().stream()
+                .filter(other -> other.id() != node.id() && !other.draining())
+                .filter(other -> liveness.stateOf(other.id()) != Liveness.DEAD)
+                .count();
+        if (draining && others < REPLICATION_FACTOR) {
+            request.refuse("Draining node " + node.id() + " would leave " + others
+                    + " nodes for three copies. Add one first.");
+            return;
+        }
+        String answer = draining
+                ? "Node " + node.id() + " is draining. It can be stopped once status shows it as drained."
+                : "Node " + node.id() + " will take its share of shards again.";
+        edit(request, map -> withDraining(map, node.id(), draining), () -> request.answerText(answer));
+    }
+
+    private static ClusterMap withDraining(ClusterMap map, int id, boolean draining) {
+        List<NodeEntry> nodes = map.nodes().stream()
+                .map(node -> node.id() != id
+                        ? node
+                        : new NodeEntry(id, node.address(), node.host(), node.memoryLimitBytes(), draining))
+                .toList();
+        return map.withNodes(nodes, map.highestNode());
+    }
+
+    void forget(AdminRequest request) {
+        NodeEntry node = find(request);
+        if (node == null) return;
+        int id = node.id();
+        if (liveness.isHeard(id)) {
+            request.refuse("Node " + id + " is running, and would join again. Drain it and stop it first.");
+            return;
+        }
+        // Checked within the edit, because the map that it is applied to may be newer than the one here.
+        UnaryOperator<ClusterMap> forget = map -> liveness.isNeeded(id, map)
+                ? map
+                : map.withNodes(
+                        map.nodes().stream().filter(other -> other.id() != id).toList(), map.highestNode());
+        edit(request, forget, () -> {
+            if (state.map().node(id) == null) request.answerText("Node " + id + " is forgotten.");
+            else request.refuse("Node " + id + " still has members. Drain it, or wait until they have been replaced.");
+        });
+    }
+
+    void recover(AdminRequest request) {
+        if (request.number() == Refs.DIRECTORY) {
+            request.refuse("The directory has a leader, so it needs no recovery.");
+            return;
+        }
+        ShardEntry shard = state.map().shard(request.number());
+        if (shard == null || !shard.open()) {
+            request.refuse("There is no shard '" + request.argument(0) + "'.");
+            return;
+        }
+        ForcedRecovery.RecoveryPlan plan = ForcedRecovery.plan(state.map(), shard, liveness, request);
+        if (plan == null) return;
+        LOG.warn("An operator forces a recovery. {}", plan.explanation());
+        edit(request, map -> replaced(map, shard, plan.group()), () -> request.answerText(plan.explanation()));
+    }
+
+    private static ClusterMap replaced(ClusterMap map, ShardEntry before, ShardEntry after) {
+        for (int node : after.nodes()) {
+            if (map.node(node) == null) return map;
+        }
+        List<ShardEntry> shards = map.shards().stream()
+                .map(shard -> shard.id() == before.id() && shard.epoch() == before.epoch() ? after : shard)
+                .toList();
+        return map.withShards(shards, map.highestShard());
+    }
+
+    private @Nullable NodeEntry find(AdminRequest request) {
+        NodeEntry node = editor.find(request.argument(0));
+        if (node == null) request.refuse("There is no node '" + request.argument(0) + "'. Give its id or its address.");
+        return node;
+    }
+
+    private void edit(AdminRequest request, UnaryOperator<ClusterMap> change, Runnable done) {
+        if (editor.isBusy()) request.refuse("The directory is busy. Try again.");
+        else editor.edit(change, done);
+    }
+}

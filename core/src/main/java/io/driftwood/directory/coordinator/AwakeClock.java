@@ -1,0 +1,32 @@
+package io.driftwood.directory.coordinator;
+
+import io.driftwood.platform.Loop;
+import java.util.function.LongSupplier;
+
+/**
+ * Time that stands still while this process does. A coordinator that wakes from a pause has heard from nobody, through
+ * no fault of theirs; on this clock their leases and grace periods have hardly run.
+ */
+final class AwakeClock implements LongSupplier {
+    private final Loop loop;
+    private final long longestStepNs;
+    private long tickedAtNs;
+    private long awakeNs;
+
+    /** @param longestStepNs well over the time between calls to {@link #tick} */
+    AwakeClock(Loop loop, long longestStepNs) {
+        this.loop = loop;
+        this.longestStepNs = longestStepNs;
+        tickedAtNs = loop.nanoTime();
+    }
+
+    void tick() {
+        awakeNs = getAsLong();
+        tickedAtNs = loop.nanoTime();
+    }
+
+    @Override
+    public long getAsLong() {
+        return awakeNs + Math.min(loop.nanoTime() - tickedAtNs, longestStepNs);
+    }
+}

@@ -1,0 +1,281 @@
+package io.driftwood.directory.coordinator;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.directory.AdminRequest;
+import io.driftwood.directory.ClusterIdentity;
+import io.driftwood.directory.DirectoryRecord;
+import io.driftwood.directory.DirectorySettings;
+import io.driftwood.directory.DirectoryState;
+import io.driftwood.directory.NodeLiveness;
+import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.status.CycleProgress;
+import io.driftwood.directory.status.StatusService;
+import io.driftwood.directory.status.StatusSnapshot;
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.gc.coordinator.DirectoryView;
+import io.driftwood.gc.coordinator.GcCoordinator;
+import io.driftwood.platform.Link;
+import io.driftwood.raft.Group;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.CycleStatus;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.OutageBoundary;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.JoinMessage;
+import io.driftwood.wire.message.LeaveMessage;
+import io.driftwood.wire.message.RenewMessage;
+import io.driftwood.wire.message.ReportedMessage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One term as the coordinator. Nothing here outlives the term: the next leader hears it all again. */
+public final class Coordinator {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+    final ProposalQueue proposals;
+    private final Group group;
+    private final DirectoryState state;
+    private final DirectoryHost host;
+    private final AwakeClock clock;
+    private final NodeLiveness liveness;
+    private final MapEditor editor;
+    private final LeaseManager leases;
+    private final EarlyExpiry earlyExpiry;
+    private final AdminCommandHandler commands;
+    private final StatusService statusService;
+    private @Nullable GcCoordinator gcCoordinator;
+    private long lastCompleted;
+    private long completedAtNs;
+    private int unfinished;
+    private boolean adopting;
+    private boolean stopped;
+
+    Coordinator(Group group, DirectoryState state, DirectoryHost host) {
+        this.group = group;
+        this.state = state;
+        this.host = host;
+        DirectorySettings settings = host.settings();
+        proposals = new ProposalQueue(group);
+        clock = new AwakeClock(host.loop(), settings.heartbeatNs());
+        liveness = new NodeLiveness(state.map(), clock, settings);
+        editor = new MapEditor(
+                state, proposals, liveness, settings, host.loop(), clock, () -> host.announce(group.term()));
+        leases = new LeaseManager(state, proposals, host, clock);
+        earlyExpiry = new EarlyExpiry(state, liveness, leases, settings, () -> gc().hurry());
+        commands = new AdminCommandHandler(state, editor, liveness, leases);
+        statusService = new StatusService(host.loop(), this::snapshot);
+        state.departuresKeptBoundary = false;
+        host.loop().schedule(0, this::tick);
+    }
+
+    boolean isServing() {
+        return gcCoordinator != null;
+    }
+
+    void stop() {
+        stopped = true;
+        editor.stop();
+        statusService.stop();
+        if (gcCoordinator != null) gcCoordinator.stop();
+    }
+
+    private void tick() {
+        if (stopped) return;
+        host.loop().schedule(host.settings().tickNs(), this::tick);
+        clock.tick();
+        if (gcCoordinator == null) {
+            begin();
+        } else {
+            leases.expireSilent();
+            if (earlyExpiry.isDue(clock.getAsLong())) earlyExpiry.tick(clock.getAsLong(), cycle());
+            editor.tick();
+        }
+    }
+
+    /** The log must have a map, and none older than the nodes have, before anything else is put in it. */
+    private void begin() {
+        if (adopting) return;
+        ClusterIdentity known = host.identity();
+        // A forced recovery has reached this member and not yet this node's map, or the other way round.
+        if (known.map().directoryGroup().epoch() != group.epoch()) return;
+        if (known.isNone()) {
+            ClusterIdentity first = host.draftIdentity();
+            if (first != null) adopt(first);
+        } else if (known.map().version() > state.map().version()) {
+            adopt(new ClusterIdentity(known.secret(), ForcedRecovery.resume(known.map())));
+        } else {
+            serve();
+        }
+    }
+
+    private void adopt(ClusterIdentity identity) {
+        adopting = true;
+        proposals.commit(new DirectoryRecord.AdoptCluster(identity), this::serve);
+    }
+
+    private void serve() {
+        LOG.info("Node {} is the coordinator in term {}", host.node(), group.term());
+        editor.mapChanged();
+        gcCoordinator = host.startCycles(new CycleRegistry());
+    }
+
+    private GcCoordinator gc() {
+        return Objects.requireNonNull(gcCoordinator);
+    }
+
+    public long term() {
+        return group.term();
+    }
+
+    public void heartbeat(NodeReport report) {
+        if (editor.admit(report.node())) liveness.record(report);
+    }
+
+    public void join(Link from, JoinMessage join) {
+        leases.join(from, join);
+    }
+
+    /** Takes a frame whose program and key have been checked. */
+    public void fromProgram(MessageType type, int program, Link from, Reader body) {
+        if (!leases.heard(program, from)) return;
+        switch (type) {
+            case RENEW -> leases.renew(program, from, RenewMessage.read(body).handles());
+            case LEAVE -> leases.leave(program, from, LeaveMessage.read(body).boundary());
+            case REPORTED -> gc().reported(program, ReportedMessage.read(body));
+            default -> throw new MalformedException(type + " is not for the directory");
+        }
+    }
+
+    public void sendToProgram(int program, Writer frame) {
+        leases.send(program, frame);
+    }
+
+    public void handle(AdminRequest request) {
+        switch (request.command()) {
+            case STATUS, NODE_STATUS -> statusService.handle(request);
+            case PROGRAMS -> request.answer(out -> out.list(leases.list(), ClusterStatus.Program::write));
+            case COLLECT -> {
+                gc().hurry();
+                request.answerText("A cycle will start soon. The latest to begin was number "
+                        + state.cycles().begun() + ".");
+            }
+            case EVICT -> commands.evict(request);
+            case DRAIN -> commands.drain(request, true);
+            case UNDRAIN -> commands.drain(request, false);
+            case FORGET -> commands.forget(request);
+            case RECOVER -> commands.recover(request);
+            case REFERRERS, OBJECT -> request.refuse("That is a question for a shard.");
+        }
+    }
+
+    public CycleStatus cycle() {
+        return gc().status();
+    }
+
+    public StatusSnapshot snapshot() {
+        return new StatusSnapshot(
+                host.node(),
+                state.map(),
+                liveness.snapshot(),
+                host.settings(),
+                editor.isEditing(),
+                state.cycles(),
+                cycle(),
+                new CycleProgress(
+                        state.boundary(), lastCompleted, unfinished, (clock.getAsLong() - completedAtNs) / 1_000_000),
+                leases.list(),
+                leases.hasFullToken());
+    }
+
+    /** What the collector's coordinator may know and do. */
+    private final class CycleRegistry implements DirectoryView {
+        @Override
+        public int[] openShards() {
+            return state.map().shards().stream()
+                    .filter(ShardEntry::open)
+                    .mapToInt(ShardEntry::id)
+                    .toArray();
+        }
+
+        /** Only those that every founder has on its disk: from then on a founder's loss is an ordinary failure. */
+        @Override
+        public int[] openingShards() {
+            return state.map().shards().stream()
+                    .filter(shard -> !shard.open() && liveness.isSettled(shard))
+                    .mapToInt(ShardEntry::id)
+                    .toArray();
+        }
+
+        @Override
+        public ExpiredPrograms programs() {
+            return state.programs.fence();
+        }
+
+        @Override
+        public void confirm(Runnable task) {
+            group.confirm(task);
+        }
+
+        @Override
+        public void open(int[] shards, Runnable done) {
+            int[] ids = Arrays.stream(shards).sorted().toArray();
+            editor.edit(map -> opened(map, ids), done);
+        }
+
+        private static ClusterMap opened(ClusterMap map, int[] ids) {
+            List<ShardEntry> shards = map.shards().stream()
+                    .map(shard -> shard.open() || Arrays.binarySearch(ids, shard.id()) < 0
+                            ? shard
+                            : new ShardEntry(shard.id(), shard.nodes(), true, shard.limitBytes()))
+                    .toList();
+            return map.withShards(shards, map.highestShard());
+        }
+
+        @Override
+        public void beginCycle(OutageBoundary boundary, LongConsumer begun) {
+            unfinished++;
+            proposals.commit(
+                    new DirectoryRecord.BeginCycle(boundary),
+                    () -> begun.accept(state.cycles().begun()));
+        }
+
+        @Override
+        public boolean departuresKeptBoundary() {
+            return state.departuresKeptBoundary;
+        }
+
+        @Override
+        public void forgetDepartures() {
+            state.departuresKeptBoundary = true;
+        }
+
+        @Override
+        public void completeCycle(long cycle, boolean full, long tookMs) {
+            check(cycle > lastCompleted && cycle <= state.cycles().begun(), "cycles are completed once, and in order");
+            lastCompleted = cycle;
+            completedAtNs = clock.getAsLong();
+            unfinished = 0;
+            proposals.commit(new DirectoryRecord.CompleteCycle(cycle, full, tookMs), () -> {});
+        }
+
+        @Override
+        public void sendToProgram(int program, Writer frame) {
+            leases.send(program, frame);
+        }
+
+        @Override
+        public long silenceNs(int program) {
+            return leases.silenceNs(program);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package io.driftwood.directory.coordinator;
+
+import io.driftwood.directory.ClusterIdentity;
+import io.driftwood.directory.DirectorySettings;
+import io.driftwood.gc.coordinator.DirectoryView;
+import io.driftwood.gc.coordinator.GcCoordinator;
+import io.driftwood.platform.Loop;
+import org.jspecify.annotations.Nullable;
+
+/** The node that a member of the directory runs on, as that member sees it. */
+public interface DirectoryHost {
+    int node();
+
+    Loop loop();
+
+    DirectorySettings settings();
+
+    /** The latest that this node has learned, from anyone. */
+    ClusterIdentity identity();
+
+    /** A new cluster of the seeds, with an id and a secret drawn now. Null if it is too soon for one. */
+    @Nullable
+    ClusterIdentity draftIdentity();
+
+    /** Tells the node of a committed map. */
+    void learn(ClusterIdentity identity);
+
+    /** Tells every node of the latest map, and that this one coordinates. */
+    void announce(long term);
+
+    long keyOf(int program);
+
+    GcCoordinator startCycles(DirectoryView registry);
+}

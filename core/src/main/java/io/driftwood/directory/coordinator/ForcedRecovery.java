@@ -1,0 +1,157 @@
+package io.driftwood.directory.coordinator;
+
+import io.driftwood.directory.AdminRequest;
+import io.driftwood.directory.NodeLiveness;
+import io.driftwood.directory.NodeObservations.Liveness;
+import io.driftwood.directory.NodeReport.MemberReport;
+import io.driftwood.directory.placement.PlacementPlanner;
+import io.driftwood.directory.status.StatusFormat;
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.config.GroupPlacement;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Refs;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator's last resort (R4): a group that has lost its majority for good goes on in a new epoch, from the best log
+ * that is left. A shard gives each epoch its own generations, so a reference to a lost object never names another.
+ */
+public final class ForcedRecovery {
+    /** Each epoch of the directory has its own range of map versions, above all that the one before can have used. */
+    private static final int VERSION_EPOCH_SHIFT = 48;
+
+    /** More nodes and shards than maps that no live node has seen can have added. */
+    private static final int LOST_NODE_IDS = 1000;
+
+    private static final int LOST_SHARD_IDS = 400;
+
+    /** @param explanation what is done and what may be lost, for the operator */
+    public record RecoveryPlan(ShardEntry group, String explanation) {}
+
+    private ForcedRecovery() {}
+
+    /** Returns what to commit, or null if it has answered instead: with a refusal, or because this is a dry run. */
+    public static @Nullable RecoveryPlan plan(
+            ClusterMap map, ShardEntry group, NodeLiveness liveness, AdminRequest request) {
+        List<MemberReport> survivors = survivors(group, liveness);
+        int[] nodes = PlacementPlanner.placeRecovered(
+                map, survivors.stream().map(MemberReport::node).toList(), liveness);
+        String objection = objection(group, liveness, survivors, nodes);
+        if (objection != null) {
+            request.refuse(StatusFormat.capital(StatusFormat.group(group.id())) + " " + objection);
+            return null;
+        }
+        long[] founders = survivors.isEmpty()
+                ? Arrays.stream(nodes).mapToLong(liveness::incarnation).toArray()
+                : new long[0];
+        ShardEntry next = new ShardEntry(group.id(), nodes, true, group.limitBytes(), group.epoch() + 1, founders);
+        String explanation = explain(next, survivors, liveness);
+        if (request.isForced()) return new RecoveryPlan(next, explanation);
+        request.answerText(
+                "Nothing has been done yet. A node that is not heard from may be only cut off, and still serving."
+                        + " If the missing nodes have stopped and can't be brought back, --force does this: "
+                        + explanation);
+        return null;
+    }
+
+    /** The members that are up and have some of the group's log, the best first. */
+    private static List<MemberReport> survivors(ShardEntry group, NodeLiveness liveness) {
+        Comparator<MemberReport> best = Comparator.<MemberReport>comparingLong(
+                        member -> member.status().term())
+                .thenComparingLong(member -> member.status().lastIndex())
+                .thenComparingInt(member -> -member.node());
+        return liveness.members(group.id()).stream()
+                .filter(member -> liveness.stateOf(member.node()) == Liveness.UP
+                        && member.status().lastIndex() > 0)
+                .sorted(best.reversed())
+                .toList();
+    }
+
+    private static @Nullable String objection(
+            ShardEntry group, NodeLiveness liveness, List<MemberReport> survivors, int[] nodes) {
+        if (!liveness.isComplete()) return "can't be judged until every node has had time to report. Try again.";
+        if (liveness.leaderNode(group) != 0) return "has a leader, so it needs no recovery.";
+        if (isComingBack(group, liveness, survivors))
+            return "has all the nodes that it needs, and is recovering by itself.";
+        if (group.epoch() >= GroupPlacement.MAX_EPOCH)
+            return "cannot be forced again: " + Limit.FORCED_RECOVERIES.reached() + ".";
+        if (nodes.length < 2) return "needs at least two nodes that are up. Start another.";
+        return null;
+    }
+
+    /** True too while a forced recovery is under way, so that a repeat of the command does not force another. */
+    private static boolean isComingBack(ShardEntry group, NodeLiveness liveness, List<MemberReport> survivors) {
+        int[] nodes = group.nodes();
+        if (Arrays.stream(nodes).anyMatch(node -> liveness.stateOf(node) != Liveness.UP)) return false;
+        for (int i = 0; i < group.founders().length; i++) {
+            if (liveness.incarnation(nodes[i]) == group.founders()[i]) return true;
+        }
+        return !survivors.isEmpty()
+                && survivors.stream()
+                        .map(MemberReport::status)
+                        .noneMatch(status -> status.epoch() >= group.epoch() && isStuck(status, liveness));
+    }
+
+    /** Whether it waits for a node that is not up, or has heard from them all and still can't go on. */
+    private static boolean isStuck(MemberStatus status, NodeLiveness liveness) {
+        if (status.waitingFor().isEmpty()) return !status.problem().isEmpty();
+        return status.waitingFor().stream().anyMatch(node -> liveness.stateOf(node) != Liveness.UP);
+    }
+
+    private static String explain(ShardEntry next, List<MemberReport> survivors, NodeLiveness liveness) {
+        boolean directory = next.id() == Refs.DIRECTORY;
+        String start = StatusFormat.capital(StatusFormat.group(next.id())) + " goes on in epoch " + next.epoch()
+                + " on " + StatusFormat.nodes(next.nodes());
+        if (survivors.isEmpty()) {
+            return start + ", EMPTY: no node that is heard from has any of its data. "
+                    + (directory
+                            ? "Every program is expired. No object is lost."
+                            : "All its objects are lost, with any named roots that it kept. References to them will"
+                                    + " report 'freed', and what only they led to will be collected.");
+        }
+        MemberReport best = survivors.getFirst();
+        long kept = best.status().lastIndex();
+        long seen = liveness.members(next.id()).stream()
+                .mapToLong(member -> member.status().appliedIndex())
+                .max()
+                .orElse(0);
+        return start + ", from the log of node " + best.node() + ", which ends at entry " + kept + ". "
+                + (seen > kept
+                        ? "A member that is gone had applied " + (seen - kept) + " later entries, which are lost. "
+                        : "Any later entries, which only the missing members had, are lost. ")
+                + (directory
+                        ? "Programs that joined in them are expired. No object is lost."
+                        : "Writes in them are undone, even acknowledged ones. References to objects made in them, and"
+                                + " references that they had overwritten, may report 'freed'; none names another object.");
+    }
+
+    /**
+     * The map that forces the directory on. No log orders it, so its version also names its author: two operators
+     * who force at once make two maps, of which every node prefers the same one.
+     */
+    public static ClusterMap forceDirectory(ClusterMap map, ShardEntry directory, int author) {
+        long version = (long) directory.epoch() << VERSION_EPOCH_SHIFT | (long) (author & 0xFFFF) << 32;
+        return map.withDirectory(directory).withVersion(version);
+    }
+
+    /** Leaves room for the ids that lost maps gave out. Call before listing any node outside the log. */
+    public static ClusterMap skipLostNodes(ClusterMap map) {
+        return map.withNodes(map.nodes(), map.highestNode() + LOST_NODE_IDS);
+    }
+
+    /** The first map of a directory that has lost entries, made from the latest that the nodes have. */
+    static ClusterMap resume(ClusterMap map) {
+        // A lost map may have opened a shard that this one shows as opening. Giving it up would lose its objects.
+        List<ShardEntry> shards = map.shards().stream()
+                .map(shard ->
+                        shard.open() ? shard : new ShardEntry(shard.id(), shard.nodes(), true, shard.limitBytes()))
+                .toList();
+        return map.withShards(shards, Math.min(Refs.MAX_SHARD, map.highestShard() + LOST_SHARD_IDS))
+                .withVersion(map.version() + 1);
+    }
+}

@@ -1,0 +1,111 @@
+package io.driftwood.directory.coordinator;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Whether the heap has room to go on waiting for a silent program (T3). It expects each shard to grow in the near future
+ * as it did in the recent past. That is growth in stored bytes, not allocation: garbage that is freed in spite of the
+ * silence costs no room. See journal/leases.md.
+ */
+final class HeapForecast {
+    /** How many samples of each shard are kept. */
+    static final int SAMPLES = 64;
+
+    /** The rest is for the forecast's error. The pace of cycles keeps garbage that they can free below 0.9. */
+    private static final double USABLE = 0.95;
+
+    private static final class SizeHistory {
+        final long[] bytes = new long[SAMPLES];
+        long limitBytes;
+
+        /** The most that it has grown within one minimum lease, since programs began to be silent. */
+        long steepestGrowth;
+    }
+
+    private final long[] sampledAtNs = new long[SAMPLES];
+    private final Map<Integer, SizeHistory> shards = new TreeMap<>();
+    private long samples;
+
+    /** The latest sample at which no program was absent. */
+    private long lastCalmSample;
+
+    /** Begins a sample, in which each shard is as it was last until {@link #record} says otherwise. */
+    void advance(long nowNs) {
+        samples++;
+        sampledAtNs[slot(0)] = nowNs;
+        for (SizeHistory shard : shards.values()) shard.bytes[slot(0)] = shard.bytes[slot(1)];
+    }
+
+    void record(int id, long bytes, long limitBytes) {
+        SizeHistory shard = shards.get(id);
+        if (shard == null) {
+            shard = new SizeHistory();
+            Arrays.fill(shard.bytes, bytes);
+            shards.put(id, shard);
+        }
+        shard.bytes[slot(0)] = bytes;
+        shard.limitBytes = limitBytes;
+    }
+
+    /** What all shards hold, or -1 before the first sample. */
+    long totalBytes() {
+        long total = 0;
+        for (SizeHistory shard : shards.values()) total += shard.bytes[slot(0)];
+        return samples == 0 ? -1 : total;
+    }
+
+    /** Call at each sample while some program is absent. */
+    void measureOutage(long minLeaseNs) {
+        // Growth from before, such as the loading of data, says nothing of what a silence costs.
+        int age = (int) Math.min(ageOf(minLeaseNs), samples - lastCalmSample);
+        for (SizeHistory shard : shards.values())
+            shard.steepestGrowth = Math.max(shard.steepestGrowth, growth(shard, age));
+    }
+
+    void forgetOutage() {
+        lastCalmSample = samples;
+        for (SizeHistory shard : shards.values()) shard.steepestGrowth = 0;
+    }
+
+    /**
+     * A shard that would be full before an expiry made now had freed anything, or 0. One is enough: objects have homes,
+     * so room elsewhere does not save its allocations.
+     *
+     * @param leadNs the time from an expiry until old garbage is gone
+     * @param expectAnother also keep room to sit out the minimum lease of the next program to fall silent
+     */
+    int shardOutOfRoom(long leadNs, boolean expectAnother) {
+        int age = ageOf(leadNs);
+        double stretch = Math.max(1, (double) leadNs / Math.max(1, elapsedNs(age)));
+        for (var entry : shards.entrySet()) {
+            SizeHistory shard = entry.getValue();
+            double needed = growth(shard, age) * stretch + (expectAnother ? shard.steepestGrowth : 0);
+            if (shard.bytes[slot(0)] + needed >= USABLE * shard.limitBytes) return entry.getKey();
+        }
+        return 0;
+    }
+
+    /** From its lowest point since the sample of that age, so that a sweep in between hides nothing. */
+    private long growth(SizeHistory shard, int age) {
+        long lowest = Long.MAX_VALUE;
+        for (int i = 0; i <= age; i++) lowest = Math.min(lowest, shard.bytes[slot(i)]);
+        return shard.bytes[slot(0)] - lowest;
+    }
+
+    /** The age of the latest sample that is at least so old, or else of the oldest. */
+    private int ageOf(long spanNs) {
+        int age = 0;
+        while (age + 1 < Math.min(samples, SAMPLES) && elapsedNs(age) < spanNs) age++;
+        return age;
+    }
+
+    private long elapsedNs(int age) {
+        return sampledAtNs[slot(0)] - sampledAtNs[slot(age)];
+    }
+
+    private int slot(int age) {
+        return Math.floorMod(samples - age, SAMPLES);
+    }
+}

@@ -1,0 +1,262 @@
+package io.driftwood.directory.coordinator;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.driftwood.directory.DirectoryRecord;
+import io.driftwood.directory.DirectoryState;
+import io.driftwood.directory.LeaseRange;
+import io.driftwood.directory.ProgramTable;
+import io.driftwood.platform.Link;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Invariants;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ExpiredMessage;
+import io.driftwood.wire.message.JoinMessage;
+import io.driftwood.wire.message.JoinRefusedMessage;
+import io.driftwood.wire.message.JoinedMessage;
+import io.driftwood.wire.message.MessageBody;
+import io.driftwood.wire.message.RenewedMessage;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The coordinator's dealings with programs during one term. Renewals are not logged, so each term starts afresh (T3). */
+final class LeaseManager {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaseManager.class);
+    private static final int MAX_JOINING = 1024;
+
+    private final DirectoryState state;
+    private final ProposalQueue proposals;
+    private final DirectoryHost host;
+    private final LongSupplier clockNs;
+    private final Map<Integer, LeaseState> leases = new HashMap<>();
+    private final Set<Long> joining = new HashSet<>();
+
+    /** How many programs have joined or are joining with each token, of those that this term has heard from. */
+    private final Map<String, Integer> usersOfToken = new HashMap<>();
+
+    private final Writer out = new Writer();
+    private long heapBytes = -1;
+
+    private static final class LeaseState {
+        long heardAtNs;
+        long handles = -1;
+
+        /** What the heap held when the program was last heard from, or as soon after as was known. */
+        long heapBytesThen = -1;
+
+        boolean ending;
+        Runnable ended = () -> {};
+
+        @Nullable
+        Link link;
+
+        @Nullable
+        String token;
+    }
+
+    /** @param clockNs 0 when the term began */
+    LeaseManager(DirectoryState state, ProposalQueue proposals, DirectoryHost host, LongSupplier clockNs) {
+        this.state = state;
+        this.proposals = proposals;
+        this.host = host;
+        this.clockNs = clockNs;
+    }
+
+    void join(Link from, JoinMessage join) {
+        long nonce = join.nonce();
+        String name = join.name();
+        long leaseMs = join.leaseMs();
+        if (leaseMs < -1) throw new MalformedException("a lease can't be negative");
+        if (state.programs.joinedWith(nonce) != null) {
+            sendJoined(from, nonce);
+        } else if (joining.contains(nonce) || joining.size() >= MAX_JOINING) {
+            return; // It asks again.
+        } else if (usersOfToken.getOrDefault(from.token(), 0) >= host.settings().programsPerToken()) {
+            refuse(
+                    from,
+                    nonce,
+                    "this token has as many programs as it may: "
+                            + host.settings().programsPerToken());
+        } else {
+            joining.add(nonce);
+            usersOfToken.merge(from.token(), 1, Integer::sum);
+            name = name.substring(0, Math.min(name.length(), ProgramTable.MAX_NAME_CHARS));
+            name = name.replaceAll("\\p{Cc}", "?"); // It ends up in logs and on operators' terminals.
+            LeaseRange range = leaseMs == 0 ? host.settings().lease() : LeaseRange.exactly(leaseMs);
+            proposals.commit(new DirectoryRecord.AddProgram(nonce, name, range), () -> {
+                joining.remove(nonce);
+                usersOfToken.merge(from.token(), -1, Integer::sum);
+                sendJoined(from, nonce);
+            });
+        }
+    }
+
+    private void sendJoined(Link to, long nonce) {
+        ProgramTable.ProgramEntry program = state.programs.joinedWith(nonce);
+        if (program == null) {
+            refuse(to, nonce, Limit.PROGRAMS.reached());
+            return;
+        }
+        if (state.programs.live(program.id()) != null) {
+            LeaseState lease = lease(program.id());
+            touch(lease);
+            if (lease.link == null) lease.link = to;
+            count(lease, to);
+        }
+        long key = host.keyOf(program.id());
+        send(to, new JoinedMessage(nonce, program.id(), key, program.lease().minMs(), state.boundary()));
+    }
+
+    private void refuse(Link to, long nonce, String reason) {
+        send(to, new JoinRefusedMessage(nonce, reason));
+    }
+
+    private void count(LeaseState lease, Link link) {
+        if (lease.token != null) return;
+        lease.token = link.token();
+        usersOfToken.merge(lease.token, 1, Integer::sum);
+    }
+
+    /** Whether some token can bring no more programs. */
+    boolean hasFullToken() {
+        return usersOfToken.values().stream()
+                .anyMatch(users -> users >= host.settings().programsPerToken());
+    }
+
+    private LeaseState lease(int program) {
+        return leases.computeIfAbsent(program, id -> new LeaseState());
+    }
+
+    /** Notes a sign of life. Returns false if the program is not live, and tells it so if it has expired. */
+    boolean heard(int program, Link from) {
+        if (state.programs.live(program) != null) {
+            touch(lease(program));
+            return true;
+        }
+        // A deposed leader may not know of a program that has joined since. Only an id that it has seen can be expired.
+        if (program <= state.programs.highest()) sendExpired(program, from);
+        return false;
+    }
+
+    private void touch(LeaseState lease) {
+        lease.heardAtNs = clockNs.getAsLong();
+        lease.heapBytesThen = heapBytes;
+    }
+
+    /** What all shards hold now, for saying what a silence costs. */
+    void setHeapBytes(long bytes) {
+        if (heapBytes < 0)
+            for (ProgramTable.ProgramEntry program : state.programs.all()) lease(program.id()).heapBytesThen = bytes;
+        heapBytes = bytes;
+    }
+
+    void renew(int program, Link from, long handles) {
+        LeaseState lease = lease(program);
+        lease.link = from;
+        lease.handles = handles;
+        count(lease, from);
+        send(from, new RenewedMessage(state.map().version()));
+    }
+
+    void leave(int program, Link from, long boundary) {
+        lease(program).link = from;
+        end(program, boundary);
+    }
+
+    void evict(int program, Runnable done) {
+        lease(program).ended = done;
+        end(program, 0);
+    }
+
+    private void end(int program, long boundary) {
+        LeaseState lease = lease(program);
+        if (lease.ending) return;
+        lease.ending = true;
+        proposals.commit(new DirectoryRecord.ExpireProgram(program, boundary), () -> {
+            leases.remove(program);
+            if (lease.token != null) usersOfToken.merge(lease.token, -1, Integer::sum);
+            if (lease.link != null) sendExpired(program, lease.link);
+            lease.ended.run();
+        });
+    }
+
+    private void sendExpired(int program, Link to) {
+        send(to, new ExpiredMessage(program));
+    }
+
+    private void send(Link to, MessageBody body) {
+        to.send(body.frame(out, Refs.DIRECTORY));
+    }
+
+    void expireSilent() {
+        for (ProgramTable.ProgramEntry program : state.programs.all()) {
+            if (lease(program.id()).ending) continue;
+            if (!program.lease().mustEndAfter(silenceMs(program.id()))) continue;
+            LOG.warn("Program {} ({}) has been silent past its lease, and is expired", program.id(), program.name());
+            end(program.id(), 0);
+        }
+    }
+
+    /** The programs that may be expired early, in order. */
+    Set<Integer> pastMinimum() {
+        Set<Integer> found = new TreeSet<>();
+        for (ProgramTable.ProgramEntry program : state.programs.all()) {
+            if (!lease(program.id()).ending && program.lease().mayEndAfter(silenceMs(program.id())))
+                found.add(program.id());
+        }
+        return found;
+    }
+
+    void expireEarly(int id, Runnable done) {
+        ProgramTable.ProgramEntry program = Objects.requireNonNull(state.programs.live(id));
+        Invariants.check(program.lease().mayEndAfter(silenceMs(id)), "no program expires within its minimum lease");
+        LOG.warn(
+                "Program {} ({}) has been silent for {} ms, and is expired to make room",
+                id,
+                program.name(),
+                silenceMs(id));
+        evict(id, done);
+    }
+
+    private long silenceMs(int program) {
+        return NANOSECONDS.toMillis(silenceNs(program));
+    }
+
+    long silenceNs(int program) {
+        LeaseState lease = leases.get(program);
+        return clockNs.getAsLong() - (lease == null ? 0 : lease.heardAtNs);
+    }
+
+    void send(int program, Writer frame) {
+        LeaseState lease = leases.get(program);
+        if (lease != null && lease.link != null) lease.link.send(frame);
+    }
+
+    List<ClusterStatus.Program> list() {
+        return state.programs.all().stream().map(this::describe).toList();
+    }
+
+    private ClusterStatus.Program describe(ProgramTable.ProgramEntry program) {
+        LeaseState lease = lease(program.id());
+        return new ClusterStatus.Program(
+                program.id(),
+                program.name(),
+                program.lease().minMs(),
+                program.lease().maxMs(),
+                silenceMs(program.id()),
+                lease.handles,
+                lease.heapBytesThen < 0 ? 0 : Math.max(0, heapBytes - lease.heapBytesThen));
+    }
+}

@@ -1,0 +1,267 @@
+package io.driftwood.directory.placement;
+
+import static io.driftwood.directory.DirectorySettings.REPLICATION_FACTOR;
+
+import io.driftwood.directory.DirectorySettings;
+import io.driftwood.directory.NodeObservations;
+import io.driftwood.directory.NodeObservations.Liveness;
+import io.driftwood.directory.placement.PlacementModel.GroupModel;
+import io.driftwood.directory.placement.PlacementModel.NodeModel;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where members should be (R3): a pure function from a map and some observations to a better map. It takes a
+ * few steps at a time and remembers nothing, so a new coordinator simply carries on.
+ */
+public final class PlacementPlanner {
+    /** The most groups that are copied to one node at once. */
+    static final int MAX_INCOMING = 2;
+
+    /** Each step looks at every node. This bounds the looks in one plan, and so the length of that turn. */
+    private static final int MAX_NODE_VISITS = 32_000;
+
+    private static final int MAX_NEW_SHARDS = 192;
+    private static final int DIRECTORY_MEMBERS = 5;
+
+    private final PlacementModel model;
+    private final DirectorySettings settings;
+    private int steps;
+
+    private PlacementPlanner(PlacementModel model, DirectorySettings settings) {
+        this.model = model;
+        this.settings = settings;
+        steps = Math.clamp(MAX_NODE_VISITS / Math.max(1, model.nodes.size()), REPLICATION_FACTOR, MAX_NEW_SHARDS);
+    }
+
+    /** @param calm false while nodes are still arriving: then only repairs are made, as the rest would be redone */
+    public static ClusterMap plan(ClusterMap map, NodeObservations seen, DirectorySettings settings, boolean calm) {
+        PlacementModel model = new PlacementModel(map, seen);
+        PlacementPlanner planner = new PlacementPlanner(model, settings);
+        planner.dropUnopenable();
+        planner.repairDirectory();
+        for (GroupModel shard : model.shards) planner.repair(shard);
+        if (calm) {
+            model.setSparesAside();
+            planner.growDirectory();
+            for (GroupModel shard : model.shards) planner.resize(shard);
+            boolean allPlaced = planner.placeNewShards();
+            // Balancing before every new shard has its place would copy members to nodes that are about to fill.
+            if (allPlaced) new Balancer(model, planner.steps).balance();
+        }
+        MemoryShares.assign(model, settings.shardCapBytes());
+        return model.toMap();
+    }
+
+    /** The shards that could replace a dead or draining member, if any node could take one. */
+    public static int[] strandedShards(ClusterMap map, NodeObservations seen) {
+        PlacementModel model = new PlacementModel(map, seen);
+        return model.shards.stream()
+                .filter(shard ->
+                        shard.open && shard.isLed() && shard.members.stream().anyMatch(NodeModel::isLeaving))
+                .filter(shard -> model.usable.stream()
+                        .noneMatch(node -> !shard.members.contains(node) && node.freeBytes() >= shard.bytes))
+                .mapToInt(shard -> shard.id)
+                .toArray();
+    }
+
+    /** The nodes for a group that is forced on: every survivor, so that it can compare their logs, and others to make three. */
+    public static int[] placeRecovered(ClusterMap map, List<Integer> survivors, NodeObservations seen) {
+        PlacementModel model = new PlacementModel(map, seen);
+        List<NodeModel> chosen = new ArrayList<>();
+        for (int survivor : survivors)
+            model.nodes.stream().filter(node -> node.id() == survivor).forEach(chosen::add);
+        Comparator<NodeModel> best = Comparator.<NodeModel, Boolean>comparing(
+                        node -> chosen.stream().anyMatch(other -> other.host == node.host))
+                .thenComparingInt(NodeModel::load);
+        while (chosen.size() < REPLICATION_FACTOR) {
+            NodeModel next = model.usable.stream()
+                    .filter(node -> !chosen.contains(node))
+                    .min(best)
+                    .orElse(null);
+            if (next == null) break;
+            chosen.add(next);
+        }
+        return chosen.stream().mapToInt(NodeModel::id).toArray();
+    }
+
+    public static boolean areSame(ClusterMap one, ClusterMap other) {
+        return Arrays.equals(encode(one), encode(other));
+    }
+
+    private static byte[] encode(ClusterMap map) {
+        Writer out = new Writer(128 * map.nodes().size());
+        map.write(out);
+        return out.toArray();
+    }
+
+    /** A shard that has not opened holds nothing, so it is dropped rather than repaired. Its id is never used again. */
+    private void dropUnopenable() {
+        for (GroupModel shard : List.copyOf(model.shards)) {
+            if (!shard.open && hasLostFounder(shard)) model.drop(shard);
+        }
+    }
+
+    private static boolean hasLostFounder(GroupModel shard) {
+        for (int i = 0; i < shard.members.size(); i++) {
+            NodeModel node = shard.members.get(i);
+            if (node.isLeaving() || (node.incarnation != 0 && node.incarnation != shard.founders[i])) return true;
+        }
+        return false;
+    }
+
+    /** Replaces one member that is dead or draining. Returns it if it found nowhere to put it. */
+    private @Nullable NodeModel repair(GroupModel group) {
+        // Without a leader the group can't change its members, and naming others would only hide where its data is.
+        if (!group.open || !group.isLed() || steps == 0) return null;
+        NodeModel leaving = first(group, node -> node.liveness == Liveness.DEAD);
+        if (leaving == null && isCopied(group)) leaving = first(group, NodeModel::isLeaving);
+        if (leaving == null) return null;
+        NodeModel target = bestTarget(model, group, leaving);
+        if (target == null && leaving.liveness == Liveness.DEAD) target = lastResort(group);
+        if (target == null) return leaving;
+        model.replace(group, leaving, target);
+        steps--;
+        return null;
+    }
+
+    /** A drain is allowed only while three other nodes are left. If they no longer are, a third copy matters more. */
+    private @Nullable NodeModel lastResort(GroupModel group) {
+        if (model.usable.size() >= REPLICATION_FACTOR || group.members.size() > REPLICATION_FACTOR) return null;
+        if (!group.members.containsAll(model.usable)) return null;
+        return model.nodes.stream()
+                .filter(node -> node.liveness == Liveness.UP && !group.members.contains(node) && canTake(node, group))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Whether every member is up and votes. A draining member waits for that: it is a good copy meanwhile. */
+    private static boolean isCopied(GroupModel group) {
+        return group.members.stream().allMatch(node -> node.liveness == Liveness.UP && group.votes(node));
+    }
+
+    private static @Nullable NodeModel first(GroupModel group, Predicate<NodeModel> wanted) {
+        for (NodeModel member : group.members) {
+            if (wanted.test(member)) return member;
+        }
+        return null;
+    }
+
+    /** The best node to join the group, in a member's place or not, if any has room and is not busy with copies. */
+    static @Nullable NodeModel bestTarget(PlacementModel model, GroupModel group, @Nullable NodeModel replaced) {
+        return model.usable.stream()
+                .filter(node -> !group.members.contains(node) && canTake(node, group))
+                .min(Comparator.<NodeModel>comparingInt(node -> group.sharingHost(node, replaced))
+                        .thenComparing(node -> !group.votes(node)) // It was on its way out, and has the data still.
+                        .thenComparingInt(NodeModel::load)
+                        .thenComparing(node -> !node.isPartnerOf(group.home())))
+                .orElse(null);
+    }
+
+    static boolean canTake(NodeModel node, GroupModel group) {
+        if (group.fresh || group.votes(node)) return true;
+        return node.incoming < MAX_INCOMING && (group.bytes == 0 || node.freeBytes() >= group.bytes);
+    }
+
+    private void repairDirectory() {
+        GroupModel directory = model.directory;
+        NodeModel stuck = repair(directory);
+        // After a power cut a group waits for all its members (R4), so a dead one is worse than none.
+        boolean nobodyElse = directory.members.containsAll(model.usable);
+        if (stuck != null && nobodyElse && directory.members.size() > REPLICATION_FACTOR)
+            model.remove(directory, stuck);
+    }
+
+    private void growDirectory() {
+        GroupModel directory = model.directory;
+        int wanted = model.usable.size() >= DIRECTORY_MEMBERS ? DIRECTORY_MEMBERS : REPLICATION_FACTOR;
+        if (directory.members.size() >= wanted || !directory.isAtRest()) return;
+        NodeModel target = model.usable.stream()
+                .filter(node -> !directory.members.contains(node))
+                .min(Comparator.comparingInt(node -> directory.sharingHost(node, null)))
+                .orElse(null);
+        if (target == null) return;
+        model.add(directory, target);
+    }
+
+    /** A forced recovery takes every survivor and whatever nodes there are, which may not come to three. */
+    private void resize(GroupModel shard) {
+        if (shard.members.size() == REPLICATION_FACTOR || !shard.isAtRest()) return;
+        if (shard.members.size() > REPLICATION_FACTOR) {
+            model.remove(shard, shard.members.getLast());
+            return;
+        }
+        NodeModel target = bestTarget(model, shard, null);
+        if (target != null) model.add(shard, target);
+    }
+
+    /** Returns whether the cluster now has all the shards that it should. */
+    private boolean placeNewShards() {
+        int usable = model.usable.size();
+        if (usable < REPLICATION_FACTOR) return true;
+        int wanted = Math.max(usable * settings.shardsPerNode(), model.shards.size() + outgrown());
+        int fairLoad = Math.ceilDiv(wanted * REPLICATION_FACTOR, usable);
+        steps -= steps % REPLICATION_FACTOR; // Stop between trios rather than in the middle of one.
+        while (model.shards.size() < wanted && model.hasShardIds()) {
+            if (steps == 0) return false;
+            steps--;
+            GroupModel shard = model.newShard(bestHome(fairLoad));
+            while (shard.members.size() < REPLICATION_FACTOR) model.add(shard, bestFollower(shard, fairLoad));
+        }
+        return true;
+    }
+
+    /**
+     * How many more shards the heap needs. When all that a node leads are nearing the cap, and it has memory that the
+     * cap leaves unused, every node gets one more: growing together keeps the members even without any copying.
+     */
+    private int outgrown() {
+        long cap = settings.shardCapBytes();
+        int usable = model.usable.size();
+        int perNode = model.shards.size() / usable;
+        for (NodeModel node : model.usable) {
+            if (node.homes == 0 || node.homes > perNode) continue;
+            boolean cramped = node.shards.stream()
+                    .filter(shard -> shard.home() == node)
+                    .allMatch(shard -> shard.bytes >= cap - cap / 4);
+            if (cramped && node.entry.memoryLimitBytes() / node.load() >= cap + cap / 8)
+                return (perNode + 1) * usable - model.shards.size();
+        }
+        return 0;
+    }
+
+    private NodeModel bestHome(int fairLoad) {
+        return model.usable.stream()
+                .min(Comparator.<NodeModel>comparingInt(node -> node.homes)
+                        .thenComparing(node -> node.load() >= fairLoad)
+                        .thenComparingInt(node -> -node.load()) // Finish a trio before starting another.
+                        .thenComparingInt(node -> -spare(node, fairLoad)))
+                .orElseThrow();
+    }
+
+    /**
+     * Partners come before idler nodes, so that new nodes fall into trios that hold the same three shards: each then
+     * replicates to just two others, and its groups share their packets and fsyncs.
+     */
+    private NodeModel bestFollower(GroupModel shard, int fairLoad) {
+        return model.usable.stream()
+                .filter(node -> !shard.members.contains(node))
+                .min(Comparator.<NodeModel>comparingInt(node -> shard.sharingHost(node, null))
+                        .thenComparing(node -> node.load() >= fairLoad)
+                        .thenComparing(node -> !shard.home().isPartnerOf(node))
+                        .thenComparingInt(NodeModel::load)
+                        .thenComparingInt(node -> -spare(node, fairLoad)))
+                .orElseThrow();
+    }
+
+    /** Room left on the node's host. Filling the emptiest hosts first leaves the last trio three hosts to be on. */
+    private static int spare(NodeModel node, int fairLoad) {
+        return node.host.usableNodes * fairLoad - node.host.members;
+    }
+}

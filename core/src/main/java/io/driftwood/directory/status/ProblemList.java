@@ -1,0 +1,226 @@
+package io.driftwood.directory.status;
+
+import static io.driftwood.directory.DirectorySettings.REPLICATION_FACTOR;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.driftwood.directory.NodeLiveness;
+import io.driftwood.directory.NodeObservations;
+import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.NodeReport.MemberReport;
+import io.driftwood.directory.ProgramTable;
+import io.driftwood.directory.placement.PlacementPlanner;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.ClusterStatus.MemberState;
+import io.driftwood.wire.ClusterStatus.NodeState;
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Says what is wrong, in plain words. Silence shows only that a node is not heard here: it may be serving everybody
+ * else. So a sentence rests on what some node has reported, or else says who has not heard from whom; and {@code
+ * recover}, which can lose data, is named only for a group that is known to have no leader.
+ */
+final class ProblemList {
+    private static final int MAX_PROBLEMS = 60;
+
+    private final ClusterMap map;
+    private final NodeLiveness liveness;
+    private final String observer;
+    private final boolean garbageWaits;
+    private final List<String> found = new ArrayList<>();
+
+    /**
+     * @param observer who has gathered the reports, as the start of a sentence
+     * @param garbageWaits whether the latest cycle began without some party
+     */
+    ProblemList(ClusterMap map, NodeLiveness liveness, String observer, boolean garbageWaits) {
+        this.observer = observer;
+        this.garbageWaits = garbageWaits;
+        this.map = map;
+        this.liveness = liveness;
+    }
+
+    void add(String problem) {
+        found.add(problem);
+    }
+
+    List<String> list() {
+        if (found.size() <= MAX_PROBLEMS) return List.copyOf(found);
+        List<String> first = new ArrayList<>(found.subList(0, MAX_PROBLEMS));
+        first.add("There are " + (found.size() - MAX_PROBLEMS) + " more problems.");
+        return first;
+    }
+
+    static boolean isCopy(ClusterStatus.Member member) {
+        return member.state() == MemberState.LEADER || member.state() == MemberState.FOLLOWER;
+    }
+
+    void ofPrograms(int live, boolean aTokenIsFull) {
+        if (live >= ProgramTable.MAX_LIVE) add("No program can join: " + live + " is the limit.");
+        else if (aTokenIsFull) add("A token has as many programs as it may, so no more can join with it.");
+    }
+
+    /** The worst come first, in case the list is cut short. */
+    void ofPlacement(List<ClusterStatus.Node> nodes, ClusterStatus.Group directory, List<ClusterStatus.Group> shards) {
+        List<ClusterStatus.Group> groups = new ArrayList<>(List.of(directory));
+        shards.stream().filter(ClusterStatus.Group::open).forEach(groups::add);
+        if (map.rootShard() == 0) add("No shard has opened yet.");
+        groups.stream().filter(group -> group.leader() == 0).forEach(this::ofLeaderless);
+        if (liveness.isMassSilence()) {
+            add(
+                    "So many nodes are silent that the network may be at fault. Their members are replaced only after a silence of "
+                            + StatusFormat.duration(NANOSECONDS.toMillis(liveness.graceNs())) + ".");
+        }
+        nodes.forEach(this::ofNode);
+        groups.forEach(this::ofMembers);
+        ofStranded(nodes);
+        ofHosts(groups, nodes);
+        int[] full = shards.stream()
+                .filter(shard -> shard.members().stream().anyMatch(ProblemList::isCopy))
+                .filter(shard -> shard.open() && shard.bytes() >= shard.limitBytes() - shard.limitBytes() / 20)
+                .mapToInt(ClusterStatus.Group::id)
+                .toArray();
+        if (full.length > 0)
+            add("Memory is nearly or quite full on " + StatusFormat.list("shard", full)
+                    + (garbageWaits
+                            ? ". Some of it may be garbage that waits for whoever is absent."
+                            : ". Drop references, or add nodes."));
+    }
+
+    private void ofLeaderless(ClusterStatus.Group group) {
+        if (group.leaderUnknown()) {
+            int[] unheard = Arrays.stream(group.nodes())
+                    .filter(node -> !liveness.isHeard(node))
+                    .toArray();
+            add(observer + " can't tell whether " + StatusFormat.group(group.id())
+                    + " has a leader, since it does not hear from " + StatusFormat.nodes(unheard)
+                    + ". If they are down, it has none: see 'When things fail' in docs/operations.md.");
+            return;
+        }
+        TreeSet<Integer> waitingFor = new TreeSet<>();
+        boolean stuck = false;
+        for (MemberReport member : liveness.members(group.id())) {
+            if (!liveness.isHeard(member.node())) continue;
+            waitingFor.addAll(member.status().waitingFor());
+            stuck |= !member.status().problem().isEmpty()
+                    && liveness.stateOf(member.node()) == NodeObservations.Liveness.UP;
+        }
+        String start = StatusFormat.capital(StatusFormat.group(group.id())) + " has no leader";
+        String advice = "see what 'driftwood recover " + group.id() + "' says.";
+        boolean electing = group.members().stream().filter(ProblemList::isCopy).count() * 2 > group.nodes().length;
+        if (electing || !stuck) add(start + ".");
+        else if (waitingFor.isEmpty()) add(start + ". If that lasts, " + advice);
+        else
+            add(start + ", and is waiting for " + StatusFormat.nodes(waitingFor) + ". If they are gone for good, "
+                    + advice);
+    }
+
+    private void ofNode(ClusterStatus.Node node) {
+        String name = "node " + node.id() + " (" + node.address() + ")";
+        NodeReport report = liveness.report(node.id());
+        if (node.state() == NodeState.SILENT || node.state() == NodeState.DEAD) {
+            boolean timed = report != null || node.state() == NodeState.DEAD;
+            add(observer + " has not heard from " + name
+                    + (timed ? " for " + StatusFormat.duration(node.silentMs()) : "") + "." + aboutSilent(node));
+        } else if (report != null && !report.diskProblem().isEmpty() && liveness.isHeard(node.id())) {
+            add(StatusFormat.capital(name) + " " + report.diskProblem());
+        }
+    }
+
+    private String aboutSilent(ClusterStatus.Node node) {
+        int[] led = map.shards().stream()
+                .filter(shard -> shard.isOn(node.id()) && liveness.leaderNode(shard) == node.id())
+                .mapToInt(ShardEntry::id)
+                .toArray();
+        if (led.length > 0)
+            return " Other nodes say that it still leads " + StatusFormat.list("shard", led)
+                    + ", so look at the link between the two.";
+        if (node.state() == NodeState.DEAD && !liveness.isNeeded(node.id(), map))
+            return " No group needs it now. If it is gone for good, 'driftwood forget " + node.id() + "' unlists it.";
+        return "";
+    }
+
+    /** A member counts if it says that it votes, if its followers say that it leads, or if its leader says that it keeps up. */
+    private void ofCopies(ClusterStatus.Group group) {
+        ShardEntry entry =
+                group.id() == Refs.DIRECTORY ? map.directoryGroup() : Objects.requireNonNull(map.shard(group.id()));
+        boolean settled = liveness.isSettled(entry);
+        List<ClusterStatus.Member> doubtful = group.members().stream()
+                .filter(member -> !isCopy(member) && member.node() != group.leader())
+                .filter(member -> !settled || member.state() != MemberState.SILENT)
+                .toList();
+        int copies = group.members().size() - doubtful.size();
+        if (copies >= REPLICATION_FACTOR) return;
+        String others = doubtful.stream()
+                .map(member -> "node " + member.node() + describe(member.state()))
+                .collect(Collectors.joining(", "));
+        add("Only " + copies + " of 3 copies of " + StatusFormat.group(group.id()) + " are known to be in service"
+                + (others.isEmpty() ? "." : ": " + others + "."));
+    }
+
+    private void ofMembers(ClusterStatus.Group group) {
+        String name = StatusFormat.capital(StatusFormat.group(group.id()));
+        if (group.leader() != 0) ofCopies(group);
+        for (MemberReport member : liveness.members(group.id())) {
+            NodeReport report = liveness.report(member.node());
+            String problem = member.status().problem();
+            if (problem.isEmpty()
+                    || report == null
+                    || !report.diskProblem().isEmpty()
+                    || !liveness.isHeard(member.node())) continue;
+            if (member.status().waitingFor().isEmpty()) add(name + " on node " + member.node() + ": " + problem);
+            // It believes that the group has no leader, and others know better.
+            else if (group.leader() != 0)
+                add(name + " is led by node " + group.leader() + ", but its member on node " + member.node()
+                        + " does not hear from it.");
+        }
+    }
+
+    private static String describe(MemberState state) {
+        return switch (state) {
+            case SILENT, UNKNOWN -> " is not heard from";
+            case MISSING -> " has not started on it";
+            case LEADER, FOLLOWER, LEARNER, RECOVERING -> " is catching up";
+        };
+    }
+
+    private void ofStranded(List<ClusterStatus.Node> nodes) {
+        if (nodes.stream().noneMatch(node -> node.state() == NodeState.DEAD || node.state() == NodeState.DRAINING))
+            return;
+        int[] stranded = PlacementPlanner.strandedShards(map, liveness);
+        if (stranded.length > 0)
+            add("No other node has room for a member of " + StatusFormat.list("shard", stranded)
+                    + ", of those that are heard from. Add a node.");
+    }
+
+    private void ofHosts(List<ClusterStatus.Group> groups, List<ClusterStatus.Node> nodes) {
+        Map<Integer, String> hostOf = new HashMap<>();
+        for (ClusterStatus.Node node : nodes) hostOf.put(node.id(), node.host());
+        int[] sharing = groups.stream()
+                .filter(group -> group.id() != 0)
+                .filter(group -> Arrays.stream(group.nodes())
+                                .mapToObj(hostOf::get)
+                                .distinct()
+                                .count()
+                        < group.nodes().length)
+                .mapToInt(ClusterStatus.Group::id)
+                .toArray();
+        if (sharing.length == 0) return;
+        long hosts = nodes.stream()
+                .filter(node -> node.state() != NodeState.DRAINING && node.state() != NodeState.DRAINED)
+                .map(ClusterStatus.Node::host)
+                .distinct()
+                .count();
+        add("Members share a host in " + StatusFormat.list("shard", sharing) + ", so losing that host could lose data."
+                + (hosts < REPLICATION_FACTOR ? " Three hosts are needed, and the cluster has " + hosts + "." : ""));
+    }
+}

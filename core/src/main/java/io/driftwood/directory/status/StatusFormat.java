@@ -1,0 +1,48 @@
+package io.driftwood.directory.status;
+
+import io.driftwood.wire.Refs;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.stream.Collectors;
+
+/** Pieces of the sentences that operators read. */
+public final class StatusFormat {
+    private static final int MAX_LISTED = 8;
+
+    private StatusFormat() {}
+
+    public static String group(int id) {
+        return id == Refs.DIRECTORY ? "the directory" : "shard " + id;
+    }
+
+    public static String capital(String words) {
+        return Character.toUpperCase(words.charAt(0)) + words.substring(1);
+    }
+
+    public static String nodes(int[] ids) {
+        return list("node", ids);
+    }
+
+    public static String nodes(Collection<Integer> ids) {
+        return nodes(ids.stream().mapToInt(id -> id).toArray());
+    }
+
+    /** As "shard 4", "shards 4, 7" or "shards 1, 2, ... and 12 more". */
+    static String list(String noun, int[] ids) {
+        String listed =
+                Arrays.stream(ids).limit(MAX_LISTED).mapToObj(Integer::toString).collect(Collectors.joining(", "));
+        return noun
+                + (ids.length == 1 ? " " : "s ")
+                + listed
+                + (ids.length > MAX_LISTED ? " and " + (ids.length - MAX_LISTED) + " more" : "");
+    }
+
+    static String bytes(long bytes) {
+        if (bytes < 10 << 20) return (bytes >> 10) + " KiB";
+        return bytes < 10L << 30 ? (bytes >> 20) + " MiB" : (bytes >> 30) + " GiB";
+    }
+
+    static String duration(long ms) {
+        return ms < 120_000 ? ms / 1000 + " s" : ms / 60_000 + " min";
+    }
+}

@@ -1,0 +1,93 @@
+package io.driftwood.node;
+
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Network;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.IdentityHashMap;
+
+/**
+ * Ends every frame between nodes with the sender's cluster id, or 0 if it has none yet. Addresses get reused: without
+ * this, a node left over from another cluster could append to our logs, or arm our shards.
+ */
+final class ClusterIdFilter implements Network {
+    private static final int BYTES = Long.BYTES;
+
+    private final Network network;
+    private final IdentityHashMap<Link, TaggedLink> incoming = new IdentityHashMap<>();
+    private final IdentityHashMap<Link, TaggedLink> outgoing = new IdentityHashMap<>();
+    private long cluster;
+
+    ClusterIdFilter(Network network) {
+        this.network = network;
+    }
+
+    void setCluster(long id) {
+        cluster = id;
+    }
+
+    @Override
+    public Link link(String address) {
+        Link link = network.link(address);
+        TaggedLink tagged = outgoing.get(link);
+        return tagged != null ? tagged : outgoing.computeIfAbsent(link, TaggedLink::new);
+    }
+
+    /** The link to answer a node on. */
+    Link toSender(Link from) {
+        TaggedLink tagged = outgoing.get(from);
+        if (tagged == null) tagged = incoming.get(from);
+        return tagged != null ? tagged : incoming.computeIfAbsent(from, TaggedLink::new);
+    }
+
+    /** Returns the link as the rest of the node knows it. */
+    Link disconnected(Link link) {
+        TaggedLink tagged = outgoing.get(link);
+        if (tagged == null) tagged = incoming.remove(link);
+        return tagged != null ? tagged : link;
+    }
+
+    /** Takes the sender's cluster id off the end of a frame. */
+    static long stripClusterId(Reader frame) {
+        int length = frame.remaining() - BYTES;
+        int at = frame.skip(length);
+        frame.wrap(frame.array(), at, length);
+        return Bytes.i64(frame.array(), at + length);
+    }
+
+    private final class TaggedLink implements Link {
+        private final Link link;
+
+        TaggedLink(Link link) {
+            this.link = link;
+        }
+
+        @Override
+        public boolean send(Writer frame) {
+            boolean sent = link.send(frame.i64(cluster));
+            frame.truncate(frame.length() - BYTES);
+            return sent;
+        }
+
+        @Override
+        public boolean send(byte[] frame, int offset, int length) {
+            return send(new Writer(length + BYTES).raw(frame, offset, length));
+        }
+
+        @Override
+        public Role role() {
+            return link.role();
+        }
+
+        @Override
+        public boolean isConnected() {
+            return link.isConnected();
+        }
+
+        @Override
+        public int queuedBytes() {
+            return link.queuedBytes();
+        }
+    }
+}

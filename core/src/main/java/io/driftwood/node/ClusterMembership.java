@@ -1,0 +1,296 @@
+package io.driftwood.node;
+
+import io.driftwood.directory.ClusterIdentity;
+import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.coordinator.Coordinator;
+import io.driftwood.node.MembershipMessage.Announcement;
+import io.driftwood.node.MembershipMessage.Heartbeat;
+import io.driftwood.node.MembershipMessage.HeartbeatAck;
+import io.driftwood.node.MembershipMessage.Introduction;
+import io.driftwood.node.MembershipMessage.MapUpdate;
+import io.driftwood.node.MembershipMessage.ReportReply;
+import io.driftwood.node.MembershipMessage.ReportRequest;
+import io.driftwood.node.MembershipMessage.Unformed;
+import io.driftwood.node.MembershipMessage.WrongCluster;
+import io.driftwood.platform.Link;
+import io.driftwood.raft.Group;
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.Replication;
+import io.driftwood.raft.config.GroupPlacement;
+import io.driftwood.shard.ShardObserver;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.RedirectMessage;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the cluster and keeps up with its map: every {@link MembershipMessage} is taken here. Maps pass between any two
+ * nodes, so the directory's own members can find each other, and recover (R4), with no directory to ask.
+ */
+final class ClusterMembership {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterMembership.class);
+    private static final int FAN_OUT = 8;
+    private static final long WARN_AFTER_NS = 10_000_000_000L;
+
+    final HeartbeatSender heartbeats;
+    final LeaderlessAdmin leaderlessAdmin;
+    private final NodeContext self;
+    private final HostProcess host;
+    private final ShardObserver witness;
+    private final long startedAtNs;
+    private @Nullable HostedGroups groups;
+    private @Nullable String refusal;
+    private long nextIntroductionNs;
+    private long nextUnsolicitedNs;
+    private long nextWarningNs;
+    private int introductions;
+    private long broadcastTerm;
+    private long broadcastVersion;
+
+    ClusterMembership(NodeContext self, HostProcess host, ShardObserver witness) {
+        this.self = self;
+        this.host = host;
+        this.witness = witness;
+        heartbeats = new HeartbeatSender(self);
+        leaderlessAdmin = new LeaderlessAdmin(self, this::report);
+        startedAtNs = self.loop.nanoTime();
+        nextIntroductionNs = startedAtNs;
+        nextUnsolicitedNs = startedAtNs;
+        nextWarningNs = startedAtNs + WARN_AFTER_NS;
+    }
+
+    /** Null until this node has an id. */
+    @Nullable
+    HostedGroups groups() {
+        return groups;
+    }
+
+    @Nullable
+    Coordinator coordinator() {
+        return groups == null ? null : groups.coordinator();
+    }
+
+    /** Why a node of another cluster turned this one away, if this one has found no coordinator of its own since. */
+    @Nullable
+    String refusal() {
+        return refusal;
+    }
+
+    void startGroups() {
+        if (groups != null || self.id() == 0) return;
+        LOG.info("{} is node {}", self.settings.address(), self.id());
+        groups = new HostedGroups(self, witness, host.budget(), term -> broadcast(term, self.id(), -1));
+    }
+
+    NodeReport report() {
+        return new NodeReport(
+                self.entry(),
+                self.incarnation,
+                self.loop.nanoTime() - startedAtNs,
+                self.map().version(),
+                host.stats(),
+                Objects.requireNonNullElse(self.storage.trouble(), ""),
+                groups == null ? List.of() : groups.report());
+    }
+
+    void tick() {
+        long now = self.loop.nanoTime();
+        if (self.identity().isNone()) warnIfUnformed(now);
+        else heartbeatIfDue();
+        if (heartbeats.isInTouch() || now - nextIntroductionNs < 0) return;
+        nextIntroductionNs =
+                now + self.settings.directory().intervalNs(self.map().nodes().size());
+        List<String> seeds = self.settings.seeds();
+        if (self.identity().isNone() && self.bootstrap.id() != 0) {
+            seeds.forEach(this::introduce);
+            return;
+        }
+        introduce(seeds.get((int) ((self.incarnation + introductions++) % seeds.size())));
+        // The seeds may all be gone, and the directory on nodes that this one's map doesn't put it on.
+        List<NodeEntry> peers = self.map().nodes();
+        if (!peers.isEmpty())
+            introduce(peers.get(self.loop.random().nextInt(peers.size())).address());
+    }
+
+    /** Nodes are started one by one, so the first few seconds without a cluster are no news. */
+    private void warnIfUnformed(long now) {
+        if (now - nextWarningNs < 0) return;
+        nextWarningNs = now + 6 * WARN_AFTER_NS;
+        LOG.warn("{}", self.bootstrap.obstacle());
+    }
+
+    private void heartbeatIfDue() {
+        Group directory = groups == null ? null : groups.replication.group(Refs.DIRECTORY);
+        if (directory != null && directory.leaderNode() != self.id())
+            heartbeats.redirect(directory.term(), directory.leaderNode());
+        long fingerprint = groups == null ? 0 : groups.fingerprint();
+        if (!heartbeats.isDue(fingerprint)) return;
+        heartbeats.sending(fingerprint);
+        Coordinator coordinator = coordinator();
+        if (coordinator == null) {
+            heartbeats.send(this::report);
+        } else {
+            coordinator.heartbeat(report());
+            onHeartbeatAck(coordinator.term(), self.id());
+        }
+    }
+
+    private void onHeartbeatAck(long term, int coordinator) {
+        heartbeats.acknowledged(term, coordinator);
+        refusal = null;
+    }
+
+    private void introduce(String address) {
+        if (!address.equals(self.settings.address())) introduce(self.network.link(address));
+    }
+
+    private void introduce(Link to) {
+        to.send(new Introduction(self.entry(), self.incarnation, self.map().version()).frame());
+    }
+
+    /** Takes a frame from a node whose cluster is not this one's. One of the two may just not know its cluster yet. */
+    void receiveForeign(MessageType type, long cluster, Link from, Reader body) {
+        MembershipMessage message = type == MessageType.MEMBERSHIP ? MembershipMessage.read(body) : null;
+        if (cluster == 0) {
+            if (message instanceof Introduction) receive(from, message);
+        } else if (self.identity().isNone()) {
+            if (message instanceof MapUpdate || message instanceof Announcement) receive(from, message);
+            else if (mayAnswerUnsolicited()) introduce(from); // It knows this address, so this node has lost its disk.
+        } else if (message instanceof WrongCluster refuser) {
+            onWrongCluster(refuser.address(), cluster);
+        } else if (message instanceof Introduction || message instanceof Heartbeat) {
+            LOG.debug("Refusing a node of cluster {}", cluster);
+            from.send(new WrongCluster(self.settings.address()).frame());
+        }
+    }
+
+    /** Every node on an old disk's map may be gone. Then only those that call this node can give it a newer one. */
+    void onRaftFrame(Link member) {
+        if (!self.identity().isNone() && !heartbeats.isInTouch() && mayAnswerUnsolicited()) introduce(member);
+    }
+
+    private boolean mayAnswerUnsolicited() {
+        long now = self.loop.nanoTime();
+        if (now - nextUnsolicitedNs < 0) return false;
+        nextUnsolicitedNs = now + self.settings.directory().tickNs();
+        return true;
+    }
+
+    private void onWrongCluster(String by, long cluster) {
+        if (refusal != null || heartbeats.isInTouch()) return;
+        refusal = "This node's data belongs to cluster " + self.map().cluster() + ", but the node at " + by
+                + " belongs to cluster " + cluster + " and refuses it. Check its seeds and its data directory.";
+        LOG.error("{}", refusal);
+    }
+
+    void receive(Link from, MembershipMessage message) {
+        switch (message) {
+            case Introduction introduction -> onIntroduction(from, introduction);
+            case Unformed unformed -> {
+                if (unformed.askerIncarnation() == self.incarnation) onUnformed(unformed.seed());
+            }
+            case MapUpdate update -> learn(update.identity());
+            case WrongCluster _ -> {} // It counts only from another cluster.
+            case Heartbeat heartbeat -> onHeartbeat(from, heartbeat.report());
+            case HeartbeatAck ack -> onHeartbeatAck(ack.term(), ack.coordinator());
+            case Announcement announcement ->
+                onAnnouncement(announcement.term(), announcement.coordinator(), announcement.identity());
+            case ReportRequest request -> {
+                sendMapIfNewer(from, request.mapVersion());
+                from.send(new ReportReply(report()).frame());
+            }
+            case ReportReply reply -> leaderlessAdmin.reported(reply.report());
+        }
+    }
+
+    private void learn(ClusterIdentity identity) {
+        self.learn(identity);
+        startGroups();
+    }
+
+    private void onIntroduction(Link from, Introduction peer) {
+        if (self.identity().isNone()) {
+            Group directory = groups == null ? null : groups.replication.group(Refs.DIRECTORY);
+            from.send(new Unformed(peer.incarnation(), self.asSeed(directory == null ? 0 : directory.term())).frame());
+        } else if (peer.mapVersion() > self.map().version()) {
+            introduce(from);
+        } else {
+            sendMapIfNewer(from, peer.mapVersion());
+            if (peer.node().id() == 0) leaderlessAdmin.noteApplicant(peer.node(), peer.incarnation());
+        }
+    }
+
+    private void onUnformed(Bootstrap.SeedReport seed) {
+        if (!self.identity().isNone()) return;
+        self.bootstrap.heard(seed);
+        GroupPlacement directory = self.bootstrap.directory();
+        if (directory == null) return;
+        self.useSeedId();
+        startGroups();
+        Replication replication = Objects.requireNonNull(groups).replication;
+        MemberStatus before = replication.status(Refs.DIRECTORY);
+        replication.place(Refs.DIRECTORY, directory);
+        if (before == null || before.lastIndex() == 0) replication.skipTo(Refs.DIRECTORY, self.bootstrap.latestTerm());
+    }
+
+    private void sendMapIfNewer(Link to, long itsVersion) {
+        if (itsVersion < self.map().version()) to.send(new MapUpdate(self.identity()).frame());
+    }
+
+    private void onHeartbeat(Link from, NodeReport report) {
+        sendMapIfNewer(from, report.mapVersion());
+        Coordinator coordinator = coordinator();
+        if (coordinator == null) {
+            redirect(from, Refs.DIRECTORY);
+        } else {
+            coordinator.heartbeat(report);
+            from.send(new HeartbeatAck(coordinator.term(), self.id()).frame());
+        }
+    }
+
+    /** R7: says who leads the group, as far as this node knows. A member knows best; for the rest, the routes do. */
+    void redirect(Link to, int id) {
+        Group group = groups == null ? null : groups.replication.group(id);
+        long term = group == null ? self.routes.term(id) : group.term();
+        int leader = group == null ? self.routes.leader(id) : group.leaderNode();
+        to.send(new RedirectMessage(term, leader == self.id() ? 0 : leader).frame(new Writer(), id));
+    }
+
+    private void onAnnouncement(long term, int coordinator, ClusterIdentity identity) {
+        learn(identity);
+        heartbeats.redirect(term, coordinator);
+        List<NodeEntry> nodes = self.map().nodes();
+        for (int place = 0; place < nodes.size(); place++) {
+            if (nodes.get(place).id() == self.id()) broadcastOnce(term, coordinator, place);
+        }
+    }
+
+    private void broadcastOnce(long term, int coordinator, int place) {
+        if (term <= broadcastTerm && self.map().version() <= broadcastVersion) return;
+        broadcastTerm = term;
+        broadcastVersion = self.map().version();
+        broadcast(term, coordinator, place);
+    }
+
+    /**
+     * Sends the map to this place's children in a tree over the map's nodes, whose root, at -1, is the coordinator. A
+     * node that the tree fails to reach gets the map in answer to its next heartbeat.
+     */
+    private void broadcast(long term, int coordinator, int place) {
+        List<NodeEntry> nodes = self.map().nodes();
+        int first = (place + 1) * FAN_OUT;
+        if (first >= nodes.size()) return;
+        Writer out = new Announcement(term, coordinator, self.identity()).frame();
+        for (int child = first; child < Math.min(first + FAN_OUT, nodes.size()); child++) {
+            if (nodes.get(child).id() == self.id()) broadcastOnce(term, coordinator, child);
+            else self.network.link(nodes.get(child).address()).send(out);
+        }
+    }
+}

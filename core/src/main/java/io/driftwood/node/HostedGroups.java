@@ -1,0 +1,210 @@
+package io.driftwood.node;
+
+import io.driftwood.directory.ClusterIdentity;
+import io.driftwood.directory.DirectorySettings;
+import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.coordinator.Coordinator;
+import io.driftwood.directory.coordinator.DirectoryHost;
+import io.driftwood.directory.coordinator.DirectoryMember;
+import io.driftwood.gc.coordinator.BroadcastTree;
+import io.driftwood.gc.coordinator.DirectoryView;
+import io.driftwood.gc.coordinator.GcCoordinator;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget;
+import io.driftwood.raft.Group;
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.Replication;
+import io.driftwood.raft.StateMachine;
+import io.driftwood.raft.config.GroupPlacement;
+import io.driftwood.raft.config.Identity;
+import io.driftwood.shard.Shard;
+import io.driftwood.shard.ShardContext;
+import io.driftwood.shard.ShardObserver;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The members that a node holds, and the placing of them as the map says. It exists once the node has an id. */
+final class HostedGroups {
+    final Replication replication;
+    final BroadcastTree relay;
+    private final NodeContext self;
+    private ClusterMap placed = ClusterMap.EMPTY;
+
+    /** @param announce tells every node of the latest map, given this node's term as the coordinator */
+    HostedGroups(NodeContext self, ShardObserver witness, MemoryBudget budget, LongConsumer announce) {
+        this.self = self;
+        NodeSettings settings = self.settings;
+        ShardContext context = new ShardContext(self.loop, self.routes, settings.collector(), witness, budget);
+        DirectoryHost host = new LocalDirectoryHost(announce);
+        relay = new BroadcastTree(self.id(), self.loop, self.routes, settings.collector(), id -> {
+            Shard shard = shard(id);
+            return shard == null ? null : shard.gcCommandHandler();
+        });
+        replication = new Replication(
+                new Identity(self.id(), self.incarnation),
+                self.loop,
+                self::linkTo,
+                self.storage,
+                group -> group.id() == Refs.DIRECTORY ? new DirectoryMember(group, host) : new Shard(group, context),
+                settings.replication());
+    }
+
+    @Nullable
+    Shard shard(int id) {
+        return replication.machine(id) instanceof Shard shard ? shard : null;
+    }
+
+    @Nullable
+    Shard ledShard(int id) {
+        Group group = replication.group(id);
+        return group != null && group.isLeading() ? shard(id) : null;
+    }
+
+    @Nullable
+    DirectoryMember directory() {
+        return replication.machine(Refs.DIRECTORY) instanceof DirectoryMember directory ? directory : null;
+    }
+
+    @Nullable
+    Coordinator coordinator() {
+        DirectoryMember directory = directory();
+        return directory == null ? null : directory.coordinator();
+    }
+
+    /** Returns whether there is more to do. */
+    boolean endTurn() {
+        // Not at the moment that a map is learned: that may be in the middle of applying the directory's log.
+        if (placed != self.map()) place(self.map());
+        List<StateMachine> machines = replication.machines();
+        for (int i = 0; i < machines.size(); i++) {
+            if (machines.get(i) instanceof Shard shard) shard.endTurn();
+            else if (machines.get(i) instanceof DirectoryMember directory) directory.endTurn();
+        }
+        boolean busy = replication.endTurn();
+        // So that this turn's replies, appends and acknowledgements do not wait for the collector.
+        self.loop.sendNow();
+        machines = replication.machines();
+        for (int i = 0; i < machines.size(); i++) if (machines.get(i) instanceof Shard shard) busy |= shard.slice();
+        DirectoryMember directory = directory();
+        return busy || placed != self.map() || (directory != null && directory.canPropose());
+    }
+
+    private void place(ClusterMap map) {
+        placed = map;
+        replication.place(Refs.DIRECTORY, placement(map.directoryGroup()));
+        for (ShardEntry shard : map.shards()) replication.place(shard.id(), placement(shard));
+        for (MemberStatus member : replication.status()) {
+            int id = member.group();
+            // Given up before it opened. A higher id than the map has seen only means that this map is old.
+            if (id != Refs.DIRECTORY && id <= map.highestShard() && map.shard(id) == null)
+                replication.place(id, new GroupPlacement(List.of(), member.epoch(), List.of()));
+        }
+    }
+
+    private static GroupPlacement placement(ShardEntry group) {
+        List<Identity> founders = new ArrayList<>();
+        for (int i = 0; i < group.founders().length; i++)
+            founders.add(new Identity(group.nodes()[i], group.founders()[i]));
+        return GroupPlacement.of(group.nodes(), group.epoch(), founders);
+    }
+
+    List<NodeReport.MemberReport> report() {
+        List<NodeReport.MemberReport> members = new ArrayList<>();
+        for (MemberStatus status : replication.status()) {
+            Shard shard = shard(status.group());
+            members.add(new NodeReport.MemberReport(
+                    self.id(), status, shard == null ? ClusterStatus.Member.NO_STATS : shard.stats()));
+        }
+        return members;
+    }
+
+    /** Changes when something has that the coordinator should hear of without waiting for the next heartbeat. */
+    long fingerprint() {
+        long print = 1;
+        for (MemberStatus status : replication.status()) {
+            print = 31 * print + status.group();
+            print = 31 * print + status.term();
+            print = 31 * print + 2L * status.role().code() + (status.settled() ? 1 : 0);
+            print = 31 * print + status.voters().hashCode();
+        }
+        return print;
+    }
+
+    /** The groups that the map puts here and whose members are not yet up to date. */
+    List<Integer> behind() {
+        List<Integer> behind = new ArrayList<>();
+        if (isBehind(self.map().directoryGroup())) behind.add(Refs.DIRECTORY);
+        for (ShardEntry shard : self.map().shards()) {
+            if (isBehind(shard)) behind.add(shard.id());
+        }
+        return behind;
+    }
+
+    private boolean isBehind(ShardEntry group) {
+        if (!group.isOn(self.id())) return false;
+        MemberStatus status = replication.status(group.id());
+        return status == null || !status.caughtUp();
+    }
+
+    private final class LocalDirectoryHost implements DirectoryHost {
+        private final LongConsumer announce;
+
+        LocalDirectoryHost(LongConsumer announce) {
+            this.announce = announce;
+        }
+
+        @Override
+        public int node() {
+            return self.id();
+        }
+
+        @Override
+        public Loop loop() {
+            return self.loop;
+        }
+
+        @Override
+        public DirectorySettings settings() {
+            return self.settings.directory();
+        }
+
+        @Override
+        public ClusterIdentity identity() {
+            return self.identity();
+        }
+
+        @Override
+        public @Nullable ClusterIdentity draftIdentity() {
+            // Once there is a map, a founder with no log counts as one that has lost it (R4). So all must have it
+            // first.
+            MemberStatus status = replication.status(Refs.DIRECTORY);
+            return status != null && status.settled() ? self.bootstrap.draft(self.loop.random()) : null;
+        }
+
+        @Override
+        public void learn(ClusterIdentity identity) {
+            self.learn(identity);
+        }
+
+        @Override
+        public void announce(long term) {
+            announce.accept(term);
+        }
+
+        @Override
+        public long keyOf(int program) {
+            return self.keyOf(program);
+        }
+
+        @Override
+        public GcCoordinator startCycles(DirectoryView registry) {
+            return new GcCoordinator(registry, relay, self.loop, self.settings.collector());
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package io.driftwood.node;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.directory.ClusterIdentity;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.Network;
+import io.driftwood.storage.Storage;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.MapMessage;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the parts of a node share: who it is, its platform, and the latest map, which it keeps on its disk too. */
+final class NodeContext {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeContext.class);
+    private static final String RECORD = "cluster";
+
+    final NodeSettings settings;
+    final Loop loop;
+    final Storage storage;
+    final ClusterIdFilter network;
+    final Routes routes;
+    final Bootstrap bootstrap;
+    final long incarnation;
+    private ClusterIdentity identity = ClusterIdentity.NONE;
+    private @Nullable ProgramKeys keys;
+    private @Nullable Writer mapFrame;
+    private @Nullable String fault;
+    private int id;
+
+    NodeContext(NodeSettings settings, Loop loop, Network unfiltered, Storage storage) {
+        this.settings = settings;
+        this.loop = loop;
+        this.storage = storage;
+        network = new ClusterIdFilter(unfiltered);
+        routes = new Routes(network);
+        incarnation = loop.random().nextLong(1, 1L << 53);
+        bootstrap = new Bootstrap(asSeed(0));
+        byte[] saved = storage.record(RECORD);
+        if (saved != null) restore(Reader.of(saved));
+    }
+
+    private void restore(Reader saved) {
+        String address = saved.string();
+        if (!address.equals(settings.address())) {
+            throw new IllegalArgumentException("This data directory belongs to the node at " + address + ", not "
+                    + settings.address() + ". Advertise that address, or give this node an empty directory.");
+        }
+        install(ClusterIdentity.read(saved));
+    }
+
+    /** 0 until it is listed, or the seeds have agreed to form a cluster. */
+    int id() {
+        return id;
+    }
+
+    void useSeedId() {
+        check(identity.isNone(), "only a node in no cluster helps to form one");
+        id = bootstrap.id();
+    }
+
+    NodeEntry entry() {
+        return new NodeEntry(id, settings.address(), settings.host(), settings.memoryLimitBytes(), false);
+    }
+
+    Bootstrap.SeedReport asSeed(long term) {
+        // R8. Seeds whose copies are all damaged must not form a new cluster, which would take itself for the
+        // replacement.
+        boolean blank = storage.groups().stream()
+                .allMatch(log -> log.lastIndex() == 0 && storage.quarantine().of(log.id()) == null);
+        return new Bootstrap.SeedReport(entry(), incarnation, blank, term, settings.seeds());
+    }
+
+    ClusterIdentity identity() {
+        return identity;
+    }
+
+    ClusterMap map() {
+        return identity.map();
+    }
+
+    /** Null until it belongs to a cluster. */
+    @Nullable
+    ProgramKeys keys() {
+        return keys;
+    }
+
+    /** Why it has stopped following the map, or null. */
+    @Nullable
+    String fault() {
+        return fault;
+    }
+
+    /** Takes a map, unless it is no newer than ours or is another cluster's. */
+    void learn(ClusterIdentity next) {
+        ClusterMap map = next.map();
+        if (next.isNone() || map.version() <= map().version() || fault != null) return;
+        if (!identity.isNone() && map.cluster() != map().cluster()) return;
+        Writer record = new Writer().string(settings.address());
+        next.write(record);
+        storage.putRecord(RECORD, record.toArray(), () -> {});
+        NodeEntry listed = map.nodeAt(settings.address());
+        if (id == 0 || listed == null || listed.id() == id) {
+            install(next);
+        } else {
+            // It was forgotten, lost its disk, and then took its old id from a seed whose map was out of date.
+            fault = "This node runs as node " + id + ", but the cluster now lists it as node " + listed.id()
+                    + ". Restart it.";
+            LOG.error("{}", fault);
+        }
+    }
+
+    private void install(ClusterIdentity next) {
+        if (identity.isNone()) keys = new ProgramKeys(next.secret());
+        identity = next;
+        mapFrame = null;
+        network.setCluster(map().cluster());
+        routes.update(map());
+        NodeEntry listed = map().nodeAt(settings.address());
+        if (listed == null) return;
+        check(id == 0 || id == listed.id(), "a node keeps its id while it runs");
+        id = listed.id();
+    }
+
+    void sendMap(Link to) {
+        if (mapFrame == null) mapFrame = new MapMessage(map()).frame(new Writer(), Refs.DIRECTORY);
+        to.send(mapFrame);
+    }
+
+    @Nullable
+    Link linkTo(int node) {
+        if (!identity.isNone()) return routes.toNode(node);
+        String seed = bootstrap.addressOf(node);
+        return seed == null ? null : network.link(seed);
+    }
+
+    long keyOf(int program) {
+        return Objects.requireNonNull(keys).of(program);
+    }
+}

@@ -1,0 +1,347 @@
+package io.driftwood.node;
+
+import io.driftwood.directory.AdminRequest;
+import io.driftwood.directory.NodeLiveness;
+import io.driftwood.directory.NodeReport;
+import io.driftwood.directory.coordinator.Coordinator;
+import io.driftwood.directory.coordinator.DirectoryMember;
+import io.driftwood.directory.status.StatusBuilder;
+import io.driftwood.directory.status.StatusFormat;
+import io.driftwood.directory.status.StatusSnapshot;
+import io.driftwood.platform.Actor;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.Network;
+import io.driftwood.raft.Group;
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.shard.Shard;
+import io.driftwood.shard.ShardObserver;
+import io.driftwood.storage.Disk;
+import io.driftwood.storage.Quarantine;
+import io.driftwood.storage.Storage;
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.CycleStatus;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Referrer;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.AskMessage;
+import io.driftwood.wire.message.DetourBackMessage;
+import io.driftwood.wire.message.DetourMessage;
+import io.driftwood.wire.message.DetourOnwardMessage;
+import io.driftwood.wire.message.GetMapMessage;
+import io.driftwood.wire.message.JoinMessage;
+import io.driftwood.wire.message.ProgramHeader;
+import io.driftwood.wire.message.RedirectMessage;
+import io.driftwood.wire.message.TermCheckMessage;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One server, as its loop sees it. Every method is called on that loop. */
+public final class ServerNode implements Actor {
+    /** How many ticks a graceful stop waits for other members to take the lead. */
+    private static final int HAND_OVER_TICKS = 60;
+
+    private final NodeContext self;
+    private final ClusterMembership membership;
+    private final FrameProxy proxy;
+    private final ProgramHeader header = new ProgramHeader();
+    private final TermCheckMessage termCheck = new TermCheckMessage();
+    private boolean stopping;
+    private boolean closed;
+
+    /**
+     * Recovers what the disk holds, which blocks. Nothing is sent or written before {@link #start}.
+     *
+     * @throws io.driftwood.storage.StorageException if the disk can't be read
+     * @throws IllegalArgumentException if the disk belongs to a node at another address
+     */
+    public ServerNode(
+            NodeSettings settings, Loop loop, Network network, Disk disk, HostProcess host, ShardObserver witness) {
+        self = new NodeContext(settings, loop, network, Storage.open(disk, loop, settings.storage()));
+        membership = new ClusterMembership(self, host, witness);
+        proxy = new FrameProxy(self, membership, this::fromProgram);
+    }
+
+    public void start() {
+        membership.startGroups();
+        self.loop.schedule(0, this::tick);
+    }
+
+    private void tick() {
+        if (closed) return;
+        self.loop.schedule(self.settings.directory().tickNs(), this::tick);
+        membership.tick();
+        // R8. Nobody knows which groups these files held, so they stay until the node has all that it should.
+        if (self.storage.quarantine().of(Quarantine.UNKNOWN_GROUPS) != null && health().ready())
+            self.storage.releaseQuarantine(Quarantine.UNKNOWN_GROUPS);
+    }
+
+    @Override
+    public void receive(Link from, Reader frame) {
+        if (closed) return;
+        MessageType type = MessageType.read(frame);
+        int group = frame.u16();
+        switch (type.sender()) {
+            case PROGRAM -> fromProgram(type, group, from, frame);
+            case ANYONE -> fromAnyone(type, group, from, frame);
+            case NODE -> {
+                if (from.role() != Link.Role.NODE) throw new MalformedException("only a node may send " + type);
+                long cluster = ClusterIdFilter.stripClusterId(frame);
+                Link sender = self.network.toSender(from);
+                if (cluster == self.map().cluster()) fromNode(type, group, sender, frame);
+                else membership.receiveForeign(type, cluster, sender, frame);
+            }
+        }
+    }
+
+    private void fromProgram(MessageType type, int group, Link from, Reader body) {
+        int program = header.read(body).program();
+        boolean forDirectory = type == MessageType.RENEW
+                || type == MessageType.LEAVE
+                || type == MessageType.REPORTED
+                || type == MessageType.DETOUR;
+        if (forDirectory != (group == Refs.DIRECTORY)) throw new MalformedException(type + " is not for that group");
+        ProgramKeys keys = self.keys();
+        if (keys != null && !keys.isValid(program, header.key()))
+            throw new MalformedException("that is not the key of program " + program + " in this cluster");
+        HostedGroups groups = keys == null ? null : membership.groups();
+        Shard shard = groups == null ? null : groups.ledShard(group);
+        Coordinator coordinator = forDirectory ? membership.coordinator() : null;
+        if (shard != null) shard.fromProgram(type, program, from, body);
+        else if (keys != null && type == MessageType.DETOUR)
+            proxy.forward(program, from, DetourMessage.read(body).inner());
+        else if (coordinator != null) coordinator.fromProgram(type, program, from, body);
+        else membership.redirect(from, group);
+    }
+
+    private void fromAnyone(MessageType type, int group, Link from, Reader body) {
+        Coordinator coordinator = membership.coordinator();
+        switch (type) {
+            case GET_MAP -> {
+                GetMapMessage known = GetMapMessage.read(body);
+                boolean foreign = known.cluster() != self.map().cluster();
+                boolean older = known.version() < self.map().version();
+                if (!self.identity().isNone() && (foreign || older)) self.sendMap(from);
+            }
+            case TERM_CHECK -> {
+                HostedGroups groups = membership.groups();
+                if (groups != null)
+                    groups.replication.answerTermCheck(
+                            group, termCheck.read(body).number(), from);
+            }
+            case JOIN -> {
+                if (coordinator != null) coordinator.join(from, JoinMessage.read(body));
+                else membership.redirect(from, Refs.DIRECTORY);
+            }
+            case ASK -> {
+                AdminRequest request = AdminRequest.admit(from, AskMessage.read(body));
+                if (request != null
+                        && (request.command() == AdminCommand.REFERRERS || request.command() == AdminCommand.OBJECT))
+                    handleShardQuery(request);
+                else if (request != null) handleAdmin(request, coordinator);
+            }
+            default -> throw new MalformedException("a node does not take " + type);
+        }
+    }
+
+    private void handleAdmin(AdminRequest request, @Nullable Coordinator coordinator) {
+        boolean needsNoCoordinator = request.command() == AdminCommand.STATUS
+                || (request.command() == AdminCommand.RECOVER && request.number() == Refs.DIRECTORY);
+        if (request.command() == AdminCommand.NODE_STATUS
+                || (request.command() == AdminCommand.STATUS && self.identity().isNone()))
+            request.answer(localStatus()::write);
+        else if (coordinator != null) coordinator.handle(request);
+        else if (needsNoCoordinator && !self.identity().isNone() && !membership.heartbeats.isInTouch())
+            membership.leaderlessAdmin.handle(request);
+        else membership.redirect(request.from(), Refs.DIRECTORY);
+    }
+
+    private void handleShardQuery(AdminRequest request) {
+        HostedGroups groups = membership.groups();
+        Shard shard = groups == null ? null : groups.ledShard(request.number());
+        if (shard == null) {
+            request.refuse("This node does not lead shard " + request.argument(0) + ".");
+            return;
+        }
+        try {
+            long[] targets =
+                    request.arguments().stream().skip(1).mapToLong(Refs::parse).toArray();
+            if (request.command() == AdminCommand.OBJECT) showObject(request, shard, targets);
+            else shard.findReferrers(targets, found -> request.answer(out -> out.list(found, Referrer::write)));
+        } catch (IllegalArgumentException e) {
+            request.refuse(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static void showObject(AdminRequest request, Shard shard, long[] refs) {
+        if (refs.length == 1 && shard.contains(refs[0])) request.answer(out -> shard.copyImage(refs[0], out));
+        else request.refuse("There is no such object. It may have been freed.");
+    }
+
+    private void fromNode(MessageType type, int group, Link from, Reader body) {
+        HostedGroups groups = membership.groups();
+        switch (type) {
+            case MEMBERSHIP -> membership.receive(from, MembershipMessage.read(body));
+            case REDIRECT -> {
+                RedirectMessage redirect = RedirectMessage.read(body);
+                if (group == Refs.DIRECTORY) membership.heartbeats.redirect(redirect.term(), redirect.leader());
+                else self.routes.redirect(group, redirect.term(), redirect.leader());
+            }
+            case REPLICATION -> {
+                membership.onRaftFrame(from);
+                if (groups != null) groups.replication.receive(group, body);
+            }
+            case CYCLE -> {
+                if (groups != null) groups.relay.receive(from, body);
+            }
+            case WHO_LEADS -> {
+                Group member = group(group);
+                if (member != null && member.leaderNode() != 0)
+                    from.send(new RedirectMessage(member.term(), member.leaderNode()).frame(new Writer(), group));
+            }
+            case DETOUR_ONWARD -> {
+                DetourOnwardMessage onward = DetourOnwardMessage.read(body);
+                proxy.deliver(onward.program(), from, onward.inner());
+            }
+            case DETOUR_BACK -> proxy.answer(DetourBackMessage.read(body));
+            case SHARD_MARK, SHARD_MARK_ACK, MOVE, MOVE_ACK -> {
+                Shard shard = groups == null ? null : groups.ledShard(group);
+                if (shard != null) shard.fromNode(type, from, body);
+                else membership.redirect(from, group);
+            }
+            default -> throw new MalformedException("a node does not take " + type);
+        }
+    }
+
+    @Override
+    public void disconnected(Link link) {
+        proxy.disconnected(link);
+        Link known = self.network.disconnected(link);
+        HostedGroups groups = membership.groups();
+        if (groups != null && !closed) groups.replication.disconnected(known);
+    }
+
+    @Override
+    public boolean endTurn() {
+        if (closed) return false;
+        HostedGroups groups = membership.groups();
+        boolean busy = groups != null && groups.endTurn();
+        self.storage.flush();
+        return busy;
+    }
+
+    /** Hands away all that this node leads, so that stopping it fails no call. It gives up after a few seconds. */
+    public void stopGracefully(Runnable done) {
+        stopping = true;
+        HostedGroups groups = membership.groups();
+        if (groups != null) groups.replication.transferLeaderships();
+        awaitHandOver(HAND_OVER_TICKS, done);
+    }
+
+    private void awaitHandOver(int ticksLeft, Runnable done) {
+        HostedGroups groups = membership.groups();
+        boolean waiting = ticksLeft > 0 && !closed && groups != null && groups.replication.leadsAny();
+        // One more tick in any case, to redirect the requests that are on their way here.
+        self.loop.schedule(
+                self.settings.directory().tickNs(), waiting ? () -> awaitHandOver(ticksLeft - 1, done) : done);
+    }
+
+    /** Gives back the members' memory. It saves nothing: to the cluster, a stop is a crash. */
+    public void close() {
+        HostedGroups groups = membership.groups();
+        if (groups != null && !closed) groups.replication.close();
+        closed = true;
+    }
+
+    /** 0 until it has joined. */
+    public int id() {
+        return self.id();
+    }
+
+    public ClusterMap map() {
+        return self.map();
+    }
+
+    public NodeHealth health() {
+        List<String> problems = new ArrayList<>();
+        String trouble = self.storage.trouble();
+        if (trouble != null) problems.add("This node " + trouble);
+        if (self.fault() != null) problems.add(self.fault());
+        if (membership.refusal() != null) problems.add(membership.refusal());
+        boolean healthy = problems.isEmpty();
+
+        HostedGroups groups = membership.groups();
+        if (stopping) problems.add("This node is stopping.");
+        if (self.identity().isNone()) problems.add(self.bootstrap.obstacle());
+        else if (!membership.heartbeats.isInTouch()) problems.add("This node can't find a coordinator.");
+        else if (groups == null) problems.add("This node is waiting to be listed by the coordinator.");
+        for (int group : groups == null ? List.<Integer>of() : groups.behind()) {
+            MemberStatus status = member(group);
+            String why = status == null || status.problem().isEmpty() ? "." : ": " + status.problem();
+            problems.add("Its member of " + StatusFormat.group(group) + " is not up to date" + why);
+        }
+        return new NodeHealth(self.id(), healthy, problems.isEmpty(), List.copyOf(problems));
+    }
+
+    /** This node and its own members, as of now. */
+    public ClusterStatus localStatus() {
+        NodeReport report = membership.report();
+        NodeLiveness liveness = NodeLiveness.of(self.map(), List.of(report), self.settings.directory());
+        return new StatusBuilder(self.map(), liveness).byNode(report, health().problems());
+    }
+
+    /** The whole cluster's status, if this node is the coordinator. */
+    public @Nullable ClusterStatus status() {
+        StatusSnapshot snapshot = statusSnapshot();
+        return snapshot == null ? null : snapshot.status();
+    }
+
+    /** What another thread can make that status from. */
+    public @Nullable StatusSnapshot statusSnapshot() {
+        Coordinator coordinator = membership.coordinator();
+        return coordinator == null ? null : coordinator.snapshot();
+    }
+
+    /** Where the global mark stands, if this node is the coordinator. */
+    public @Nullable CycleStatus cycle() {
+        Coordinator coordinator = membership.coordinator();
+        return coordinator == null ? null : coordinator.cycle();
+    }
+
+    /** Null if there is no member here, or it is loading. A checkpoint from another member replaces it. */
+    public @Nullable Shard shard(int id) {
+        HostedGroups groups = membership.groups();
+        return groups == null ? null : groups.shard(id);
+    }
+
+    /** As for {@link #shard}. */
+    public @Nullable DirectoryMember directory() {
+        HostedGroups groups = membership.groups();
+        return groups == null ? null : groups.directory();
+    }
+
+    public @Nullable Group group(int id) {
+        HostedGroups groups = membership.groups();
+        return groups == null ? null : groups.replication.group(id);
+    }
+
+    public @Nullable MemberStatus member(int group) {
+        HostedGroups groups = membership.groups();
+        return groups == null ? null : groups.replication.status(group);
+    }
+
+    public List<MemberStatus> members() {
+        HostedGroups groups = membership.groups();
+        return groups == null ? List.of() : groups.replication.status();
+    }
+
+    public Storage storage() {
+        return self.storage;
+    }
+}
