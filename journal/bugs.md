@@ -427,3 +427,14 @@ probes. Inconclusive now has its own exit status ([torture-blind-spots.md](tortu
 
 Found by reading. `Safepoints` fell back on 0 if it could not reach them. The status now says "unknown", the metric is left out, and the
 benchmark's figure is null (`SafepointsTest`).
+
+## One request ended every node, and again at each restart
+
+Found by a review. A request filled an object twice, once by its guessed reference, and its rollback wrote the sender's bytes outside a native
+block. A fill now needs a blank, the undo log records what it finds, and the heap checks every access
+([heap-boundary.md](heap-boundary.md); `RequestsTest`, `HeapTest`, `PoisonedLogTest`, `ShardFuzzTest`).
+
+## A queued message could be migrated, and was then lost
+
+Found by a review. A channel's references could be read like any object's, and the take that met a forwarder had no body to hand over. No
+operation but a take can now reach a queued message, or the cell that holds it ([heap-boundary.md](heap-boundary.md#channels), `RequestsTest`).

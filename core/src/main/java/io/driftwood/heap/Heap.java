@@ -109,14 +109,19 @@ public final class Heap {
         fetchSlots(refs, here);
     }
 
-    /** As {@link #fetch}, given slots. It leaves their addresses in the array. */
+    /** As {@link #fetch}, given slots. */
     void fetchSlots(long[] each, int count) {
-        for (int i = 0; i < count; i++) each[i] = place((int) each[i]);
-        for (int i = 0; i < count; i++) each[i] = pages.address(each[i]);
+        locate(each, count);
         long sum = 0;
         // A small object usually lies across two cache lines.
         for (int i = 0; i < count; i++) sum += Memory.getLong(each[i]) + Memory.getLong(each[i] + Pages.SLACK_BYTES);
         fetched = sum;
+    }
+
+    /** Turns slots into addresses. */
+    void locate(long[] each, int count) {
+        for (int i = 0; i < count; i++) each[i] = place((int) each[i]);
+        for (int i = 0; i < count; i++) each[i] = pages.address(each[i]);
     }
 
     public long header(int slot) {
@@ -148,7 +153,7 @@ public final class Heap {
     }
 
     static int below(int limit, int index, String what) {
-        if (index < 0 || index >= limit) throw new HeapAccessException(what, index, limit);
+        if (Integer.compareUnsigned(index, limit) >= 0) throw new HeapAccessException(what, index, limit);
         return index;
     }
 

@@ -22,8 +22,13 @@ public final class ScanBatch {
     public void fetch(int[] slots, int count) {
         size = 0;
         for (int i = 0; i < count; i++) addresses[i] = slots[i];
-        heap.fetchSlots(addresses, count);
-        for (int i = 0; i < count; i++) refCounts[i] = ObjectLayout.refs(Memory.getLong(addresses[i]));
+        heap.locate(addresses, count);
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            refCounts[i] = ObjectLayout.refs(Memory.getLong(addresses[i]));
+            sum += Memory.getLong(addresses[i] + Pages.SLACK_BYTES); // its second cache line
+        }
+        heap.fetched = sum;
         size = count;
         layoutVersion = heap.layoutVersion();
     }
