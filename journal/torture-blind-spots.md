@@ -50,6 +50,8 @@ where it has destroyed a node.
   exited, and the wipe was never reached. Half the time the fault now waits until the node answers.
 - **`large-writes` missed its defect twice.** First the early writers slowed the others' joining, and 572 writes went through harmlessly. Then
   all 600 began together, unseated the leader, and gave up at the redirect after 12 writes. They now wait for each other, and follow the leader.
+- **`large-reads` passed once for the wrong reason.** When nodes began to drop connections that flood them, 287 of its 300 programs were cut off with only 42 replies
+  kept. They now leave their replies first, eight at a time, and flood afterwards. That keeps 83, and the violation came back.
 - **The poison request must foretell a slot** while honest programs allocate. It reserves 4,096 blanks to use up the free ones, and tries 30 times.
 - **The hostile client shares no code with the real one,** so it could drift into harmlessness, as [an earlier test did](bugs.md). It learns the version from
   a refused hello, counts the blows that got through, and reports an attack with none as skipped.

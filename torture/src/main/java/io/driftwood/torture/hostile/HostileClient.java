@@ -28,6 +28,8 @@ public final class HostileClient {
     /** Nodes limit how many may be in their handshakes, and the point is to get past that. */
     private static final int GREETINGS_AT_ONCE = 16;
 
+    private static final int HOARDERS_AT_ONCE = 8;
+
     private final InetSocketAddress coordinator;
     private final InetSocketAddress victim;
     private final List<InetSocketAddress> members;
@@ -95,15 +97,26 @@ public final class HostileClient {
         swarm(600, () -> writeAndNeverResolve(requests));
     }
 
-    /** Each gets a few large replies that must be kept, and then asks for more than it ever takes from its socket. */
+    /**
+     * Each gets a few large replies that must be kept, and then asks for more than it ever takes from its socket. The first
+     * part goes a few at a time, or the node would drop them for the flood before they had left anything behind.
+     */
     public void largeReads(long object) {
+        Semaphore hoarders = new Semaphore(HOARDERS_AT_ONCE);
         swarm(300, () -> {
             RawProgram program = join();
-            RawConnection leader = greet(victim);
-            for (int i = 0; i < 3; i++) {
-                program.write(leader, shard, RawRequests.addAndRead(object));
-                if (countOutcome(leader) == OK) blows.incrementAndGet();
+            RawConnection leader;
+            hoarders.acquireUninterruptibly();
+            try {
+                leader = greet(victim);
+                for (int i = 0; i < 3; i++) {
+                    program.write(leader, shard, RawRequests.addAndRead(object));
+                    if (countOutcome(leader) == OK) blows.incrementAndGet();
+                }
+            } finally {
+                hoarders.release();
             }
+            while (dialer.isOpen() && hoarders.hasQueuedThreads()) Clock.sleepMs(50);
             for (int i = 0; i < 30; i++) program.read(leader, shard, RawRequests.read(object));
             hold();
         });
