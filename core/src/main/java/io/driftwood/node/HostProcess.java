@@ -10,8 +10,22 @@ public interface HostProcess {
 
     ProcessStats stats();
 
-    /** M1: what the node's buffers are counted in, together with those of its sockets. Asked once. */
+    /** M1: what the node's buffers are counted in, together with those of its sockets. */
     default MemoryBudget budget() {
         return new MemoryBudget();
+    }
+
+    static HostProcess unmeasured(MemoryBudget budget) {
+        return new HostProcess() {
+            @Override
+            public ProcessStats stats() {
+                return ProcessStats.NONE;
+            }
+
+            @Override
+            public MemoryBudget budget() {
+                return budget;
+            }
+        };
     }
 }

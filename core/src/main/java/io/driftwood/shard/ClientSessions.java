@@ -15,54 +15,30 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every program's {@link ClientSession} (R5; Raft thesis 6.3), and the bound on the replies that they keep (M2).
+ * Every program's {@link ClientSession} (R5; Raft thesis 6.3).
  *
  * <p>A request of a few bytes can have megabytes of results, which every member must keep until the program has them.
- * So they are kept as objects are: off the Java heap, and within the shard's limit. That limit comes with the log, so all
- * members refuse the same requests, and a replay accepts just what was accepted before. A dead program's replies cost the
- * others what its objects do, which is room.
+ * So they are kept as objects are, off the Java heap, and a {@link ReplyQuota} bounds them (M2).
  *
  * <p>A reply is kept as {@code (outcome:u8 length:i32 bytes)... unrun:i32}. The last counts the requests after those,
  * which found no room even to say how they ended, and were all BUSY.
  */
 final class ClientSessions {
-    private static final int MAX_PROGRAM_BYTES = 16 << 20;
-
-    /** Replies count against the limit only beyond this, so that a full shard can still hand over its largest message. */
-    private static final int ALLOWANCE_BYTES = 4 << 20;
-
-    /** Replies leave this part of the limit to objects. */
-    private static final int OBJECTS_PART = 32;
-
-    /** A program that holds large replies may have only this part of the room that is left. */
-    private static final int HOARDER_PART = 4;
-
-    /**
-     * Each program may keep this part of the limit whatever the others do, so that they cannot stop its ordinary writes.
-     * The most programs that a cluster can have would take a thirteenth of the limit between them.
-     */
-    private static final int OWN_PART = 1 << 17;
-
-    private static final int MIN_OWN_BYTES = 256;
     private static final int REPLY_HEAD_BYTES = 11;
     private static final int UNRUN_BYTES = 5;
 
     private static final int MAX_IDLE_BYTES = 512 << 10;
 
+    final ReplyQuota quota;
     private final Heap heap;
     private final Map<Integer, ClientSession> byProgram = new TreeMap<>();
     private final Writer reply = new Writer();
     private final ReplyMessage replyHead = new ReplyMessage();
-    private long limitBytes;
-    private long keptBytes;
     private @Nullable ReplySnapshot snapshot;
 
     ClientSessions(Heap heap) {
         this.heap = heap;
-    }
-
-    void setLimit(long bytes) {
-        limitBytes = bytes;
+        this.quota = new ReplyQuota(heap);
     }
 
     @Nullable
@@ -72,28 +48,6 @@ final class ClientSessions {
 
     ClientSession open(int program) {
         return byProgram.computeIfAbsent(program, _ -> new ClientSession());
-    }
-
-    /** How many more bytes of results the session may keep. */
-    int roomBytes(ClientSession session) {
-        long held = session.replies.bytes();
-        long free = Math.max(0, ALLOWANCE_BYTES - keptBytes)
-                + Math.max(0, limitBytes - limitBytes / OBJECTS_PART - heap.bytes());
-        long allowed = isModest(session) ? held + free : free / HOARDER_PART;
-        return Math.clamp(Math.max(allowed, ownBytes()) - held, 0, (int) Math.max(0, MAX_PROGRAM_BYTES - held));
-    }
-
-    /** What a request is told if its results do not fit. A program that holds much can make room itself. */
-    Outcome refusal(ClientSession session) {
-        return isModest(session) ? Outcome.HEAP_FULL : Outcome.BUSY;
-    }
-
-    private boolean isModest(ClientSession session) {
-        return session.replies.bytes() <= Math.max(ownBytes(), ALLOWANCE_BYTES / 64);
-    }
-
-    private long ownBytes() {
-        return Math.max(MIN_OWN_BYTES, limitBytes / OWN_PART);
     }
 
     Writer beginReply(long number) {
@@ -112,7 +66,7 @@ final class ClientSessions {
     private void keep(ClientSession session, long number, byte[] bytes, int offset, int length) {
         long before = session.replies.bytes();
         session.replies.add(number, bytes, offset, length);
-        count(session.replies.bytes() - before);
+        quota.add(session.replies.bytes() - before);
     }
 
     void resend(ClientSession session, long number, Link to) {
@@ -128,12 +82,7 @@ final class ClientSessions {
     void forget(ClientSession session, long resolved) {
         long before = session.replies.bytes();
         session.replies.dropThrough(resolved);
-        count(session.replies.bytes() - before);
-    }
-
-    private void count(long changeBytes) {
-        keptBytes += changeBytes;
-        heap.setExtraBytes(Math.max(0, keptBytes - ALLOWANCE_BYTES));
+        quota.add(session.replies.bytes() - before);
     }
 
     void fenced(ExpiredPrograms fence) {
@@ -147,12 +96,14 @@ final class ClientSessions {
 
     /** All but the replies, which go into a checkpoint through a {@link ReplySnapshot}. */
     void write(ChunkedBuffer out) {
+        quota.write(out.next());
         out.next().i32(byProgram.size());
         for (var session : byProgram.entrySet())
             out.next().i32(session.getKey()).i64(session.getValue().lastWrite);
     }
 
     void read(Reader in) {
+        quota.read(in);
         for (int left = in.count(12); left > 0; left--) open(in.i32()).lastWrite = in.i64();
     }
 

@@ -71,7 +71,7 @@ final class Interpreter {
      * Appends an outcome for each request to the reply, and returns how many there were.
      *
      * @param roomBytes a request whose results would take the reply past this is refused
-     * @param ifNoRoom what it is told, unless earlier requests of the frame have taken some of that room
+     * @param ifNoRoom what it is told, unless earlier requests of the frame have taken some of that room. Null is a bare BUSY
      */
     int run(
             Reader frame,
@@ -80,7 +80,7 @@ final class Interpreter {
             long number,
             @Nullable ClientRootSet clientRoots,
             int roomBytes,
-            Outcome ifNoRoom) {
+            @Nullable RequestFailure ifNoRoom) {
         results.beginFrame(reply, number, clientRoots, roomBytes, ifNoRoom);
         int budgetEnd = reply.length() + FRAME_BUDGET_BYTES;
         int count = 0;

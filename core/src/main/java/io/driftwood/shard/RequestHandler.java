@@ -10,7 +10,6 @@ import io.driftwood.raft.Group;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
-import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
@@ -149,8 +148,7 @@ final class RequestHandler {
         if (isProvisional)
             provisionalReply.set(group.term(), group.quorumPeers(), number).frame(out, shard);
         else reply.set(number).frame(out, shard);
-        requests += interpreter.run(
-                body, false, out, number, collector.clientRoots(program), Integer.MAX_VALUE, Outcome.BUSY);
+        requests += interpreter.run(body, false, out, number, collector.clientRoots(program), Integer.MAX_VALUE, null);
         from.send(out);
         out.reset(MAX_IDLE_BYTES);
     }

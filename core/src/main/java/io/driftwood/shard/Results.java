@@ -20,7 +20,7 @@ final class Results {
     private int frameAt;
     private int requestAt;
     private long roomEnd;
-    private Outcome refusal = Outcome.BUSY;
+    private @Nullable RequestFailure refusal;
     private int unrun;
 
     Results(Heap heap) {
@@ -28,7 +28,12 @@ final class Results {
     }
 
     /** @param roots null on a follower, which keeps no client roots */
-    void beginFrame(Writer reply, long frameNumber, @Nullable ClientRootSet roots, int roomBytes, Outcome ifNoRoom) {
+    void beginFrame(
+            Writer reply,
+            long frameNumber,
+            @Nullable ClientRootSet roots,
+            int roomBytes,
+            @Nullable RequestFailure ifNoRoom) {
         out = reply;
         refusal = ifNoRoom;
         unrun = 0;
@@ -70,7 +75,7 @@ final class Results {
             throw new RequestFailure(Limit.RESULT_BYTES.exceededBy(out.length() - requestAt));
         // One with no results always has room.
         if (out.length() > Math.max(roomEnd, requestAt + 4))
-            throw new RequestFailure(requestAt - 1 == frameAt ? refusal : Outcome.BUSY);
+            throw requestAt - 1 == frameAt && refusal != null ? refusal : new RequestFailure(Outcome.BUSY);
     }
 
     /** For what is not a reference that the program will hold. */

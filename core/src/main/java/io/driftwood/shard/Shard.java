@@ -132,9 +132,16 @@ public final class Shard implements StateMachine {
         }
         sessions.forget(session, write.resolved());
         ClientRootSet clientRoots = handler == null ? null : handler.clientRoots(program);
+        long heldBytes = session.replies.bytes();
         Writer reply = sessions.beginReply(number);
         int count = interpreter.run(
-                frame, true, reply, number, clientRoots, sessions.roomBytes(session), sessions.refusal(session));
+                frame,
+                true,
+                reply,
+                number,
+                clientRoots,
+                sessions.quota.roomBytes(heldBytes),
+                sessions.quota.refusal(heldBytes));
         sessions.endReply(session, number, interpreter.unrun(), link);
         if (handler != null) handler.wrote(count, interpreter.sentTo);
         interpreter.sentTo.clear();

@@ -60,7 +60,7 @@ final class ShardState implements RootProvider {
         clockMs = Math.max(clockMs, entry.i64());
         long limitBytes = entry.i64();
         mutator.setLimit(limitBytes);
-        sessions.setLimit(limitBytes);
+        sessions.quota.beginEntry(limitBytes, clockMs);
         for (int i = 0; i < TICKETS_ENDED_PER_ENTRY; i++) {
             Pins.Ticket ticket = pins.nextToEnd();
             if (ticket == null || ticket.endMs() >= clockMs) break;

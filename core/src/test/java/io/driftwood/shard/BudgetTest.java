@@ -12,6 +12,7 @@ import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.MemoryBudget.Usage;
 import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.raft.StateMachine;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 /** M1 and M2: whatever programs send, a shard keeps within its limit, and its leader within the node's budget. */
 class BudgetTest {
     private static final int MIB = 1 << 20;
+    private static final long SECOND_NS = 1_000_000_000;
     private static final int LIMIT_BYTES = 200 * MIB;
 
     private final MemoryBudget budget = new MemoryBudget(MemoryBudget.DEFAULT_BYTES / 64);
@@ -62,6 +64,65 @@ class BudgetTest {
         assertEquals(Outcome.OK, Outcome.read(rig.write(read(large))));
         rig.command(new GcCommand.Open(new ExpiredPrograms(100, new int[] {1})), 0);
         assertTrue(rig.follower.sizeBytes() < 3 * MIB);
+    }
+
+    @Test
+    void aCrowdThatDiesAtOnceRefusesOthersOnlyForAMoment() {
+        long large = large();
+        for (int program = 2; program < 302; program++) {
+            write(program, 1, List.of(read(large)));
+            rig.settle();
+            rig.program.frames.clear();
+        }
+        Reader refusal = rig.write(read(large));
+        assertEquals(Outcome.BUSY, Outcome.read(refusal));
+        assertTrue(Reader.of(refusal.bytes()).string().contains("limit of a quarter of its free room"));
+        assertTrue(rig.follower.sizeBytes() < LIMIT_BYTES / 3);
+        rig.allocate();
+        rig.nowNs += 2 * SECOND_NS;
+        assertEquals(Outcome.OK, Outcome.read(rig.write(read(large))));
+    }
+
+    @Test
+    void aProgramThatClaimsNoRepliesIsToldItsLimit() {
+        long large = large();
+        for (int number = 1; number <= 9; number++) write(2, number, List.of(read(large)));
+        rig.settle();
+        Reader reply = Reader.of(rig.program.frames.getLast());
+        reply.skip(11);
+        assertEquals(Outcome.BUSY, Outcome.read(reply));
+        assertEquals(
+                Limit.UNCLAIMED_REPLY_BYTES.reached(), Reader.of(reply.bytes()).string());
+    }
+
+    /** M3: the figures that a node's Java heap is sized by, here for a leader and a follower together. */
+    @Test
+    void tablesTakeNoMoreOfTheJavaHeapThanIsAllowedForThem() {
+        long object = rig.allocate();
+        long empty = javaHeapBytes();
+        for (int i = 0; i < Limit.ROOTS.max(); i++) {
+            Writer request = new Writer()
+                    .code(Op.SWAP_ROOT)
+                    .string("\u0100" + "%0254d".formatted(i))
+                    .i64(object);
+            rig.results(request.code(Op.ISSUE_TICKET).i64(object).i64(i + 1).i64(1_000_000));
+        }
+        for (int program = 2; program <= Limit.PROGRAMS.max(); program++) {
+            write(program, 1, List.of(read(object)));
+            rig.settle();
+            rig.program.frames.clear();
+        }
+        long withTables = javaHeapBytes();
+        assertTrue(withTables - empty < 2 * 20 * MIB, () -> withTables - empty + " bytes");
+
+        rig.collects = false;
+        rig.barrierOn(1);
+        int slots = 16 << 20;
+        for (int made = 0; made < slots; made += 4096)
+            rig.results(new Writer().code(Op.RESERVE).u16(4096));
+        rig.trace(1);
+        long bitmapBytes = javaHeapBytes() - withTables;
+        assertTrue(bitmapBytes < 2L * slots * 12 / 8, () -> bitmapBytes + " bytes");
     }
 
     @Test
@@ -192,9 +253,10 @@ class BudgetTest {
         assertFalse(watcher.frames.isEmpty());
     }
 
-    /** So many programs each write to the object and read it in one request, and then fall silent. */
+    /** So many programs each write to the object and read it in one request, a second apart, and then fall silent. */
     private void hoard(long large, int programs) {
         for (int program = 2; program < 2 + programs; program++) {
+            rig.nowNs += SECOND_NS;
             write(program, 1, List.of(read(large).code(Op.ADD).i64(large).i32(0).i64(1)));
             rig.settle();
             rig.program.frames.clear();

@@ -21,6 +21,7 @@ public enum Limit {
     REWRITTEN_BYTES(4 << 20, "bytes of objects rewritten by a request"),
     NEW_OBJECTS(1 << 16, "objects created by a request"),
     RESERVED_OBJECTS(4096, "objects reserved by an operation"),
+    UNCLAIMED_REPLY_BYTES(16 << 20, "bytes of a program's unclaimed replies on a shard"),
     PATH_EDGES(1024, "edges in a path"),
     FRAME_BYTES(MessageType.MAX_REQUEST_BYTES, "bytes of requests in a frame"),
     FRAME_REQUESTS(MessageType.MAX_REQUESTS, "requests in a frame"),

@@ -1,7 +1,9 @@
 package io.driftwood.simulator.cluster;
 
+import io.driftwood.node.HostProcess;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.node.ServerNode;
+import io.driftwood.platform.MemoryBudget;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.shard.Shard;
@@ -59,8 +61,13 @@ public final class Machine {
         });
         ServerNode started;
         try {
-            started =
-                    new ServerNode(settings, loop, loop, disk.mount(loop), io.driftwood.node.HostProcess.NONE, witness);
+            started = new ServerNode(
+                    settings,
+                    loop,
+                    loop,
+                    disk.mount(loop),
+                    HostProcess.unmeasured(new MemoryBudget(tuning.budgetBytes())),
+                    witness);
         } catch (StorageException e) {
             if (!disk.hasReadErrors()) throw e;
             giveUpStarting(loop);

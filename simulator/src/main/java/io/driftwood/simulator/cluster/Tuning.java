@@ -6,6 +6,7 @@ import static io.driftwood.simulator.world.World.US;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.LeaseRange;
 import io.driftwood.gc.CollectorSettings;
+import io.driftwood.platform.MemoryBudget;
 import io.driftwood.raft.ReplicationSettings;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.storage.StorageSettings;
@@ -15,6 +16,7 @@ import io.driftwood.storage.StorageSettings;
  *
  * @param turnNs the most that a turn of a loop takes
  * @param diskNs the most that a disk operation takes
+ * @param budgetBytes each node's {@link MemoryBudget}
  */
 public record Tuning(
         long memoryLimitBytes,
@@ -23,7 +25,8 @@ public record Tuning(
         DirectorySettings directory,
         CollectorSettings collector,
         ReplicationSettings replication,
-        StorageSettings storage) {
+        StorageSettings storage,
+        long budgetBytes) {
     public static final Tuning PRODUCTION = new Tuning(
             1L << 30,
             100 * US,
@@ -31,10 +34,11 @@ public record Tuning(
             DirectorySettings.DEFAULT,
             CollectorSettings.DEFAULT,
             ReplicationSettings.DEFAULT,
-            StorageSettings.SMALL);
+            StorageSettings.SMALL,
+            MemoryBudget.DEFAULT_BYTES);
 
     public Tuning withMemory(long limitBytes) {
-        return new Tuning(limitBytes, turnNs, diskNs, directory, collector, replication, storage);
+        return new Tuning(limitBytes, turnNs, diskNs, directory, collector, replication, storage, budgetBytes);
     }
 
     /** Sizes so tiny that a few hundred requests meet every bound, slice, checkpoint and copy. */
@@ -82,6 +86,7 @@ public record Tuning(
                 directory,
                 collector,
                 replication,
-                storage);
+                storage,
+                MemoryBudget.DEFAULT_BYTES / random.oneOf(1, 1, 1, 1 << 13, 1 << 15));
     }
 }
