@@ -1,5 +1,11 @@
 package io.driftwood.raft;
 
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.raft.log.EntryCache;
+import io.driftwood.raft.log.EntryTag;
+import io.driftwood.raft.log.LogCursor;
+import io.driftwood.raft.log.RaftLog;
 import io.driftwood.storage.CheckpointReader;
 import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.Reader;
@@ -7,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a state machine up with a ledger: loads the checkpoint, then applies what is committed, a slice at a time. */
+/** Keeps a state machine up with a log: loads the checkpoint, then applies what is committed, a slice at a time. */
 final class Applier {
     private static final int SLICE_BYTES = 128 << 10;
     private static final int SLICE_ENTRIES = 256;
@@ -19,9 +25,9 @@ final class Applier {
     private LogCursor cursor;
     private @Nullable StateMachine machine;
     private @Nullable CheckpointReader loading;
-    private @Nullable AsyncApplier errand;
+    private @Nullable AsyncApplier async;
     private long appliedIndex;
-    private long sentAsideNs;
+    private long offloadedNs;
     private boolean awaitsDisk;
 
     Applier(RaftContext context, RaftLog log, Supplier<StateMachine> machines) {
@@ -29,7 +35,12 @@ final class Applier {
         this.log = log;
         this.machines = machines;
         checkpointer = new Checkpointer(context, log);
-        cursor = new LogCursor(log, context);
+        cursor = context.newCursor(log);
+    }
+
+    /** See {@link StateMachine#prefersFirstNode}. A machine that is still loading can say too. */
+    boolean prefersFirstNode() {
+        return machine != null && machine.prefersFirstNode();
     }
 
     /** The state machine, once it is loaded. */
@@ -57,23 +68,23 @@ final class Applier {
 
     /** Does a slice of work, and says whether there is more to do at once. */
     boolean advance(boolean leads) {
-        if (log.isEmpty() || isAway()) return false;
+        if (log.isEmpty() || isApplying()) return false;
         StateMachine target = machine == null ? open() : machine;
         if (loading != null) return load(target, loading);
-        if (leads || errand == null) return apply(target);
-        applyAside(errand, target);
+        if (leads || async == null) return apply(target);
+        applyOffloaded(async, target);
         return false;
     }
 
     /** Whether the machine is applying entries on another thread, and must be left alone. */
-    boolean isAway() {
-        return errand != null && errand.isAway();
+    boolean isApplying() {
+        return async != null && async.isApplying();
     }
 
     /** Does a slice of a checkpoint and of the machine's own housekeeping, and says whether there was any. */
     boolean tidy() {
         StateMachine loaded = machine();
-        if (loaded == null || isAway()) return false;
+        if (loaded == null || isApplying()) return false;
         boolean wrote = checkpointer.advance();
         return loaded.tidy() || wrote;
     }
@@ -83,17 +94,17 @@ final class Applier {
         appliedIndex = log.checkpointIndex();
         loading = checkpoint == null ? null : checkpoint.read();
         machine = machines.get();
-        errand = machine.allowsOffload() ? new AsyncApplier(context.loop(), machine) : null;
+        async = machine.allowsOffload() ? new AsyncApplier(context.loop(), machine) : null;
         return machine;
     }
 
     private boolean load(StateMachine target, CheckpointReader reader) {
         Reader chunk = reader.poll();
-        if (chunk != null && errand != null) {
-            // Faulting in a shard's memory takes seconds, and the loop may be serving other shards.
-            errand.add(chunk);
-            while (errand.bytes() < SLICE_BYTES && (chunk = reader.poll()) != null) errand.add(chunk);
-            errand.start(target::restore, () -> {});
+        if (chunk != null && async != null) {
+            // Faulting in a large state's memory takes seconds, and the loop may be serving other groups.
+            async.add(chunk);
+            while (async.bytes() < SLICE_BYTES && (chunk = reader.poll()) != null) async.add(chunk);
+            async.start(target::restore, () -> {});
             return false;
         }
         if (chunk != null) {
@@ -116,46 +127,49 @@ final class Applier {
     }
 
     /** Waits for enough entries to be worth waking another thread for. */
-    private void applyAside(AsyncApplier aside, StateMachine target) {
+    private void applyOffloaded(AsyncApplier offload, StateMachine target) {
         if (appliedIndex == log.commitIndex()) return;
         boolean isEnough = log.bytes(appliedIndex, log.commitIndex()) >= SLICE_BYTES / 4;
         if (!isEnough
-                && !context.pacer().reached(sentAsideNs + context.settings().lazyNs())) return;
-        long endIndex = takeSlice(aside::add);
+                && !context.clock().reached(offloadedNs + context.settings().lazyNs())) return;
+        long endIndex = takeSlice(offload::add);
         if (endIndex == appliedIndex) return;
-        sentAsideNs = context.nowNs();
-        aside.start(target::apply, () -> {
-            if (errand == aside) appliedIndex = endIndex;
+        offloadedNs = context.nowNs();
+        offload.start(target::apply, () -> {
+            if (async == offload) appliedIndex = endIndex;
         });
     }
 
     /** Hands over the next committed entries, and returns the index of the last. */
     private long takeSlice(Consumer<Reader> taker) {
+        check(
+                appliedIndex >= log.baseIndex() && appliedIndex <= log.commitIndex(),
+                "R1: entries are applied once committed, and kept until then");
         long index = appliedIndex;
         awaitsDisk = false;
         for (; index < log.commitIndex(); index++) {
             if (index - appliedIndex >= SLICE_ENTRIES || log.bytes(appliedIndex, index) >= SLICE_BYTES) break;
-            if (Entry.kind(log.tagAt(index + 1)) != Entry.COMMAND) continue;
+            if (EntryTag.kind(log.tagAt(index + 1)) != EntryTag.COMMAND) continue;
             Reader entry = cursor.get(index + 1, log.commitIndex());
             awaitsDisk = entry == null;
             if (entry == null) break;
-            context.tail().lend(log.tailPosition(index + 1));
+            context.cache().lend(log.cachePosition(index + 1));
             taker.accept(entry);
-            context.tail().lend(EntryCache.NOWHERE);
+            context.cache().lend(EntryCache.NOWHERE);
         }
         return index;
     }
 
-    /** Lets go of the machine, before the ledger is replaced or dropped. The next slice of work starts another. */
+    /** Lets go of the machine, before the log is replaced or dropped. The next slice of work starts another. */
     void close() {
         checkpointer.close();
         if (loading != null) loading.close();
-        if (errand != null) errand.closeMachine();
+        if (async != null) async.closeMachine();
         else if (machine != null) machine.close();
-        errand = null;
+        async = null;
         loading = null;
         machine = null;
         appliedIndex = 0;
-        cursor = new LogCursor(log, context);
+        cursor = context.newCursor(log);
     }
 }

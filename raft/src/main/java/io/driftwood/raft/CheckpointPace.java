@@ -1,31 +1,33 @@
 package io.driftwood.raft;
 
+import io.driftwood.raft.pacing.Throttle;
+import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.storage.Storage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How fast a node writes checkpoints: half as fast as it writes its log, or at a least rate. One is due when the log
+ * How fast a node writes checkpoints: half as fast as it writes its log, or at a minimum rate. One is due when the log
  * has grown by three times the state, so they keep up under any load, and take no more of the loop and disk than that.
  */
 final class CheckpointPace {
     private final Storage storage;
-    private final Throttle least;
+    private final Throttle minRate;
     private long paidBytes;
     private @Nullable Checkpointer large;
 
-    CheckpointPace(TurnClock pacer, Storage storage, long leastBytesPerSecond) {
+    CheckpointPace(TurnClock clock, Storage storage, long minBytesPerSecond) {
         this.storage = storage;
-        least = new Throttle(pacer, leastBytesPerSecond);
+        minRate = new Throttle(clock, minBytesPerSecond);
     }
 
     boolean allows() {
-        return paidBytes < storage.writtenBytes() || least.allows();
+        return paidBytes < storage.writtenBytes() || minRate.allows();
     }
 
     void spend(int bytes) {
         // What was logged while no checkpoint was being written is no reason to rush now.
         paidBytes = Math.clamp(paidBytes, storage.writtenBytes() - (256 << 10), storage.writtenBytes()) + 2L * bytes;
-        least.spend(bytes);
+        minRate.spend(bytes);
     }
 
     boolean claim(Checkpointer checkpointer) {

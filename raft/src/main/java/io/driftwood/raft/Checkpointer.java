@@ -1,5 +1,6 @@
 package io.driftwood.raft;
 
+import io.driftwood.raft.log.RaftLog;
 import io.driftwood.storage.CheckpointWriter;
 import io.driftwood.storage.EntryCallback;
 import io.driftwood.storage.StoredCheckpoint;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps one member's log bounded: writes checkpoints between turns, and lets go of the entries that they cover. */
 final class Checkpointer {
-    /** Every roster since the checkpoint is repeated in the state record. */
-    private static final int MAX_ROSTERS = 16;
+    /** Every configuration since the checkpoint is repeated in the state record. */
+    private static final int MAX_CONFIGURATIONS = 16;
 
     /** With this much copied on write and waiting in memory, a checkpoint goes twice as fast; and so on. */
     private static final int HURRY_BYTES = 8 << 20;
@@ -63,7 +64,7 @@ final class Checkpointer {
                 || ((from == 0 || wasRehearsal)
                         && log.bytes(from, appliedIndex) > context.settings().checkpointLogBytes())
                 || appliedIndex - from > maxEntries
-                || log.rostersSinceCheckpoint() > MAX_ROSTERS
+                || log.configurationsSinceCheckpoint() > MAX_CONFIGURATIONS
                 || (squeezed && log.baseIndex() == from);
         // Large ones take turns: each is then over sooner, and has less to copy on write.
         if (due
@@ -71,7 +72,7 @@ final class Checkpointer {
                 && appliedIndex > from
                 && context.nowNs() >= retryAtNs
                 && (!isLarge || context.checkpoints().claim(this))) {
-            writer = log.beginCheckpoint(log.cutAt(appliedIndex));
+            writer = log.beginCheckpoint(log.positionAt(appliedIndex));
             source = machine.beginCheckpoint();
             hasBegunOne = true;
             wasRehearsal = isRehearsal;
@@ -168,7 +169,7 @@ final class Checkpointer {
         close();
     }
 
-    /** It leaves the machine alone, which may be away on an errand. Closing the machine ends its side of a checkpoint. */
+    /** It leaves the machine alone, which may be on the other thread. Closing the machine ends its side of a checkpoint. */
     void close() {
         if (writer != null) writer.abandon();
         context.checkpoints().release(this);

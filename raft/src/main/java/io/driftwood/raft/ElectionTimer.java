@@ -1,22 +1,27 @@
 package io.driftwood.raft;
 
 import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.pacing.TurnClock;
 import org.jspecify.annotations.Nullable;
 
-/** When a follower gives up on its leader, and when it stands. Only speed depends on this, never safety. */
+/**
+ * When a follower gives up on its leader, and when it campaigns. Raft draws each timeout at random. Here the voters first
+ * go in the order of the configuration, so that they seldom split the vote, and only a retry is random. Only speed depends on
+ * this, never safety.
+ */
 final class ElectionTimer {
-    private final Member member;
+    private final MemberContext member;
     private final RaftContext context;
     private final long electionNs;
     private @Nullable Identity leader;
     private long heardNs;
     private @Nullable Identity broken;
     private long brokenNs;
-    private long standAtNs;
+    private long campaignAtNs;
     private int campaigns;
     private int elections;
 
-    ElectionTimer(Member member) {
+    ElectionTimer(MemberContext member) {
         this.member = member;
         context = member.context();
         electionNs = context.settings().electionNs();
@@ -37,9 +42,9 @@ final class ElectionTimer {
         elections = 0;
     }
 
-    /** Whether it would vote for another. That comes before it would stand itself, so the first to stand can win. */
+    /** Whether it would vote for another. That comes before it would campaign itself, so the first to do so can win. */
     boolean doubtsLeader() {
-        return leader == null || context.pacer().silenceNs(heardNs) > electionNs * 2 / 3;
+        return leader == null || context.clock().silenceNs(heardNs) > electionNs * 2 / 3;
     }
 
     /** The connection to the leader has broken, which usually means that its process has died. */
@@ -49,35 +54,35 @@ final class ElectionTimer {
         giveUp();
     }
 
-    /** The leader is gone. The voters stand one after another, so that they seldom split the vote. */
+    /** The leader is gone. The voters campaign one after another. */
     private void giveUp() {
         int rank = 0;
-        for (Identity voter : member.log().roster().voters()) {
+        for (Identity voter : member.log().configuration().voters()) {
             if (voter.equals(member.identity())) break;
             if (!voter.equals(leader)) rank++;
         }
         leader = null;
-        standIn(rank * electionNs / 15 + electionNs / 100);
+        campaignIn(rank * electionNs / 15 + electionNs / 100);
     }
 
     /** Someone is a candidate. Each election that has failed gives the next one longer, in case disks are slow. */
     void electionBegan() {
         leader = null;
-        standIn(jittered(electionNs / 3 << Math.min(elections++, 4)));
+        campaignIn(jittered(electionNs / 3 << Math.min(elections++, 4)));
     }
 
     void voted() {
-        if (leader == null) standAtNs = Math.max(standAtNs, context.nowNs() + jittered(electionNs / 3));
+        if (leader == null) campaignAtNs = Math.max(campaignAtNs, context.nowNs() + jittered(electionNs / 3));
     }
 
     /** A pre-vote disturbs nobody, so it is soon tried again. */
     void campaigned() {
-        standIn(jittered(Math.min(++campaigns, 10) * electionNs / 10));
+        campaignIn(jittered(Math.min(++campaigns, 10) * electionNs / 10));
     }
 
-    private void standIn(long delayNs) {
-        boolean fit = member.isWillingToLead() && !member.replica().isLoading();
-        standAtNs = context.nowNs() + delayNs + (fit ? 0 : 2 * electionNs);
+    private void campaignIn(long delayNs) {
+        boolean fit = member.isWillingToLead() && !member.applier().isLoading();
+        campaignAtNs = context.nowNs() + delayNs + (fit ? 0 : 2 * electionNs);
     }
 
     private long jittered(long delayNs) {
@@ -85,8 +90,8 @@ final class ElectionTimer {
     }
 
     boolean isDue() {
-        TurnClock pacer = context.pacer();
-        if (leader != null && pacer.reached(context.nowNs() - pacer.silenceNs(heardNs) + electionNs)) giveUp();
-        return leader == null && pacer.reached(standAtNs);
+        TurnClock clock = context.clock();
+        if (leader != null && clock.reached(context.nowNs() - clock.silenceNs(heardNs) + electionNs)) giveUp();
+        return leader == null && clock.reached(campaignAtNs);
     }
 }

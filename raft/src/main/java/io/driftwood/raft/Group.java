@@ -1,8 +1,10 @@
 package io.driftwood.raft;
 
+import io.driftwood.raft.log.RaftLog;
+
 /** A replicated log, as its {@link StateMachine} sees it. Consensus stays behind this interface. */
 public interface Group {
-    int MAX_ENTRY_BYTES = 4 << 20;
+    int MAX_ENTRY_BYTES = RaftLog.MAX_ENTRY_BYTES;
 
     int id();
 

@@ -3,260 +3,283 @@ package io.driftwood.raft;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.platform.Link;
+import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.config.Terms;
+import io.driftwood.raft.log.EntryTag;
+import io.driftwood.raft.log.RaftLog;
+import io.driftwood.raft.message.IncarnationReplyMessage;
+import io.driftwood.raft.message.InstallSnapshotMessage;
+import io.driftwood.raft.message.RaftHeader;
+import io.driftwood.raft.message.RaftMessageType;
+import io.driftwood.raft.message.RecoveryQueryMessage;
+import io.driftwood.raft.message.RecoveryReport;
+import io.driftwood.raft.message.RecoveryReportMessage;
+import io.driftwood.raft.message.RecoveryVoteMessage;
+import io.driftwood.raft.recovery.FullRestartRecovery;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * One node's member of one group. Its identity begins <em>frozen</em>: it has a disk's word for its log and nothing
- * more, and no roster names it. It <em>joins</em> Raft when it founds the group, or wins a level-up, or is called on by
- * a member whose roster does name it. To be frozen again it <em>retires</em>, and takes a new identity (R4).
- */
-final class Member implements Group {
-    private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+/** One node's member of one group. It gives each message to its {@link Role}, and makes the changes between roles. */
+final class Member implements Group, FullRestartRecovery.Seeker {
+    /** How long a member that was made only to answer someone is kept. */
+    private static final int IDLE_ELECTIONS = 100;
 
-    private final int id;
+    private final MemberContext shared;
     private final RaftContext context;
     private final RaftLog log;
-    private final Applier replica;
-    private @Nullable Runnable reviewWhenBack;
-    private Identity identity;
-    private @Nullable GroupPlacement placement;
-    private @Nullable Follower follower;
-    private @Nullable Leader leader;
-    private @Nullable FullRestartRecovery levelUp;
+    private final Applier applier;
+    private Role role;
+
+    /** Present for as long as it knows of no leader. */
+    private @Nullable FullRestartRecovery recovery;
+
+    /** Waits for the state machine to come back from the other thread. */
+    private @Nullable Runnable deferredReview;
 
     /** The highest epoch that has been heard of. Nothing is done in an older one. */
     private int fenceEpoch;
 
-    /** The latest claim that was granted, and whether this log is of the same epoch as the claimant's. */
-    private @Nullable RaftHeader grant;
-
-    private boolean sharesGrantedLog;
-    private boolean handingOver;
     private boolean removed;
 
-    Member(int id, RaftContext context, Identity identity, Function<Group, StateMachine> machines) {
-        this.id = id;
+    Member(int group, RaftContext context, Identity identity, Function<Group, StateMachine> machines) {
         this.context = context;
-        this.identity = identity;
-        log = new RaftLog(id, context.storage(), context.tail());
-        replica = new Applier(context, log, () -> machines.apply(this));
+        shared = new MemberContext(group, context, identity, () -> machines.apply(this));
+        log = shared.log();
+        applier = shared.applier();
+        role = new Recovering(shared);
         fenceEpoch = Terms.epoch(log.term());
     }
 
     void place(GroupPlacement next) {
-        placement = next;
+        shared.setPlacement(next);
         fence(next.epoch());
-        boolean untouched = follower == null && log.isEmpty() && log.term() == 0 && fenceEpoch == 0;
-        if (untouched && next.founders().size() >= 2 && next.founders().contains(identity)) found(next.founders());
+        boolean untouched = isRecovering() && log.isEmpty() && log.term() == 0 && fenceEpoch == 0;
+        if (untouched && next.founders().size() >= 2 && next.founders().contains(identity())) found(next.founders());
     }
 
     /** Every founder writes the same first entry, so it is committed from the start. */
     private void found(List<Identity> founders) {
-        Writer roster = new Writer();
-        new Configuration(0, founders, List.of(), "").write(roster);
+        Writer first = new Writer();
+        new Configuration(0, founders, List.of(), "").write(first);
         log.raiseTerm(1);
-        log.append(1, 1, Entry.tag(Entry.CONFIGURATION, 0), roster.array(), 0, roster.length());
+        log.append(1, 1, EntryTag.of(EntryTag.CONFIGURATION, 0), first.array(), 0, first.length());
         log.commit(1);
-        follower = new Follower(this);
+        become(new Follower(shared, new RaftPeer(shared)));
     }
 
     void skipTo(long term) {
-        if (follower == null || term <= log.term()) return;
-        follower.consensus().follow(Terms.raftTerm(term));
-        matchRole();
+        RaftPeer peer = role.peer();
+        if (peer == null || term <= log.term()) return;
+        peer.consensus().follow(Terms.raftTerm(term));
+        matchRole(peer);
     }
 
     private void fence(int epoch) {
         if (epoch <= fenceEpoch) return;
         fenceEpoch = epoch;
-        if (follower != null) retire("an operator has begun epoch " + epoch);
-        levelUp = null;
+        if (!isRecovering()) newIncarnation("an operator has begun epoch " + epoch);
+        recovery = null;
     }
 
-    /** Ends this identity, as a restart would. */
-    void retire(String why) {
+    /** The old role stops last, so that a state machine which is told that it no longer leads finds that to be so. */
+    private void become(Role next) {
+        Role ended = role;
+        role = next;
+        ended.stop();
+    }
+
+    /** Starts or ends a term as leader, as consensus has decided. */
+    private void matchRole(RaftPeer peer) {
+        boolean isElected = peer.consensus().isLeader();
+        if (role instanceof Leader leader && !(isElected && leader.term() == log.term()))
+            become(new Follower(shared, peer));
+        if (role instanceof Follower && isElected) become(new Leader(shared, peer, null));
+    }
+
+    private RaftPeer join() {
+        if (role instanceof Recovering recovering) {
+            if (!recovering.mayKeepLogIn(fenceEpoch))
+                setAside("it is of epoch " + epoch() + ", and an operator has begun epoch " + fenceEpoch);
+            log.raiseTerm(Terms.of(fenceEpoch, 0));
+            become(new Follower(shared, new RaftPeer(shared)));
+        }
+        return Objects.requireNonNull(role.peer());
+    }
+
+    @Override
+    public void newIncarnation(String why) {
         note("takes a new identity: " + why);
         leave();
-        identity = context.newIdentity();
+        shared.sender().setIdentity(context.newIdentity());
     }
 
     private void leave() {
-        stopLeading();
-        if (follower != null) follower.closeCopy();
-        follower = null;
-        levelUp = null;
-        grant = null;
-    }
-
-    private void stopLeading() {
-        Leader ended = leader;
-        leader = null;
-        if (ended != null) ended.stop();
-    }
-
-    private Follower join() {
-        // What an older epoch committed may not be what the new one went on from, unless its first leader saw this log.
-        boolean seen = grant != null && sharesGrantedLog && grant.term() == log.term() && grant.epoch() == fenceEpoch;
-        if (!log.isEmpty() && log.roster().epoch() < fenceEpoch && !seen)
-            setAside("it is of epoch " + log.roster().epoch() + ", and an operator has begun epoch " + fenceEpoch);
-        log.raiseTerm(Terms.of(fenceEpoch, 0));
-        follower = new Follower(this);
-        return follower;
+        if (role instanceof Leader leader) become(new Follower(shared, leader.peer()));
+        become(new Recovering(shared));
+        recovery = null;
     }
 
     private void setAside(String why) {
-        replica.close();
+        check(isRecovering(), "R1: an identity that has acknowledged a log keeps it");
+        applier.close();
         log.setAside(why);
     }
 
     /**
-     * R8. This identity is younger than all that the old copy held. So a log in which the roster that names it is
+     * R8. This identity is younger than all that the old copy held. So a log in which the configuration that names it is
      * committed has every entry that was committed in that copy. The checkpoint must have been read back, too.
      */
     private boolean hasReplacement() {
-        return identity.equals(log.roster().on(context.node()))
-                && log.commitIndex() >= log.rosterIndex()
-                && replica.isReady();
+        return identity().equals(log.configuration().on(context.node()))
+                && log.commitIndex() >= log.configurationIndex()
+                && applier.isReady();
     }
 
+    void receiveQuery(RaftHeader header, RecoveryQueryMessage query) {
+        if (isAddressee(header)) fence(header.epoch());
+        if (recovery != null) recovery.queriedBy(header.from().node());
+        shared.sender().send(header.from(), new RecoveryReportMessage(placement(), query.sentNs(), report()));
+    }
+
+    void receiveReport(RaftHeader header, RecoveryReportMessage answer) {
+        if (!isAddressee(header)) return;
+        fence(header.epoch());
+        // Fencing may have ended the identity that asked, and then its recovery has ended too.
+        if (recovery != null) recovery.reported(answer.sentNs(), answer.report());
+    }
+
+    /** Takes any other message. */
     void receive(RaftHeader header, Reader in) {
-        if (header.to() == identity.incarnation()) fence(header.epoch());
-        RaftMessageType signal = header.signal();
-        if (signal == RaftMessageType.RECOVERY_QUERY) {
-            long sentNs = in.i64();
-            if (levelUp != null) levelUp.surveyedBy(header.from().node());
-            report().write(RecoveryReport.writePlacement(
-                            placement, frame(RaftMessageType.RECOVERY_REPORT, header.from()))
-                    .i64(sentNs));
-            context.post().send();
-        } else if (signal == RaftMessageType.INCARNATION_QUERY || header.to() != identity.incarnation()) {
-            if (signal != RaftMessageType.INCARNATION_QUERY && signal != RaftMessageType.APPEND) return;
-            frame(RaftMessageType.INCARNATION_REPLY, header.from()).i64(header.to());
-            context.post().send();
-        } else if (signal == RaftMessageType.RECOVERY_REPORT) {
-            if (levelUp != null) levelUp.reported(in.i64(), RecoveryReport.read(header, in));
-        } else if (signal == RaftMessageType.INCARNATION_REPLY) {
-            if (leader != null) leader.met(header.from(), in.i64());
+        if (isAddressee(header)) fence(header.epoch());
+        RaftMessageType type = header.type();
+        if (type == RaftMessageType.INCARNATION_QUERY || !isAddressee(header)) {
+            if (type == RaftMessageType.INCARNATION_QUERY || type == RaftMessageType.APPEND)
+                shared.sender().send(header.from(), new IncarnationReplyMessage(header.to()));
+        } else if (type == RaftMessageType.INCARNATION_REPLY) {
+            if (role instanceof Leader leader) leader.met(header.from(), IncarnationReplyMessage.read(in));
         } else if (header.epoch() == fenceEpoch) {
             receiveInEpoch(header, in);
         }
     }
 
+    private boolean isAddressee(RaftHeader header) {
+        return header.to() == identity().incarnation();
+    }
+
     private void receiveInEpoch(RaftHeader header, Reader in) {
-        switch (header.signal()) {
-            case RECOVERY_VOTE -> claimed(header, in.u8());
+        switch (header.type()) {
+            case RECOVERY_VOTE -> {
+                if (role instanceof Recovering recovering) recovering.vote(header, RecoveryVoteMessage.read(in));
+            }
             case RECOVERY_VOTE_GRANTED -> {
-                if (levelUp != null) levelUp.granted(header);
+                if (recovery != null) recovery.granted(header);
             }
             case APPEND_OK, APPEND_REJECTED, READ_INDEX_ACK, INSTALL_SNAPSHOT_ACK -> {
-                if (leader != null && header.term() == leader.term()) leader.receive(header, in);
-                else if (follower != null) follower.receive(header, in);
+                RaftPeer peer = role.peer();
+                if (role instanceof Leader leader && header.term() == leader.term()) leader.receive(header, in);
+                else if (peer != null) peer.receive(header, in);
             }
-            default -> (follower == null ? join() : follower).receive(header, in);
+            case INSTALL_SNAPSHOT -> {
+                join();
+                if (role instanceof Follower follower)
+                    follower.receiveSnapshot(header, InstallSnapshotMessage.read(in));
+            }
+            default -> join().receive(header, in);
         }
-        matchRole();
-    }
-
-    private void claimed(RaftHeader claim, int logEpoch) {
-        if (follower != null || claim.term() < log.term() || (claim.term() == log.term() && !claim.equals(grant)))
-            return;
-        grant = claim;
-        sharesGrantedLog = logEpoch == log.roster().epoch();
-        log.raiseTerm(claim.term());
-        // Durable first: the next level-up must find this term, even if the claimant's disk is lost by then.
-        Identity granting = identity;
-        context.storage().whenDurable(log.writtenPosition(), () -> {
-            context.post().begin(id, RaftMessageType.RECOVERY_VOTE_GRANTED, granting, claim.from(), claim.term());
-            context.post().send();
-        });
-    }
-
-    /** Starts or ends a term as leader, as consensus has decided. */
-    private void matchRole() {
-        if (follower == null) return;
-        Consensus consensus = follower.consensus();
-        if (leader != null && !(consensus.isLeader() && leader.term() == log.term())) stopLeading();
-        if (leader == null && consensus.isLeader()) leader = new Leader(this, consensus, null);
+        RaftPeer peer = role.peer();
+        if (peer != null) matchRole(peer);
     }
 
     void disconnected(Link link) {
-        Identity followed = follower == null ? null : follower.timer().leader();
-        if (follower != null && followed != null && context.post().leadsTo(link, followed.node()))
-            follower.timer().disconnected();
+        RaftPeer peer = role.peer();
+        Identity followed = followedLeader();
+        if (peer != null && followed != null && context.sender().leadsTo(link, followed.node()))
+            peer.timer().disconnected();
+    }
+
+    private @Nullable Identity followedLeader() {
+        RaftPeer peer = role.peer();
+        return peer == null ? null : peer.timer().leader();
     }
 
     /** The part of a turn that others are waiting for. Says whether another turn is wanted at once. */
-    boolean speak() {
+    boolean sendMessages() {
         String damage = log.damage();
         if (damage != null) {
-            retire("its copy is damaged");
+            newIncarnation("its copy is damaged");
             log.remember(log.committed());
             setAside(damage);
         }
-        if (context.pacer().isTick() && log.whySetAside() != null && hasReplacement()) log.replaced();
-        if (leader != null && follower != null && context.pacer().isTick() && !leader.hasMajority()) {
-            follower.consensus().follow(0);
-            follower.timer().electionBegan();
-            matchRole();
+        boolean isTick = context.clock().isTick();
+        if (isTick && log.whySetAside() != null && hasReplacement()) log.replaced();
+        if (isTick && role instanceof Leader leader && !leader.checkQuorum()) {
+            leader.peer().consensus().follow(0);
+            leader.peer().timer().electionBegan();
+            matchRole(leader.peer());
         }
-        boolean more = follower != null && follower.endTurn();
+        RaftPeer peer = role.peer();
+        if (peer != null) peer.sendDurableReplies();
+        boolean wasLeader = isElected();
+        boolean more = role.endTurn();
         seekLeader();
-        return (leader != null && leader.endTurn()) || more;
+        // One that has just won a recovery sends its first entries in this same turn.
+        return (!wasLeader && isElected() && role.endTurn()) || more;
     }
 
     private void seekLeader() {
-        if (leader != null || (follower != null && follower.timer().leader() != null)) {
-            levelUp = null;
+        if (isElected() || followedLeader() != null) {
+            recovery = null;
             return;
         }
-        FullRestartRecovery spell = levelUp == null ? new FullRestartRecovery(this) : levelUp;
-        levelUp = spell;
-        Configuration levelled = spell.won();
-        if (levelled != null) {
-            note("has the latest log, and levels the others up to entry " + log.lastIndex());
-            follower = new Follower(this);
-            follower.consensus().lead();
-            leader = new Leader(this, follower.consensus(), levelled);
-        } else if (context.pacer().isTick() && (matters() || !isFrozen())) {
+        FullRestartRecovery spell =
+                recovery != null ? recovery : new FullRestartRecovery(this, log, shared.sender(), context.clock());
+        recovery = spell;
+        Configuration agreed = spell.won();
+        if (agreed != null) {
+            note("has the latest log, and recovers the group from entry " + log.lastIndex());
+            RaftPeer peer = new RaftPeer(shared);
+            peer.consensus().lead();
+            become(new Leader(shared, peer, agreed));
+        } else if (context.clock().isTick() && (matters() || !isRecovering())) {
             spell.tick();
-        } else if (!matters() && spell.ageNs() > 100 * context.settings().electionNs()) {
-            removed = true; // It was made only to answer someone.
+        } else if (!matters()
+                && spell.ageNs() > IDLE_ELECTIONS * context.settings().electionNs()) {
+            removed = true;
         }
     }
 
     /** The part of a turn that can overlap with the disk's. Says whether another turn is wanted at once. */
-    boolean work() {
+    boolean applyAndCheckpoint() {
         // A copy that a later epoch has overtaken may be set aside on joining, and is not worth loading before then.
-        boolean overtaken = isFrozen() && log.roster().epoch() < Terms.epoch(log.term());
-        // These come first, since the machine may be away again afterwards.
-        if (reviewWhenBack != null && !replica.isAway()) reviewWhenBack.run();
-        boolean tidied = replica.tidy();
-        return leader == null && !overtaken && replica.advance(false) || tidied;
+        boolean overtaken = isRecovering() && epoch() < Terms.epoch(log.term());
+        // These come first, since the machine may be on the other thread again afterwards.
+        if (deferredReview != null && !applier.isApplying()) deferredReview.run();
+        boolean tidied = applier.tidy();
+        return (!isElected() && !overtaken && applier.advance(false)) || tidied;
     }
 
     void reviewLog(int maxEntries, boolean nodeLogIsLong) {
-        StateMachine machine = replica.machine();
-        reviewWhenBack = replica.isAway() ? () -> reviewLog(maxEntries, nodeLogIsLong) : null;
-        if (machine == null || replica.isAway()) return;
-        long wantedIndex = leader == null ? Long.MAX_VALUE : leader.wantedIndex();
+        StateMachine machine = applier.machine();
+        deferredReview = applier.isApplying() ? () -> reviewLog(maxEntries, nodeLogIsLong) : null;
+        if (machine == null || applier.isApplying()) return;
+        long wantedIndex = role instanceof Leader leader ? leader.wantedIndex() : Long.MAX_VALUE;
         boolean squeezed = nodeLogIsLong && log.holdsUpTrimming();
-        replica.checkpointer().review(machine, replica.appliedIndex(), maxEntries, squeezed, wantedIndex);
+        applier.checkpointer().review(machine, applier.appliedIndex(), maxEntries, squeezed, wantedIndex);
     }
 
     /** Gives away the leadership now, if any voter can take it, and avoids it from now on. */
-    void handOver() {
-        handingOver = true;
+    void avoidLeading() {
+        shared.avoidLeading();
     }
 
-    void removed() {
+    @Override
+    public void remove() {
         removed = true;
     }
 
@@ -266,20 +289,24 @@ final class Member implements Group {
 
     void close() {
         leave();
-        replica.close();
+        applier.close();
     }
 
-    RecoveryReport report() {
-        RecoveryReport.Standing standing =
-                follower == null ? RecoveryReport.Standing.RECOVERING : RecoveryReport.Standing.JOINED;
-        if (leader != null)
-            standing = leader.isEstablished() ? RecoveryReport.Standing.ESTABLISHED : RecoveryReport.Standing.LEADING;
+    @Override
+    public RecoveryReport report() {
+        RecoveryReport.Standing standing = switch (role) {
+            case Recovering _ -> RecoveryReport.Standing.RECOVERING;
+            case Follower _ -> RecoveryReport.Standing.JOINED;
+            case Leader leader ->
+                leader.isEstablished() ? RecoveryReport.Standing.ESTABLISHED : RecoveryReport.Standing.LEADING;
+        };
+        GroupPlacement placement = placement();
         boolean founder = placement != null && placement.founders().contains(context.process());
         return new RecoveryReport(
-                identity,
+                identity(),
                 log.term(),
                 standing,
-                log.cutAt(log.lastIndex()),
+                log.positionAt(log.lastIndex()),
                 log.committed(),
                 log.possibleMembers(),
                 placement,
@@ -287,107 +314,97 @@ final class Member implements Group {
     }
 
     MemberStatus status() {
-        MemberStatus.Role role = isVoter() ? MemberStatus.Role.FOLLOWER : MemberStatus.Role.LEARNER;
-        if (follower == null) role = MemberStatus.Role.RECOVERING;
-        if (leader != null) role = MemberStatus.Role.LEADER;
-        boolean following = follower != null && follower.isCaughtUp() && isVoter() && replica.isReady();
-
+        MemberStatus.Role shown = switch (role) {
+            case Recovering _ -> MemberStatus.Role.RECOVERING;
+            case Follower _ -> isVoter() ? MemberStatus.Role.FOLLOWER : MemberStatus.Role.LEARNER;
+            case Leader _ -> MemberStatus.Role.LEADER;
+        };
+        boolean isFollowing =
+                role instanceof Follower follower && follower.isCaughtUp() && isVoter() && applier.isReady();
         return new MemberStatus(
-                id,
-                role,
+                id(),
+                shown,
                 term(),
                 epoch(),
                 leaderNode(),
-                Configuration.nodes(log.roster().members()),
-                Configuration.nodes(log.roster().voters()),
+                Configuration.nodes(log.configuration().members()),
+                Configuration.nodes(log.configuration().voters()),
                 log.lastIndex(),
-                replica.appliedIndex(),
-                leader == null ? following : leader.isServing(),
-                leader != null && leader.reconciler().isSettled(leader),
-                levelUp == null ? List.of() : levelUp.waitingFor(),
+                applier.appliedIndex(),
+                isFollowing || isLeading(),
+                role instanceof Leader leader && leader.isSettled(),
+                recovery == null ? List.of() : recovery.waitingFor(),
                 problem(),
-                log.roster().loss());
+                log.configuration().loss());
     }
 
     /** A read that is failing is the node's problem, and no reason to force the group on. */
     private String problem() {
         String trouble = context.storage().writeTrouble();
         if (trouble != null) return trouble;
-        String problem = levelUp == null ? "" : levelUp.problem();
+        String problem = recovery == null ? "" : recovery.problem();
         String why = log.whySetAside();
         return problem.isEmpty() || why == null
                 ? problem
                 : problem + "; its own copy is kept but not used, because " + why;
     }
 
-    Writer frame(RaftMessageType signal, Identity to) {
-        return frame(signal, to, log.term());
-    }
-
-    Writer frame(RaftMessageType signal, Identity to, long term) {
-        return context.post().begin(id, signal, identity, to, term);
-    }
-
     void note(String event) {
-        LOG.info("Group {}, member {}, term {}: {}", id, identity, Terms.raftTerm(log.term()), event);
-    }
-
-    RaftContext context() {
-        return context;
+        shared.note(event);
     }
 
     RaftLog log() {
         return log;
     }
 
-    Applier replica() {
-        return replica;
+    Applier applier() {
+        return applier;
     }
 
     Identity identity() {
-        return identity;
+        return shared.identity();
     }
 
-    @Nullable
-    GroupPlacement placement() {
-        return placement;
+    @Override
+    public @Nullable GroupPlacement placement() {
+        return shared.placement();
     }
 
-    int fenceEpoch() {
+    @Override
+    public int fenceEpoch() {
         return fenceEpoch;
     }
 
     /** Whether it has data, or should have. */
     boolean matters() {
+        GroupPlacement placement = placement();
         return !log.isEmpty()
                 || log.whySetAside() != null
                 || (placement != null && placement.nodes().contains(context.node()));
     }
 
-    boolean isFrozen() {
-        return follower == null;
+    @Override
+    public boolean isRecovering() {
+        return role instanceof Recovering;
     }
 
+    /** Its state machine may not know yet: see {@link #isLeading}. */
     boolean isElected() {
-        return leader != null;
+        return role instanceof Leader;
     }
 
     boolean isVoter() {
-        return log.roster().voters().contains(identity);
-    }
-
-    boolean isWillingToLead() {
-        return !handingOver && context.storage().trouble() == null;
+        return shared.isVoter();
     }
 
     @Override
     public int id() {
-        return id;
+        return shared.group();
     }
 
     @Override
     public boolean isLeading() {
-        return leader != null && leader.isServing();
+        return role instanceof Leader leader && leader.isServing();
     }
 
     @Override
@@ -397,40 +414,41 @@ final class Member implements Group {
 
     @Override
     public int leaderNode() {
-        if (leader != null) return context.node();
-        Identity followed = follower == null ? null : follower.timer().leader();
-        return followed != null ? followed.node() : levelUp == null ? 0 : levelUp.leaderNode();
+        if (isElected()) return context.node();
+        Identity followed = followedLeader();
+        if (followed != null) return followed.node();
+        return recovery == null ? 0 : recovery.leaderNode();
     }
 
     @Override
     public int epoch() {
-        return log.roster().epoch();
+        return log.configuration().epoch();
     }
 
     @Override
     public boolean canPropose() {
-        return leader != null && leader.canPropose(false);
+        return role instanceof Leader leader && leader.canPropose(false);
     }
 
     @Override
     public boolean canProposeFull() {
-        return leader != null && leader.canPropose(true);
+        return role instanceof Leader leader && leader.canPropose(true);
     }
 
     @Override
     public void propose(byte[] entry, int length) {
         check(isLeading() && length <= MAX_ENTRY_BYTES, "only a leader proposes, and no more than fits");
-        context.pacer().look();
-        if (leader != null) leader.append(Entry.COMMAND, entry, length);
+        context.clock().look();
+        if (role instanceof Leader leader) leader.append(EntryTag.COMMAND, entry, length);
     }
 
     @Override
     public void confirm(Runnable task) {
-        if (leader != null && leader.isServing()) leader.confirm(task);
+        if (role instanceof Leader leader && leader.isServing()) leader.confirm(task);
     }
 
     @Override
     public long[] quorumPeers() {
-        return leader == null ? new long[0] : leader.vouchers();
+        return role instanceof Leader leader ? leader.quorumPeers() : new long[0];
     }
 }

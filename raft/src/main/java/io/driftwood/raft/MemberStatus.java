@@ -9,10 +9,10 @@ import java.util.List;
  * One member's view of its group.
  *
  * @param leader a node, or 0
- * @param members the nodes of its latest roster, learners included
+ * @param members the nodes of its latest configuration, learners included
  * @param caughtUp it votes, follows a live leader (or leads), and has applied nearly all that is committed
  * @param settled it leads, its voters are exactly the placement's nodes, and all are caught up
- * @param waitingFor while the group cannot elect a leader: the nodes that a level-up needs and has not heard from
+ * @param waitingFor while the group cannot elect a leader: the nodes that a full-restart recovery needs and has not heard from
  * @param problem why it is not working, in words, or empty
  * @param loss what the latest forced recovery may have lost, in words, or empty
  */

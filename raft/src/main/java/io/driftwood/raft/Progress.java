@@ -1,19 +1,29 @@
 package io.driftwood.raft;
 
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.raft.config.Identity;
-import io.driftwood.storage.StoredCheckpoint;
+import io.driftwood.raft.log.LogCursor;
+import io.driftwood.raft.log.RaftLog;
+import io.driftwood.raft.message.AppendMessage;
+import io.driftwood.raft.message.AppendOkMessage;
+import io.driftwood.raft.message.AppendRejectedMessage;
+import io.driftwood.raft.message.InstallSnapshotAckMessage;
+import io.driftwood.raft.message.MemberSender;
+import io.driftwood.raft.message.ReadIndexMessage;
+import io.driftwood.raft.snapshot.SnapshotSender;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a leader sends to one other member, and what it knows of it. Appends are pipelined. Any append that tells the
- * truth about the leader's log is safe whenever it is sent, so nothing here can lose an entry, only time.
+ * What a leader knows of one other member, and what it sends it: Raft's {@code nextIndex} and {@code matchIndex}, with
+ * the states of etcd's {@code Progress}. Unlike etcd's it also sends, it may hold entries back to batch them (see {@link
+ * Leader}), and it paces a learner. Any append that tells the truth about the leader's log is safe whenever it is sent, so
+ * nothing here can lose an entry, only time.
  */
 final class Progress {
-    static final int MAX_APPEND_ENTRIES = 512;
-
     /** How many full appends may be unacknowledged. */
     private static final int WINDOW_APPENDS = 16;
 
@@ -23,65 +33,85 @@ final class Progress {
     /** A byte of log takes far longer to apply than a byte of a checkpoint does to load. */
     private static final int REPLAY_COST = 3;
 
-    private final Member member;
+    private enum State {
+        /** It is not known where the logs match, so one append goes at a time. */
+        PROBE,
+        /** Appends are pipelined. A new leader begins here, and a rejection corrects it. */
+        REPLICATE,
+        /** The log no longer reaches it. */
+        SNAPSHOT
+    }
+
+    /** It only moves down this list. */
+    private enum Suffrage {
+        /** A learner that is sent nothing, since the configuration that names it may not be committed. */
+        PROPOSED,
+        LEARNER,
+        VOTER
+    }
+
     private final RaftContext context;
     private final ReplicationSettings settings;
     private final RaftLog log;
+    private final MemberSender sender;
     private final Identity to;
     private final LogCursor cursor;
-    private @Nullable SnapshotSender copy;
+    private final AppendMessage append = new AppendMessage();
+    private State state = State.REPLICATE;
+    private Suffrage suffrage = Suffrage.PROPOSED;
+
+    /** Present just in {@link State#SNAPSHOT}. */
+    private @Nullable SnapshotSender snapshot;
+
+    /** The member that answers on its node now, which proves that this one is dead. */
+    private @Nullable Identity successor;
 
     /** Its log is known to match, on its disk, up to here. */
     private long matchIndex;
 
-    private long sentIndex;
-    private long toldCommitIndex;
+    private long nextIndex;
 
-    /** What was sent after this has not been acknowledged. */
+    /** The entries after this one and before {@link #nextIndex} are in flight. */
     private long settledIndex;
 
-    /** Counts the times that we went back, so that the refusals of a whole pipeline send us back only once. */
-    private long attempt;
+    private long toldCommitIndex;
 
-    /** While it is not known where the logs match, one append goes at a time. */
-    private boolean searching;
+    /** Counts the times that we went back, so that the rejections of a whole pipeline send us back only once. */
+    private long attempt;
 
     /** What a learner may be sent on account of the log's growth, and up to which entry that has been counted. */
     private long earnedBytes;
 
     private long earnedIndex;
-
     private long sentNs;
-    private long fedNs;
+    private long entriesSentNs;
     private long heardNs;
-    private long copiedNs;
+    private long snapshotEndedNs;
     private long timedIndex;
     private long timedNs;
     private long roundTripNs;
-    private boolean ready;
-    private boolean willing;
 
-    // Kept here for the leader's other parts.
-    boolean voter;
-    boolean admitted;
+    // As its latest acknowledgement said.
+    private boolean isReady;
+    private boolean isWilling;
+
+    /** The {@link Leader}'s choice. */
     boolean eager;
-    long probed;
-    long confirmed;
-    int probesInFlight;
 
-    /** The member that answers on its node now, which proves that this one is dead. */
-    @Nullable
-    Identity successor;
+    // Kept here for ReadIndex.
+    long readsAsked;
+    long readsConfirmed;
+    int readRequestsInFlight;
 
-    Progress(Member member, Identity to, long sentIndex) {
-        this.member = member;
+    Progress(MemberContext member, Identity to, long nextIndex) {
         this.to = to;
-        this.sentIndex = sentIndex;
+        this.nextIndex = nextIndex;
         context = member.context();
         settings = context.settings();
         log = member.log();
-        cursor = new LogCursor(log, context);
-        settledIndex = sentIndex;
+        sender = member.sender();
+        cursor = context.newCursor(log);
+        settledIndex = nextIndex - 1;
         heardNs = context.nowNs();
     }
 
@@ -93,13 +123,42 @@ final class Progress {
         return matchIndex;
     }
 
+    private long sentIndex() {
+        return nextIndex - 1;
+    }
+
+    boolean isVoter() {
+        return suffrage == Suffrage.VOTER;
+    }
+
+    boolean isAdmitted() {
+        return suffrage != Suffrage.PROPOSED;
+    }
+
+    void admit() {
+        if (suffrage == Suffrage.PROPOSED) suffrage = Suffrage.LEARNER;
+    }
+
+    void promote() {
+        suffrage = Suffrage.VOTER;
+    }
+
+    @Nullable
+    Identity successor() {
+        return successor;
+    }
+
+    void supersededBy(Identity next) {
+        successor = next;
+    }
+
     /** How long it usually takes to have an entry on its disk, or 0 if that is not known. */
     long roundTripNs() {
         return roundTripNs;
     }
 
     long silenceNs() {
-        return context.pacer().silenceNs(heardNs);
+        return context.clock().silenceNs(heardNs);
     }
 
     boolean isAnswering() {
@@ -107,117 +166,120 @@ final class Progress {
     }
 
     boolean isCaughtUp(long index) {
-        return isAnswering() && ready && matchIndex >= index;
+        return isAnswering() && isReady && matchIndex >= index;
     }
 
     /** Whether it would take over: it is not stopping, and its disk works. */
     boolean isWilling() {
-        return willing;
+        return isWilling;
     }
 
-    /** The log must be kept after this entry, if it is to catch up without another copy. */
+    /** The log must be kept after this entry, if it is to catch up without another snapshot. */
     long wantedIndex() {
         if (!isAnswering()) return Long.MAX_VALUE;
-        return copy != null ? copy.index() : settledIndex;
+        return snapshot != null ? snapshot.index() : settledIndex;
     }
 
-    /** Sends what is due, and says whether there is more to send at once. A lazy feed waits to make a batch. */
+    /** Sends what is due, and says whether there is more to send at once. Unless urgent, it waits to make a batch. */
     boolean advance(boolean urgent) {
         if (successor != null) return false;
-        if (sentIndex < log.baseIndex()) goBackTo(log.baseIndex());
-        boolean more = copy != null ? advanceCopy(copy) : advanceLog(urgent);
-        // In the gaps between bursts too, or a follower would always be one entry behind.
-        boolean hasNews = toldCommitIndex < log.commitIndex() && matchIndex == log.lastIndex();
-        if (context.pacer().isTick() && (hasNews || context.nowNs() - sentNs >= settings.heartbeatNs() / 2)) {
-            // An idle follower answers only now and then. One that has missed something refuses this, and is resent it.
-            boolean answer = matchIndex < sentIndex || !ready || silenceNs() > settings.electionNs() / 2;
-            begin(answer);
-            send();
-        }
-        if (context.pacer().isTick() && silenceNs() > settings.electionNs()) {
-            // Its acknowledgements wait for its disk, and this does not. So slow disks don't look like a lost majority.
-            member.frame(RaftMessageType.READ_INDEX, to).i64(probed);
-            context.post().send();
-        }
+        if (nextIndex <= log.baseIndex()) goBackTo(log.baseIndex());
+        check(settledIndex < nextIndex && nextIndex <= log.lastIndex() + 1, "what is in flight is in the leader's log");
+        boolean more = switch (state) {
+            case PROBE -> sentIndex() == settledIndex && sendEntries(urgent);
+            case REPLICATE -> hasWindow() && sendEntries(urgent);
+            case SNAPSHOT -> advanceSnapshot(Objects.requireNonNull(snapshot));
+        };
+        if (context.clock().isTick()) heartbeat();
         return more;
     }
 
-    private boolean advanceLog(boolean urgent) {
-        if (sentIndex >= log.lastIndex() || !hasWindow()) return false;
-        boolean full = log.bytes(sentIndex, log.lastIndex()) >= settings.appendBytes()
-                || log.lastIndex() - sentIndex >= MAX_APPEND_ENTRIES;
-        if (!urgent && !full && !context.pacer().reached(fedNs + settings.lazyNs())) return false;
-        if (context.post().isBusy(to.node())) {
-            return context.pacer().reached(context.nowNs() + settings.hedgeNs());
+    private void heartbeat() {
+        // In the gaps between bursts too, or a follower would always be one entry behind.
+        boolean hasNews = toldCommitIndex < log.commitIndex() && matchIndex == log.lastIndex();
+        if (hasNews || context.nowNs() - sentNs >= settings.heartbeatNs() / 2) {
+            // An idle follower answers only now and then. One that has missed something rejects this, and is resent it.
+            beginAppend(matchIndex < sentIndex() || !isReady || silenceNs() > settings.electionNs() / 2);
+            finishAppend();
         }
-        boolean catchingUp = !voter && log.bytes(sentIndex, log.lastIndex()) > settings.appendBytes();
+        // Its acknowledgements wait for its disk, and this does not. So slow disks don't look like a lost majority.
+        if (silenceNs() > settings.electionNs()) sender.send(to, new ReadIndexMessage().set(readsAsked));
+    }
+
+    private boolean hasWindow() {
+        return log.bytes(settledIndex, sentIndex()) < (long) WINDOW_APPENDS * settings.appendBytes()
+                && sentIndex() - settledIndex < 2 * AppendMessage.MAX_ENTRIES;
+    }
+
+    private boolean sendEntries(boolean urgent) {
+        long from = sentIndex();
+        if (from >= log.lastIndex()) return false;
+        long waitingBytes = log.bytes(from, log.lastIndex());
+        boolean full = waitingBytes >= settings.appendBytes() || log.lastIndex() - from >= AppendMessage.MAX_ENTRIES;
+        if (!urgent && !full && !context.clock().reached(entriesSentNs + settings.lazyNs())) return false;
+        if (sender.isBusy(to)) return context.clock().reached(context.nowNs() + settings.hedgeNs());
+        boolean catchingUp = !isVoter() && waitingBytes > settings.appendBytes();
         if (catchingUp && !mayCatchUp()) return false;
-        int appendBytes = settings.appendBytes() / (catchingUp ? CATCH_UP_FRACTION : 1);
-        Writer out = begin(true);
-        long from = sentIndex;
-        while (sentIndex < log.lastIndex()
-                && sentIndex - from < MAX_APPEND_ENTRIES
-                && log.bytes(from, sentIndex) < appendBytes) {
-            long index = sentIndex + 1;
-            Reader entry = cursor.get(index, log.lastIndex());
-            if (entry == null) break;
-            out.i32(log.termAt(index)).u8(log.tagAt(index)).i32(entry.remaining());
-            out.raw(entry.array(), entry.position(), entry.remaining());
-            sentIndex = index;
-        }
-        if (sentIndex == from) return false;
-        send();
-        if (catchingUp && earnedBytes > 0) earnedBytes -= log.bytes(from, sentIndex);
-        else if (catchingUp) context.copies().spend(REPLAY_COST * (int) log.bytes(from, sentIndex));
-        fedNs = context.nowNs();
+        writeEntries(beginAppend(true), settings.appendBytes() / (catchingUp ? CATCH_UP_FRACTION : 1));
+        if (sentIndex() == from) return false;
+        finishAppend();
+        if (catchingUp && earnedBytes > 0) earnedBytes -= log.bytes(from, sentIndex());
+        else if (catchingUp) context.catchUp().spend(REPLAY_COST * (int) log.bytes(from, sentIndex()));
+        entriesSentNs = context.nowNs();
         if (timedIndex == 0) {
-            timedIndex = sentIndex;
-            timedNs = fedNs;
+            timedIndex = sentIndex();
+            timedNs = entriesSentNs;
         }
-        return sentIndex < log.lastIndex();
+        return nextIndex <= log.lastIndex();
+    }
+
+    /** It stops early at an entry that is still on its way from the disk. */
+    private void writeEntries(Writer out, int maxBytes) {
+        long from = sentIndex();
+        for (; nextIndex <= log.lastIndex(); nextIndex++) {
+            if (sentIndex() - from == AppendMessage.MAX_ENTRIES || log.bytes(from, sentIndex()) >= maxBytes) return;
+            Reader entry = cursor.get(nextIndex, log.lastIndex());
+            if (entry == null) return;
+            AppendMessage.writeEntry(out, log.termAt(nextIndex), log.tagAt(nextIndex), entry);
+        }
     }
 
     /**
      * Nobody waits for a learner, but what it is sent goes through its node's shared log, ahead of other groups' syncs.
-     * So it gets the log as fast as that grows, and its backlog at a third of the pace of a copy.
+     * So it gets the log as fast as that grows, and its backlog at a third of the pace of a snapshot.
      */
     private boolean mayCatchUp() {
         long from = Math.clamp(earnedIndex, log.baseIndex(), log.lastIndex());
         earnedBytes = Math.min(settings.appendBytes(), earnedBytes + log.bytes(from, log.lastIndex()));
         earnedIndex = log.lastIndex();
-        return earnedBytes > 0 || context.copies().allows();
+        return earnedBytes > 0 || context.catchUp().allows();
     }
 
-    private boolean hasWindow() {
-        if (searching) return sentIndex == settledIndex;
-        return log.bytes(settledIndex, sentIndex) < (long) WINDOW_APPENDS * settings.appendBytes()
-                && sentIndex - settledIndex < 2 * MAX_APPEND_ENTRIES;
-    }
-
-    private boolean advanceCopy(SnapshotSender running) {
+    private boolean advanceSnapshot(SnapshotSender running) {
         if (!running.isOver()) return running.advance();
-        goBackTo(Math.max(running.index(), log.baseIndex()));
         close();
+        goBackTo(Math.max(running.index(), log.baseIndex()));
         return true;
     }
 
-    private Writer begin(boolean answer) {
+    private Writer beginAppend(boolean wantsAck) {
         toldCommitIndex = log.commitIndex();
-        Writer out = member.frame(RaftMessageType.APPEND, to).i64(sentIndex).i32(log.termAt(sentIndex));
-        return out.i64(log.commitIndex()).i64(attempt).bool(answer);
+        return sender.beginAppend(
+                to, append.set(sentIndex(), log.termAt(sentIndex()), toldCommitIndex, attempt, wantsAck));
     }
 
-    private void send() {
-        context.post().send();
+    private void finishAppend() {
+        sender.finishAppend();
         sentNs = context.nowNs();
     }
 
+    /** Forgets what is in flight, and tries whether the logs match at this entry. */
     private void goBackTo(long index) {
-        sentIndex = index;
+        nextIndex = index + 1;
         settledIndex = index;
-        searching = true;
+        if (state == State.REPLICATE) state = State.PROBE;
         timedIndex = 0;
-        fedNs = 0;
+        entriesSentNs = 0;
         attempt++;
     }
 
@@ -225,15 +287,16 @@ final class Progress {
         heardNs = context.nowNs();
     }
 
-    void accepted(long index, boolean nowReady, boolean nowWilling) {
-        ready = nowReady;
-        willing = nowWilling;
+    void accepted(AppendOkMessage ack) {
+        long index = ack.matchIndex();
+        isReady = ack.isReady();
+        isWilling = ack.isWilling();
         matchIndex = Math.max(matchIndex, index);
         if (index < settledIndex) return;
         settledIndex = index;
-        sentIndex = Math.max(sentIndex, index);
-        searching = false;
-        if (copy != null && index >= log.baseIndex()) close();
+        nextIndex = Math.max(nextIndex, index + 1);
+        if (index >= log.baseIndex()) close();
+        if (state == State.PROBE) state = State.REPLICATE;
         if (timedIndex != 0 && index >= timedIndex) {
             long sampleNs = context.nowNs() - timedNs;
             // One long sample, as after a pause, says little about the next.
@@ -243,26 +306,29 @@ final class Progress {
         }
     }
 
-    void refused(long ofAttempt, long previous, long hint) {
-        if (ofAttempt != attempt || copy != null || previous <= matchIndex) return;
+    void rejected(AppendRejectedMessage rejection) {
+        long previous = rejection.previousIndex();
+        if (rejection.attempt() != attempt || state == State.SNAPSHOT || previous <= matchIndex) return;
         if (previous > log.baseIndex()) {
-            goBackTo(Math.clamp(Math.max(hint, matchIndex), log.baseIndex(), Math.min(previous - 1, log.lastIndex())));
-        } else if (previous == log.baseIndex() && context.nowNs() - copiedNs > settings.electionNs()) {
+            long hint = Math.max(rejection.hintIndex(), matchIndex);
+            goBackTo(Math.clamp(hint, log.baseIndex(), Math.min(previous - 1, log.lastIndex())));
+        } else if (previous == log.baseIndex() && context.nowNs() - snapshotEndedNs > settings.electionNs()) {
             goBackTo(previous);
-            StoredCheckpoint checkpoint = Objects.requireNonNull(log.checkpoint());
-            copy = new SnapshotSender(member, to, context.nowNs(), checkpoint);
+            state = State.SNAPSHOT;
+            snapshot = new SnapshotSender(log, sender, context.clock(), context.catchUp(), to);
         }
     }
 
-    void chunkTaken(long id, int next) {
-        if (copy != null) copy.taken(id, next);
+    void snapshotAcknowledged(InstallSnapshotAckMessage ack) {
+        if (snapshot != null) snapshot.acknowledged(ack);
     }
 
-    /** Ends any copy. */
+    /** Ends any snapshot. */
     void close() {
-        if (copy == null) return;
-        copy.close();
-        copy = null;
-        copiedNs = context.nowNs();
+        if (snapshot == null) return;
+        snapshot.close();
+        snapshot = null;
+        state = State.PROBE;
+        snapshotEndedNs = context.nowNs();
     }
 }

@@ -2,6 +2,12 @@ package io.driftwood.raft;
 
 import io.driftwood.platform.Loop;
 import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.log.EntryCache;
+import io.driftwood.raft.log.LogCursor;
+import io.driftwood.raft.log.RaftLog;
+import io.driftwood.raft.message.RaftSender;
+import io.driftwood.raft.pacing.Throttle;
+import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Writer;
 import java.util.random.RandomGenerator;
@@ -10,6 +16,7 @@ import java.util.random.RandomGenerator;
  * What all the members on one node share.
  *
  * @param process the node, and the incarnation that a placement names when it makes this process a founder
+ * @param catchUp the rate of what is sent to members that are far behind
  * @param chunk a buffer for one chunk of a checkpoint
  */
 record RaftContext(
@@ -17,11 +24,11 @@ record RaftContext(
         ReplicationSettings settings,
         Loop loop,
         RandomGenerator random,
-        TurnClock pacer,
-        RaftSender post,
+        TurnClock clock,
+        RaftSender sender,
         Storage storage,
-        EntryCache tail,
-        Throttle copies,
+        EntryCache cache,
+        Throttle catchUp,
         CheckpointPace checkpoints,
         Writer chunk) {
     int node() {
@@ -29,7 +36,11 @@ record RaftContext(
     }
 
     long nowNs() {
-        return pacer.nowNs();
+        return clock.nowNs();
+    }
+
+    LogCursor newCursor(RaftLog log) {
+        return new LogCursor(log, cache, 4L * settings.appendBytes());
     }
 
     Identity newIdentity() {

@@ -1,29 +1,37 @@
 package io.driftwood.raft;
 
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.raft.message.ReadIndexMessage;
 import io.driftwood.wire.RoundTrip;
 import java.util.ArrayDeque;
 import java.util.List;
 
 /**
- * R2. Tasks are numbered, and a probe carries the number of the latest. A voter that answers it had joined no later term
- * when the probe arrived, which was after those tasks were asked for. Once a majority has, no other leader can have
- * been elected before they were.
+ * ReadIndex (thesis 6.4; rule R2). Holds each read until a majority has confirmed, after the read arrived, that this member
+ * still leads. Unlike the thesis, it uses a message of its own, so that no read waits for a disk. And it needs no index,
+ * since a leader applies entries as it commits them, and answers no write before that.
+ *
+ * <p>Reads are numbered, and a request carries the number of the latest. A voter that answers it had joined no later term
+ * when the request arrived, which was after those reads did. Once a majority has, no other leader can have been elected
+ * before them.
  */
 final class ReadIndex {
-    private static final int PROBES_IN_FLIGHT = 4;
+    private static final int MAX_REQUESTS_IN_FLIGHT = 4;
 
-    private final Member member;
+    private final MemberContext member;
     private final RaftContext context;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-    private long asked;
+    private final ReadIndexMessage request = new ReadIndexMessage();
+    private long lastSequence;
     private long waitingSinceNs;
     private int retries;
-    private long probedNs;
+    private long sentNs;
     private long timedSequence;
     private long timedNs;
     private final RoundTrip roundTrip = RoundTrip.toMember();
 
-    ReadIndex(Member member) {
+    ReadIndex(MemberContext member) {
         this.member = member;
         context = member.context();
     }
@@ -31,7 +39,7 @@ final class ReadIndex {
     void add(Runnable task) {
         if (tasks.isEmpty()) waitingSinceNs = context.nowNs();
         tasks.addLast(task);
-        asked++;
+        lastSequence++;
     }
 
     /** Whether the eager followers have been too slow, and all are being asked. */
@@ -40,7 +48,7 @@ final class ReadIndex {
     }
 
     /**
-     * How long a probe or an entry waits after the last, while that is unanswered. The slower the network, the nearer
+     * How long a request or an entry waits after the last, while that is unanswered. The slower the network, the nearer
      * this is to one for each round trip. An answer ends the wait, so it needs no timer (journal/scale.md).
      */
     long spacingNs() {
@@ -51,55 +59,58 @@ final class ReadIndex {
         return !roundTrip.isFar();
     }
 
-    /** Probes the eager voters, in the same packets as their appends; and all the voters if those are slow. */
-    void probe(List<Progress> feeds, long hedgeNs) {
+    /** Asks the eager voters, in the same packets as their appends; and all the voters if those are slow. */
+    void sendRequests(List<Progress> followers, long hedgeNs) {
         if (tasks.isEmpty()) return;
         long patienceNs =
                 Math.min(hedgeNs << Math.min(retries, 16), context.settings().heartbeatNs());
-        boolean late = context.pacer().reached(waitingSinceNs + patienceNs);
+        boolean late = context.clock().reached(waitingSinceNs + patienceNs);
         if (late) {
             retries++;
             waitingSinceNs = context.nowNs();
-            context.pacer().reached(waitingSinceNs + patienceNs);
+            context.clock().reached(waitingSinceNs + patienceNs);
         }
-        int window = context.nowNs() - probedNs >= spacingNs() ? PROBES_IN_FLIGHT : 1;
-        for (int i = 0; i < feeds.size(); i++) {
-            Progress feed = feeds.get(i);
-            boolean usual = (feed.eager || isNear()) && feed.probed < asked && feed.probesInFlight < window;
-            if (!feed.voter || feed.confirmed == asked || !(late || usual)) continue;
-            member.frame(RaftMessageType.READ_INDEX, feed.to()).i64(asked);
-            context.post().send();
-            feed.probed = asked;
-            feed.probesInFlight++;
-            probedNs = context.nowNs();
+        int window = context.nowNs() - sentNs >= spacingNs() ? MAX_REQUESTS_IN_FLIGHT : 1;
+        for (int i = 0; i < followers.size(); i++) {
+            Progress progress = followers.get(i);
+            boolean usual = (progress.eager || isNear())
+                    && progress.readsAsked < lastSequence
+                    && progress.readRequestsInFlight < window;
+            if (!progress.isVoter() || progress.readsConfirmed == lastSequence || !(late || usual)) continue;
+            member.sender().send(progress.to(), request.set(lastSequence));
+            progress.readsAsked = lastSequence;
+            progress.readRequestsInFlight++;
+            sentNs = context.nowNs();
             if (timedSequence != 0) continue;
-            timedSequence = asked;
-            timedNs = probedNs;
+            timedSequence = lastSequence;
+            timedNs = sentNs;
         }
     }
 
-    void answered(Progress feed, long sequence) {
-        if (sequence > feed.probed) return;
-        feed.confirmed = Math.max(feed.confirmed, sequence);
-        feed.probesInFlight = feed.confirmed == feed.probed ? 0 : Math.max(0, feed.probesInFlight - 1);
+    void answered(Progress progress, long sequence) {
+        if (sequence > progress.readsAsked) return;
+        progress.readsConfirmed = Math.max(progress.readsConfirmed, sequence);
+        progress.readRequestsInFlight =
+                progress.readsConfirmed == progress.readsAsked ? 0 : Math.max(0, progress.readRequestsInFlight - 1);
         if (timedSequence == 0 || sequence < timedSequence) return;
         timedSequence = 0;
         roundTrip.add(context.nowNs() - timedNs, 4 * roundTrip.usualNs() + roundTrip.nearNs());
     }
 
     /** Runs the tasks that this leader and enough others have confirmed. */
-    void run(List<Progress> feeds, int majority) {
+    void run(List<Progress> followers, int majority) {
         long confirmed = 0;
-        for (int i = 0; i < feeds.size(); i++) {
-            long sequence = feeds.get(i).confirmed;
+        for (int i = 0; i < followers.size(); i++) {
+            long sequence = followers.get(i).readsConfirmed;
             int votes = 1;
-            for (int j = 0; j < feeds.size(); j++)
-                if (feeds.get(j).voter && feeds.get(j).confirmed >= sequence) votes++;
+            for (int j = 0; j < followers.size(); j++)
+                if (followers.get(j).isVoter() && followers.get(j).readsConfirmed >= sequence) votes++;
             if (votes >= majority) confirmed = Math.max(confirmed, sequence);
         }
-        if (asked - tasks.size() >= confirmed) return;
+        check(confirmed <= lastSequence, "R2: no read is confirmed before it arrives");
+        if (lastSequence - tasks.size() >= confirmed) return;
         waitingSinceNs = context.nowNs();
         retries = 0;
-        while (asked - tasks.size() < confirmed) tasks.removeFirst().run();
+        while (lastSequence - tasks.size() < confirmed) tasks.removeFirst().run();
     }
 }

@@ -1,8 +1,10 @@
 package io.driftwood.raft;
 
+import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
-import io.driftwood.wire.Refs;
+import io.driftwood.raft.log.RaftLog;
+import io.driftwood.raft.message.IncarnationQueryMessage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
@@ -10,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * R3. A leader's steps towards the placement: add a learner, let it catch up, promote it, remove whom it replaces, and
- * hand the leadership to the preferred node. Each roster differs from the last by at most one voter.
+ * transfer the leadership to the preferred node. These are Raft's single-server changes (thesis 4.1 and 4.2.1): each
+ * configuration differs from the last by at most one voter. Unlike the thesis, a leader never removes itself.
  */
 final class Reconfigurer {
-    private final Member member;
+    private final MemberContext member;
     private final RaftContext context;
     private final RaftLog log;
 
@@ -25,9 +28,9 @@ final class Reconfigurer {
 
     private long tickIndex;
     private long unsteadyNs;
-    private long handedOverNs;
+    private long transferredNs;
 
-    Reconfigurer(Member member) {
+    Reconfigurer(MemberContext member) {
         this.member = member;
         context = member.context();
         log = member.log();
@@ -40,11 +43,11 @@ final class Reconfigurer {
     private List<Integer> placed() {
         GroupPlacement placement = member.placement();
         boolean usable = placement != null
-                && placement.epoch() == log.roster().epoch()
+                && placement.epoch() == log.configuration().epoch()
                 && placement.nodes().size() >= 2;
         return usable && placement != null
                 ? placement.nodes()
-                : Configuration.nodes(log.roster().members());
+                : Configuration.nodes(log.configuration().members());
     }
 
     void met(Identity here) {
@@ -55,113 +58,115 @@ final class Reconfigurer {
         recentIndex = tickIndex;
         tickIndex = log.commitIndex();
         List<Integer> placed = placed();
-        Progress preferred = feedOn(leader, placed.getFirst());
+        Progress preferred = progressOn(leader, placed.getFirst());
         if (preferred == null || !canLead(preferred)) unsteadyNs = context.nowNs();
         for (int node : placed) {
-            if (node == context.node() || feedOn(leader, node) != null) continue;
-            member.frame(RaftMessageType.INCARNATION_QUERY, RaftSender.anyoneOn(node));
-            context.post().send();
+            if (node != context.node() && progressOn(leader, node) == null)
+                member.sender().sendToNode(node, new IncarnationQueryMessage());
         }
     }
 
-    private static @Nullable Progress feedOn(Leader leader, int node) {
-        for (Progress feed : leader.feeds()) if (feed.to().node() == node) return feed;
+    private static @Nullable Progress progressOn(Leader leader, int node) {
+        for (Progress progress : leader.followers()) if (progress.to().node() == node) return progress;
         return null;
     }
 
-    private boolean isCaughtUp(Progress feed) {
-        return feed.isCaughtUp(Math.max(recentIndex, 1));
+    private boolean isCaughtUp(Progress progress) {
+        return progress.isCaughtUp(Math.max(recentIndex, 1));
     }
 
-    private boolean canLead(Progress feed) {
-        return feed.voter
-                && feed.isWilling()
-                && isCaughtUp(feed)
-                && feed.silenceNs() < context.settings().electionNs();
+    private boolean canLead(Progress progress) {
+        return progress.isVoter()
+                && progress.isWilling()
+                && isCaughtUp(progress)
+                && progress.silenceNs() < context.settings().electionNs();
     }
 
     boolean isSettled(Leader leader) {
         List<Integer> placed = placed();
         return leader.isServing()
-                && leader.isRosterCommitted()
-                && placed.size() == leader.feeds().size() + 1
+                && leader.isConfigurationCommitted()
+                && placed.size() == leader.followers().size() + 1
                 && placed.contains(context.node())
-                && leader.feeds().stream()
-                        .allMatch(feed -> feed.voter
-                                && placed.contains(feed.to().node())
-                                && feed.isCaughtUp(Math.max(recentIndex, log.rosterIndex())));
+                && leader.followers().stream()
+                        .allMatch(progress -> progress.isVoter()
+                                && placed.contains(progress.to().node())
+                                && progress.isCaughtUp(Math.max(recentIndex, log.configurationIndex())));
     }
 
     /** Takes the next step, if there is one and the last is committed. */
     void step(Leader leader) {
-        if (!leader.isRosterCommitted()) return;
+        if (!leader.isConfigurationCommitted()) return;
         List<Integer> placed = placed();
-        Configuration next = context.storage().hasRoom() ? nextRoster(leader, placed) : null;
+        Configuration next = context.storage().hasRoom() ? nextConfiguration(leader, placed) : null;
         if (next != null) {
             leader.change(next);
             return;
         }
-        Progress heir = heir(leader, placed);
-        // Writes wait during a hand-over, so one that fails is not tried again at once.
-        if (heir == null
-                || context.nowNs() - handedOverNs < 3 * context.settings().electionNs()) return;
-        handedOverNs = context.nowNs();
-        unsteadyNs = handedOverNs;
-        leader.handOverTo(heir);
+        Progress transferee = transferee(leader, placed);
+        // Writes wait during a transfer, so one that fails is not tried again at once.
+        if (transferee == null
+                || context.nowNs() - transferredNs < 3 * context.settings().electionNs()) return;
+        transferredNs = context.nowNs();
+        unsteadyNs = transferredNs;
+        leader.transferLeadership(transferee);
     }
 
-    private @Nullable Configuration nextRoster(Leader leader, List<Integer> placed) {
-        Configuration roster = log.roster();
-        for (Progress feed : leader.feeds()) {
-            int node = feed.to().node();
+    private @Nullable Configuration nextConfiguration(Leader leader, List<Integer> placed) {
+        Configuration configuration = log.configuration();
+        for (Progress progress : leader.followers()) {
+            int node = progress.to().node();
             boolean wanted = placed.contains(node);
-            if (!feed.voter && !wanted) return roster.without(node);
+            if (!progress.isVoter() && !wanted) return configuration.without(node);
             // R4: a restarted member is a new one. Its old identity can never vote again, so dropping it costs nothing.
-            if (feed.successor != null && (!feed.voter || roster.voters().size() > 2))
-                return wanted ? roster.withLearner(feed.successor) : roster.without(node);
+            Identity successor = progress.successor();
+            if (successor != null
+                    && (!progress.isVoter() || configuration.voters().size() > 2))
+                return wanted ? configuration.withLearner(successor) : configuration.without(node);
         }
         Progress surplus = surplus(leader, placed);
-        if (surplus != null) return roster.without(surplus.to().node());
-        for (Progress feed : leader.feeds()) {
-            if (!feed.voter && feed.isCaughtUp(Math.max(recentIndex, log.rosterIndex())))
-                return roster.withVoter(feed.to());
+        if (surplus != null) return configuration.without(surplus.to().node());
+        for (Progress progress : leader.followers()) {
+            if (!progress.isVoter() && progress.isCaughtUp(Math.max(recentIndex, log.configurationIndex())))
+                return configuration.withVoter(progress.to());
         }
         while (!newcomers.isEmpty()) {
             Identity newcomer = newcomers.pollFirstEntry().getValue();
-            if (placed.contains(newcomer.node()) && roster.on(newcomer.node()) == null)
-                return roster.withLearner(newcomer);
+            if (placed.contains(newcomer.node()) && configuration.on(newcomer.node()) == null)
+                return configuration.withLearner(newcomer);
         }
         return null;
     }
 
     /** A voter that is not placed, once its replacement votes, and if a majority of the rest is keeping up. */
     private @Nullable Progress surplus(Leader leader, List<Integer> placed) {
-        int voters = log.roster().voters().size();
+        int voters = log.configuration().voters().size();
         if (voters <= placed.size()) return null;
-        Progress leaving = leader.feeds().stream()
-                .filter(feed -> feed.voter && !placed.contains(feed.to().node()))
+        Progress leaving = leader.followers().stream()
+                .filter(progress ->
+                        progress.isVoter() && !placed.contains(progress.to().node()))
                 .max(Comparator.comparingLong(Progress::silenceNs))
                 .orElse(null);
-        long staying = leader.feeds().stream()
-                .filter(feed -> feed != leaving && feed.voter && isCaughtUp(feed))
+        long staying = leader.followers().stream()
+                .filter(progress -> progress != leaving && progress.isVoter() && isCaughtUp(progress))
                 .count();
         return 1 + staying > (voters - 1) / 2 ? leaving : null;
     }
 
-    /** Whom to hand over to, if anyone. A leader never removes itself: its heir does that. */
-    private @Nullable Progress heir(Leader leader, List<Integer> placed) {
+    /** Whom to transfer the leadership to, if anyone. A leader never removes itself: its transferee does that. */
+    private @Nullable Progress transferee(Leader leader, List<Integer> placed) {
         if (!member.isWillingToLead() || !placed.contains(context.node())) {
             for (int node : placed) {
-                Progress feed = feedOn(leader, node);
-                if (feed != null && canLead(feed)) return feed;
+                Progress progress = progressOn(leader, node);
+                if (progress != null && canLead(progress)) return progress;
             }
             if (member.isWillingToLead()) return null;
-            return leader.feeds().stream().filter(this::canLead).findFirst().orElse(null);
+            return leader.followers().stream().filter(this::canLead).findFirst().orElse(null);
         }
-        // No objects are "on" the directory's leader, and a new one starts the collector's cycle again.
+
         GroupPlacement placement = member.placement();
-        if (member.id() == Refs.DIRECTORY || placement == null) return null;
-        Progress preferred = feedOn(leader, placed.getFirst());
+        if (!member.applier().prefersFirstNode() || placement == null) return null;
+        Progress preferred = progressOn(leader, placed.getFirst());
         // A group that is not in use yet has no calls to disturb.
         boolean steady = !placement.founders().isEmpty()
                 || context.nowNs() - unsteadyNs >= context.settings().steadyNs();

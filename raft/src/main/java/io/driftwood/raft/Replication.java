@@ -4,6 +4,13 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.log.EntryCache;
+import io.driftwood.raft.message.RaftHeader;
+import io.driftwood.raft.message.RaftSender;
+import io.driftwood.raft.message.RecoveryQueryMessage;
+import io.driftwood.raft.message.RecoveryReportMessage;
+import io.driftwood.raft.pacing.Throttle;
+import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Reader;
@@ -18,7 +25,9 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
-/** All of one node's members. It is used on the node's loop. See docs/replication.md. */
+/**
+ * All of one node's members: a multi-Raft, whose groups share a log, a clock and their packets. It is used on the node's loop.
+ */
 public final class Replication {
     /** How many entries the node's logs may have between checkpoints, at 16 bytes of heap each. */
     private static final int MAX_ENTRIES = 1 << 19;
@@ -34,14 +43,14 @@ public final class Replication {
     /** Groups in which the process's own identity has been used and given up. A founder founds only once (R4). */
     private final IntHashSet spent = new IntHashSet();
 
-    private final Writer vouch = new Writer();
+    private final Writer termCheckFrame = new Writer();
     private final TermCheckReplyMessage termCheckReply = new TermCheckReplyMessage();
     private List<StateMachine> machines = List.of();
     private int worker;
-    private boolean handingOver;
+    private boolean avoidsLeading;
 
     /**
-     * Brings back a member, frozen, for each group in the storage.
+     * Brings back a recovering member for each group in the storage.
      *
      * @param self this node, and this process's incarnation
      * @param links the link to a node, or null if its address is not known yet
@@ -53,18 +62,18 @@ public final class Replication {
             Storage storage,
             Function<Group, StateMachine> machines,
             ReplicationSettings settings) {
-        TurnClock pacer = new TurnClock(loop, settings.heartbeatNs());
+        TurnClock clock = new TurnClock(loop, settings.heartbeatNs(), settings.electionNs());
         context = new RaftContext(
                 self,
                 settings,
                 loop,
                 loop.random(),
-                pacer,
+                clock,
                 new RaftSender(links),
                 storage,
-                new EntryCache(settings.tailBytes()),
-                new Throttle(pacer, settings.copyBytesPerSecond()),
-                new CheckpointPace(pacer, storage, settings.copyBytesPerSecond() / 3),
+                new EntryCache(settings.cacheBytes()),
+                new Throttle(clock, settings.copyBytesPerSecond()),
+                new CheckpointPace(clock, storage, settings.copyBytesPerSecond() / 3),
                 new Writer());
         newMachine = machines;
         for (GroupLog stored : storage.groups()) add(stored.id());
@@ -75,7 +84,7 @@ public final class Replication {
         Member member = new Member(group, context, identity, newMachine);
         byGroup.put(group, member);
         members.add(member);
-        if (handingOver) member.handOver();
+        if (avoidsLeading) member.avoidLeading();
         GroupPlacement placement = placements.get(group);
         if (placement != null) member.place(placement);
         return member;
@@ -83,7 +92,7 @@ public final class Replication {
 
     private void remove(Member member) {
         if (!member.log().isEmpty()) member.note("is no longer a member, and deletes its copy");
-        if (!member.isFrozen() || member.term() != 0 || !member.identity().equals(context.process()))
+        if (!member.isRecovering() || member.term() != 0 || !member.identity().equals(context.process()))
             spent.add(member.id());
         member.close();
         GroupPlacement placement = placements.get(member.id());
@@ -96,13 +105,13 @@ public final class Replication {
     public void place(int group, GroupPlacement placement) {
         GroupPlacement known = placements.get(group);
         if (known != null && (placement.epoch() < known.epoch() || placement.equals(known))) return;
-        context.pacer().look();
+        context.clock().look();
         placements.put(group, placement);
         Member member = byGroup.get(group);
         if (member == null) {
             if (placement.nodes().contains(context.node())) add(group);
         } else if (placement.nodes().isEmpty()) {
-            member.removed();
+            member.remove();
         } else {
             member.place(placement);
         }
@@ -121,64 +130,79 @@ public final class Replication {
 
     /** Takes the body of a REPLICATION frame. */
     public void receive(int group, Reader body) {
-        context.pacer().look();
+        context.clock().look();
         RaftHeader header = RaftHeader.read(body);
         if (header.from().node() == context.node()) return;
-        if (header.signal() == RaftMessageType.RECOVERY_QUERY || header.signal() == RaftMessageType.RECOVERY_REPORT) {
-            // A forced recovery of the directory has no directory to announce it.
-            GroupPlacement theirs = RecoveryReport.readPlacement(body);
-            GroupPlacement known = placements.get(group);
-            if (theirs != null && theirs.epoch() > (known == null ? 0 : known.epoch())) place(group, theirs);
+        switch (header.type()) {
+            case RECOVERY_QUERY -> {
+                RecoveryQueryMessage query = RecoveryQueryMessage.read(body);
+                Member member = addressee(group, header, query.placement());
+                if (member != null) member.receiveQuery(header, query);
+            }
+            case RECOVERY_REPORT -> {
+                RecoveryReportMessage report = RecoveryReportMessage.read(header, body);
+                Member member = addressee(group, header, report.placement());
+                if (member != null) member.receiveReport(header, report);
+            }
+            default -> {
+                Member member = addressee(group, header, null);
+                if (member != null) member.receive(header, body);
+            }
         }
-        Member member = byGroup.get(group);
-        if (member == null) {
-            GroupPlacement placement = placements.get(group);
-            if (!header.signal().needsAnswer()
-                    || (placement != null && placement.nodes().isEmpty())) return;
-            member = add(group);
-        }
-        if (!member.isRemoved()) member.receive(header, body);
     }
 
-    /** R2: tells a program what a probe would tell the leader. An identity's term never falls, so no disk is needed. */
-    public void answerTermCheck(int group, long number, Link program) {
+    /** @param theirs the sender's placement. Whoever would announce a new epoch may itself be the group that is forced on */
+    private @Nullable Member addressee(int group, RaftHeader header, @Nullable GroupPlacement theirs) {
+        if (theirs != null) {
+            GroupPlacement known = placements.get(group);
+            if (theirs.epoch() > (known == null ? 0 : known.epoch())) place(group, theirs);
+        }
         Member member = byGroup.get(group);
-        if (member == null || member.isRemoved() || member.isFrozen() || !member.isVoter()) return;
-        program.send(termCheckReply
+        if (member != null) return member.isRemoved() ? null : member;
+        GroupPlacement placement = placements.get(group);
+        boolean isAbandoned = placement != null && placement.nodes().isEmpty();
+        return header.type().needsAnswer() && !isAbandoned ? add(group) : null;
+    }
+
+    /** R2: tells a client what a READ_INDEX would tell the leader. An identity's term never falls, so no disk is needed. */
+    public void answerTermCheck(int group, long number, Link client) {
+        Member member = byGroup.get(group);
+        if (member == null || member.isRemoved() || member.isRecovering() || !member.isVoter()) return;
+        client.send(termCheckReply
                 .set(number, member.identity().incarnation(), member.term())
-                .frame(vouch, group));
+                .frame(termCheckFrame, group));
     }
 
     /** If the link is to a leader, its followers need not wait out its silence. */
     public void disconnected(Link link) {
-        context.pacer().look();
+        context.clock().look();
         for (Member member : members) member.disconnected(link);
     }
 
     /** Sends what the turn has made due, and does a slice of background work. True asks for another turn at once. */
     public boolean endTurn() {
-        context.pacer().beginTurn();
+        context.clock().beginTurn();
         boolean more = false;
         for (int i = members.size() - 1; i >= 0; i--) if (members.get(i).isRemoved()) remove(members.get(i));
-        for (int i = 0; i < members.size(); i++) more |= members.get(i).speak();
+        for (int i = 0; i < members.size(); i++) more |= members.get(i).sendMessages();
         context.storage().flush(); // Followers apply while the disk works.
-        if (context.pacer().isTick()) reviewLogs();
+        if (context.clock().isTick()) reviewLogs();
         more |= work();
-        context.pacer().endTurn();
+        context.clock().endTurn();
         return more;
     }
 
     /** Gives the members a slice each, in rotation, until the turn has been long enough. */
     private boolean work() {
-        TurnClock pacer = context.pacer();
-        pacer.look();
-        long endNs = pacer.nowNs() + WORK_NS;
+        TurnClock clock = context.clock();
+        clock.look();
+        long endNs = clock.nowNs() + WORK_NS;
         boolean more = false;
         for (int left = members.size(); left > 0; left--) {
-            if (pacer.nowNs() > endNs) return true;
+            if (clock.nowNs() > endNs) return true;
             worker = (worker + 1) % members.size();
-            more |= members.get(worker).work();
-            pacer.look();
+            more |= members.get(worker).applyAndCheckpoint();
+            clock.look();
         }
         return more;
     }
@@ -187,9 +211,9 @@ public final class Replication {
         // Busy groups checkpoint by themselves within this. Beyond it, an idle one is holding old segments.
         long expectedBytes = 2 * context.settings().checkpointLogBytes();
         for (Member member : members)
-            expectedBytes += member.replica()
+            expectedBytes += member.applier()
                     .checkpointer()
-                    .thresholdBytes(member.replica().machine());
+                    .thresholdBytes(member.applier().machine());
         boolean isLong = context.storage().logBytes() > 2 * expectedBytes;
         for (Member member : members) member.reviewLog(MAX_ENTRIES / members.size(), isLong);
     }
@@ -201,7 +225,7 @@ public final class Replication {
     /** The group's state machine here, if one is loaded. A copy from another member replaces it with a new one. */
     public @Nullable StateMachine machine(int group) {
         Member member = byGroup.get(group);
-        return member == null ? null : member.replica().machine();
+        return member == null ? null : member.applier().machine();
     }
 
     /** The loaded state machines. It allocates only when they have changed. */
@@ -209,12 +233,12 @@ public final class Replication {
         int count = 0;
         boolean same = true;
         for (int i = 0; i < members.size(); i++) {
-            StateMachine machine = members.get(i).replica().machine();
+            StateMachine machine = members.get(i).applier().machine();
             if (machine != null) same &= count < machines.size() && machines.get(count++) == machine;
         }
         if (!same || count != machines.size()) {
             machines = members.stream()
-                    .map(member -> member.replica().machine())
+                    .map(member -> member.applier().machine())
                     .filter(Objects::nonNull)
                     .toList();
         }
@@ -233,8 +257,8 @@ public final class Replication {
 
     /** Before a graceful stop: gives each leadership to a voter that can take it, and avoids new ones. */
     public void transferLeaderships() {
-        handingOver = true;
-        members.forEach(Member::handOver);
+        avoidsLeading = true;
+        members.forEach(Member::avoidLeading);
     }
 
     public boolean leadsAny() {

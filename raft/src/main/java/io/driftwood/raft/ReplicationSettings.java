@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  *
  * @param heartbeatNs how often an idle leader is heard from
  * @param electionNs how long a leader may be silent before its followers replace it
- * @param lazyNs how far behind the members that a majority does not need are kept; 0 feeds them eagerly
+ * @param lazyNs how far behind the members that a majority does not need are kept; 0 followers them eagerly
  * @param hedgeNs the least time that an eager follower gets to answer, before the lazy ones are asked too
  * @param steadyNs how long the preferred node must have kept up before it is handed the leadership
  * @param entriesInFlight how many entries a leader may have proposed and not yet committed
@@ -15,7 +15,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param checkpointLogBytes the least log that is worth a checkpoint, and how much is kept behind one for laggards
  * @param chunkBytes the size of a checkpoint's chunks; requests wait about a microsecond for each kilobyte of one
  * @param copyBytesPerSecond how fast one node sends checkpoints to others
- * @param tailBytes how much of its latest log one node keeps in memory, over all its groups
+ * @param cacheBytes how much of its latest log one node keeps in memory, over all its groups
  */
 public record ReplicationSettings(
         long heartbeatNs,
@@ -28,7 +28,7 @@ public record ReplicationSettings(
         long checkpointLogBytes,
         int chunkBytes,
         long copyBytesPerSecond,
-        int tailBytes) {
+        int cacheBytes) {
     public static final ReplicationSettings DEFAULT = new ReplicationSettings(
             MILLISECONDS.toNanos(80),
             MILLISECONDS.toNanos(300),
@@ -60,10 +60,10 @@ public record ReplicationSettings(
                 checkpointLogBytes,
                 chunkBytes,
                 copyBytesPerSecond,
-                tailBytes);
+                cacheBytes);
     }
 
-    public ReplicationSettings withSizes(int appendBytes, long checkpointLogBytes, int chunkBytes, int tailBytes) {
+    public ReplicationSettings withSizes(int appendBytes, long checkpointLogBytes, int chunkBytes, int cacheBytes) {
         return new ReplicationSettings(
                 heartbeatNs,
                 electionNs,
@@ -75,6 +75,6 @@ public record ReplicationSettings(
                 checkpointLogBytes,
                 chunkBytes,
                 copyBytesPerSecond,
-                tailBytes);
+                cacheBytes);
     }
 }

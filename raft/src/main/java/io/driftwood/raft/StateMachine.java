@@ -3,7 +3,7 @@ package io.driftwood.raft;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
-/** What a group replicates: a shard, or the directory. It is never called on two threads at once. */
+/** What a group replicates. It is never called on two threads at once. */
 public interface StateMachine {
     /** Applies a committed entry, in log order. The bytes are lent until this returns. It may propose. */
     void apply(Reader entry);
@@ -18,6 +18,11 @@ public interface StateMachine {
     /** Does a slice of housekeeping that changes nothing replicated, and says whether it did. */
     default boolean tidy() {
         return false;
+    }
+
+    /** Whether the first node of the placement should lead whenever it can. If not, any of its nodes is as good. */
+    default boolean prefersFirstNode() {
+        return true;
     }
 
     /** This member leads, and has applied every entry of earlier terms and none of its own. */

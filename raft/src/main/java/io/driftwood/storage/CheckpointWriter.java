@@ -13,6 +13,15 @@ import org.jspecify.annotations.Nullable;
 public final class CheckpointWriter {
     private static final int PAGES_IN_FLIGHT = 4;
 
+    private enum State {
+        OPEN,
+        /** It waits for its last writes, and then calls back. */
+        FINISHING,
+        /** It waits for its last writes, and then gives its file back. */
+        ABANDONING,
+        CLOSED
+    }
+
     private final CheckpointStore store;
     private final int group;
     private final String name;
@@ -27,9 +36,7 @@ public final class CheckpointWriter {
     private int pageFilled = FileFormat.STAMP_BYTES;
     private int chunks;
     private int pagesInFlight;
-    private boolean ended;
-    private boolean abandoned;
-    private boolean settled;
+    private State state = State.OPEN;
     private @Nullable String failure;
     private Consumer<@Nullable StoredCheckpoint> whenFinished = _ -> {};
 
@@ -57,7 +64,8 @@ public final class CheckpointWriter {
 
     /** Copies the next chunk. */
     public void write(byte[] chunk, int offset, int length) {
-        Invariants.check(!ended && length <= CheckpointFile.MAX_CHUNK_BYTES, "a chunk fits an open checkpoint");
+        Invariants.check(
+                state == State.OPEN && length <= CheckpointFile.MAX_CHUNK_BYTES, "a chunk fits an open checkpoint");
         if (failure != null) return;
         Bytes.putI32(header, 0, length);
         Bytes.putI32(header, 4, format.checksum(chunk, offset, length, salt + chunks++));
@@ -85,18 +93,17 @@ public final class CheckpointWriter {
      * discard, or with null after a {@link #failure}.
      */
     public void finish(Consumer<@Nullable StoredCheckpoint> callback) {
-        Invariants.check(!ended, "a checkpoint is finished once");
-        ended = true;
+        Invariants.check(state == State.OPEN, "a checkpoint is finished once");
+        state = State.FINISHING;
         whenFinished = callback;
         writePage(true);
     }
 
     /** Gives up, even after {@link #finish}, whose callback then never comes. After that callback it does nothing. */
     public void abandon() {
-        if (settled || abandoned) return;
-        if (!ended) store.giveBack(page);
-        ended = true;
-        abandoned = true;
+        if (state == State.CLOSED || state == State.ABANDONING) return;
+        if (state == State.OPEN) store.giveBack(page);
+        state = State.ABANDONING;
         settle();
     }
 
@@ -117,8 +124,9 @@ public final class CheckpointWriter {
     }
 
     private void settle() {
-        if (!ended || pagesInFlight > 0) return;
-        settled = true;
+        if (state == State.OPEN || pagesInFlight > 0) return;
+        boolean abandoned = state == State.ABANDONING;
+        state = State.CLOSED;
         if (failure != null) {
             store.files.remove(name); // the log needs the space more
             if (!abandoned) whenFinished.accept(null);

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /** Remembers which reads and which kinds of write are failing, and says so once and not at every retry. */
 final class DiskHealth {
-    private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+    private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
 
     /** How long a read or a write of the log that has failed waits before it is tried again. */
     static final long RETRY_NS = 100_000_000;

@@ -43,7 +43,7 @@ final class LogFormat {
         batch.putInt(12, format.checksum(batch, 0, 12, 0) ^ format.checksum(batch, 16, 40, 0));
     }
 
-    /** Judges the stamp of a file's first block. Later blocks may hold a program's bytes, which prove nothing. */
+    /** Judges the stamp of a file's first block. Later blocks may hold a client's bytes, which prove nothing. */
     void checkVersion(ByteBuffer firstBlock, String file) {
         format.hasStamp(firstBlock, file);
     }

@@ -92,11 +92,11 @@ final class SegmentScanner {
     }
 
     /** Brings some bytes into the window, which it may replace, and returns where in it they are. */
-    private int load(String file, int offset, int length, int leastBytes) {
+    private int load(String file, int offset, int length, int minBytes) {
         if (file.equals(windowFile) && offset >= windowOffset && offset + length <= windowOffset + window.limit()) {
             return offset - windowOffset;
         }
-        int bytes = FileFormat.roundUp(Math.max(length, leastBytes), blockBytes);
+        int bytes = FileFormat.roundUp(Math.max(length, minBytes), blockBytes);
         if (window.capacity() < bytes) window = disk.allocate(Math.max(bytes, 2 * window.capacity()));
         disk.readNow(file, offset, window.limit(bytes));
         windowFile = file;

@@ -10,7 +10,10 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Appends records to segments, and commits all that gathered during one write with the next (S1). */
+/**
+ * A write-ahead log with group commit: it appends records to segments, and commits all that gathered during one write
+ * with the next (S1). All of a node's groups share it, so that they share syncs.
+ */
 final class SharedLog {
     private static final int SPARE_BATCHES = 12;
 
@@ -157,6 +160,7 @@ final class SharedLog {
             return;
         }
         WriteBuffer batch = pending.removeFirst();
+        Invariants.check(batch.end() > durable, "S1: batches become durable in order");
         durable = batch.end();
         pendingBytes -= batch.length;
         writtenBytes += batch.paddedLength();

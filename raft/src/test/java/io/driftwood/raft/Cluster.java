@@ -3,6 +3,7 @@ package io.driftwood.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.wire.MessageType;

@@ -3,6 +3,7 @@ package io.driftwood.raft;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.raft.config.Terms;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.HashMap;
@@ -54,7 +55,7 @@ final class History {
         public void apply(Reader entry) {
             assertTrue(restored == 0 || restored == CHUNKS, "nothing is applied to half a checkpoint");
             while (entry.hasMore()) digest = 31 * digest + entry.u8();
-            // By the term, since a new member may apply what an epoch kept before it has that epoch's roster.
+            // By the term, since a new member may apply what an epoch kept before it has that epoch's configuration.
             long epoch = ++count <= kept ? 0 : Terms.epoch(group.term());
             long first = digests.computeIfAbsent(epoch << 32 | count, _ -> digest);
             assertEquals(

@@ -75,7 +75,7 @@ class KeepingCopiesTest {
         cluster.run(500);
         for (int node = 1; node <= 3; node++) restart(node);
         setUnreadable(true, 1);
-        cluster.await("level-up", () -> status(1).role() == MemberStatus.Role.LEADER);
+        cluster.await("recovery", () -> status(1).role() == MemberStatus.Role.LEADER);
         cluster.writing = true;
         cluster.awaitWrite();
     }
@@ -144,7 +144,7 @@ class KeepingCopiesTest {
         cluster.run(1000);
         cluster.isolate(4);
         cluster.place(0, 1, 2, 4);
-        restart(3); // and so it is dropped from the roster at once
+        restart(3); // and so it is dropped from the configuration at once
         cluster.run(5000);
         assertEquals(List.of(1, 2), status(1).members());
         assertTrue(status(3).lastIndex() > 0);

@@ -23,7 +23,7 @@ class RepairPaceTest {
                 checkpointLogBytes,
                 small.chunkBytes(),
                 copyBytesPerSecond,
-                small.tailBytes());
+                small.cacheBytes());
         return new Cluster(1, 4, 3, settings);
     }
 

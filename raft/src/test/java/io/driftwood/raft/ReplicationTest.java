@@ -106,7 +106,7 @@ class ReplicationTest {
     }
 
     @Test
-    void slowDisksStillElectAndLevelUp() {
+    void slowDisksStillElectAndRecover() {
         for (TestNode node : cluster.nodes) node.diskDelayNs = 700_000_000;
         cluster.node(1).crash();
         cluster.run(2000);
@@ -133,7 +133,7 @@ class ReplicationTest {
     }
 
     @Test
-    void aRosterThatMayNotBeCommittedExcusesNobodyFromALevelUp() {
+    void aConfigurationThatMayNotBeCommittedExcusesNobodyFromARecovery() {
         // Node 1 learns that node 3 has restarted, and drops it. But it is cut off from 2, so that is never committed.
         cluster.cuts.addAll(List.of(List.of(1, 2), List.of(2, 1)));
         cluster.place(0, 1, 2, 4);

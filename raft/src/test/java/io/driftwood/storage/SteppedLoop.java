@@ -7,12 +7,12 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** A loop whose timers run when a test says so. */
-final class SteppedLoop implements Loop {
+public final class SteppedLoop implements Loop {
     private final TreeMap<Long, ArrayDeque<Runnable>> timers = new TreeMap<>();
     private final RandomGenerator random;
     private long nowNs;
 
-    SteppedLoop(long seed) {
+    public SteppedLoop(long seed) {
         random = new SplittableRandom(seed);
     }
 

@@ -42,7 +42,7 @@ class ArchitectureTest {
             Map.entry("shard", "heap gc raft"),
             Map.entry("directory", "gc raft"),
             Map.entry("node", "gc directory raft shard storage"),
-            Map.entry("server", "directory node shard storage transport"),
+            Map.entry("server", "directory node raft shard storage transport"),
             Map.entry("simulator", "client gc directory heap node raft shard storage"),
             Map.entry("freight", "client"),
             Map.entry("torture", "client freight"),
@@ -55,12 +55,6 @@ class ArchitectureTest {
             "io\\.driftwood\\." + "(wire|platform|heap|storage|raft|gc|shard|directory|node|client\\.internal)\\..*");
 
     private static final int MAX_CYCLE_CLASSES = 5;
-
-    /** The areas that still have a larger cycle of classes. Nothing may be added. */
-    private static final Set<String> STILL_TANGLED = Set.of("raft", "storage");
-
-    /** The simple names that are still shared. Nothing may be added. */
-    private static final Set<String> STILL_SHARED = Set.of();
 
     private static final Pattern WORLDLY_CLASS = Pattern.compile(String.join(
             "|",
@@ -149,7 +143,7 @@ class ArchitectureTest {
                     .map(JavaClass::getSimpleName)
                     .sorted()
                     .toList();
-            if (cycle.size() > MAX_CYCLE_CLASSES && !STILL_TANGLED.contains(area(from))) wrong.add(area(from) + cycle);
+            if (cycle.size() > MAX_CYCLE_CLASSES) wrong.add(area(from) + cycle);
         });
         assertEquals(Set.of(), wrong);
     }
@@ -176,7 +170,6 @@ class ArchitectureTest {
                     .add(type.getPackageName());
         }
         packagesByName.values().removeIf(packages -> packages.size() == 1);
-        packagesByName.keySet().removeAll(STILL_SHARED);
         assertEquals(Map.of(), packagesByName);
     }
 
@@ -197,6 +190,31 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("..gc.coordinator")
+                .check(CLASSES);
+    }
+
+    @Test
+    void onePackageNamesMicroRaft() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.driftwood.raft.microraft")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.microraft..")
+                .check(CLASSES);
+    }
+
+    /** Of the wire it uses buffers, limits, and the two kinds of frame that it sends. */
+    @Test
+    void raftKnowsNothingOfShards() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("io.driftwood.raft..", "io.driftwood.storage..")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching(
+                        "io\\.driftwood\\.wire\\.(?!(Reader|Writer|Bytes|Coded|Codes|Invariants|MalformedException"
+                                + "|Limit|LongQueue|RoundTrip|MessageType|message\\.TermCheckReplyMessage)$).*")
                 .check(CLASSES);
     }
 

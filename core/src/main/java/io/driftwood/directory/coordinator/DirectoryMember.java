@@ -57,6 +57,12 @@ public final class DirectoryMember implements StateMachine {
         }
     }
 
+    /** No objects are "on" the directory's leader, and a new one starts the collector's cycle again. */
+    @Override
+    public boolean prefersFirstNode() {
+        return false;
+    }
+
     @Override
     public void startLeading() {
         coordinator = new Coordinator(group, state, host);

@@ -5,6 +5,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a group should be. It is a wish, which the group's leader makes true, and it may be out of date.
@@ -33,5 +34,15 @@ public record GroupPlacement(List<Integer> nodes, int epoch, List<Identity> foun
 
     public static GroupPlacement read(Reader in) {
         return new GroupPlacement(in.list(Reader::i32), in.u8(), in.list(Identity::read));
+    }
+
+    public static Writer writeOptional(@Nullable GroupPlacement placement, Writer out) {
+        out.bool(placement != null);
+        if (placement != null) placement.write(out);
+        return out;
+    }
+
+    public static @Nullable GroupPlacement readOptional(Reader in) {
+        return in.bool() ? read(in) : null;
     }
 }

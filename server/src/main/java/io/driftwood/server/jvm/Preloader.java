@@ -1,10 +1,10 @@
 package io.driftwood.server.jvm;
 
 import io.driftwood.node.ServerNode;
+import io.driftwood.raft.microraft.Consensus;
 import io.driftwood.server.disk.FileDisk;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.wire.MessageType;
-import io.microraft.RaftNode;
 import java.io.File;
 import java.io.IOException;
 import java.net.URISyntaxException;
@@ -27,7 +27,8 @@ public final class Preloader {
     }
 
     private static void load() {
-        for (Class<?> member : List.of(MessageType.class, ServerNode.class, RaftNode.class, EventLoop.class))
+        for (Class<?> member :
+                List.of(MessageType.class, ServerNode.class, Consensus.class, Consensus.LIBRARY, EventLoop.class))
             loadJarOf(member, "");
         // The rest of this jar would bring in the libraries for metrics and certificates.
         loadJarOf(FileDisk.class, FileDisk.class.getPackageName().replace('.', '/'));

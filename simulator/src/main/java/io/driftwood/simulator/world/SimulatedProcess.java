@@ -60,7 +60,7 @@ public final class SimulatedProcess implements Loop, Network {
         world.after(delayNs, () -> run(task));
     }
 
-    /** The loop hears of it after a while, now and then a long one, so that elections and copies meet an errand. */
+    /** The loop hears of it after a while, now and then a long one, so that elections and copies meet offloaded work. */
     @Override
     public void offload(Runnable work, Runnable then) {
         work.run();

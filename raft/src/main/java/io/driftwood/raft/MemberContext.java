@@ -1,0 +1,81 @@
+package io.driftwood.raft;
+
+import io.driftwood.raft.config.GroupPlacement;
+import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.config.Terms;
+import io.driftwood.raft.log.RaftLog;
+import io.driftwood.raft.message.MemberSender;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a member keeps through all its roles, and shares with them. */
+final class MemberContext {
+    private static final Logger LOG = LoggerFactory.getLogger("io.driftwood.raft.Member");
+
+    private final int group;
+    private final RaftContext context;
+    private final RaftLog log;
+    private final Applier applier;
+    private final MemberSender sender;
+    private @Nullable GroupPlacement placement;
+    private boolean avoidsLeading;
+
+    MemberContext(int group, RaftContext context, Identity identity, Supplier<StateMachine> machines) {
+        this.group = group;
+        this.context = context;
+        log = new RaftLog(group, context.storage(), context.cache());
+        applier = new Applier(context, log, machines);
+        sender = new MemberSender(context.sender(), group, log, identity);
+    }
+
+    int group() {
+        return group;
+    }
+
+    RaftContext context() {
+        return context;
+    }
+
+    RaftLog log() {
+        return log;
+    }
+
+    Applier applier() {
+        return applier;
+    }
+
+    MemberSender sender() {
+        return sender;
+    }
+
+    Identity identity() {
+        return sender.identity();
+    }
+
+    @Nullable
+    GroupPlacement placement() {
+        return placement;
+    }
+
+    void setPlacement(GroupPlacement next) {
+        placement = next;
+    }
+
+    boolean isVoter() {
+        return log.configuration().voters().contains(identity());
+    }
+
+    void avoidLeading() {
+        avoidsLeading = true;
+    }
+
+    boolean isWillingToLead() {
+        return !avoidsLeading && context.storage().trouble() == null;
+    }
+
+    void note(String event) {
+        LOG.info("Group {}, member {}, term {}: {}", group, identity(), Terms.raftTerm(log.term()), event);
+    }
+}

@@ -1,0 +1,159 @@
+package io.driftwood.raft;
+
+import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.log.RaftLog;
+import io.driftwood.raft.message.AppendMessage;
+import io.driftwood.raft.message.AppendRejectedMessage;
+import io.driftwood.raft.message.MemberSender;
+import io.driftwood.raft.message.PreVoteMessage;
+import io.driftwood.raft.message.PreVoteReplyMessage;
+import io.driftwood.raft.message.RaftHeader;
+import io.driftwood.raft.message.RaftMessageBody;
+import io.driftwood.raft.message.ReadIndexAckMessage;
+import io.driftwood.raft.message.ReadIndexMessage;
+import io.driftwood.raft.message.TimeoutNowMessage;
+import io.driftwood.raft.message.VoteMessage;
+import io.driftwood.raft.message.VoteReplyMessage;
+import io.driftwood.raft.microraft.Consensus;
+import io.driftwood.wire.Reader;
+import java.util.List;
+
+/**
+ * Raft's "rules for all servers": what an identity that has joined does with appends, votes and later terms, whether it
+ * follows or leads. {@link Consensus} decides; this gives it the time, and sends its answers.
+ */
+final class RaftPeer implements Consensus.Output {
+    private final MemberContext member;
+    private final RaftContext context;
+    private final RaftLog log;
+    private final MemberSender sender;
+    private final ElectionTimer timer;
+    private final DurableReplies replies;
+    private final Consensus consensus;
+
+    /** The latest that was received. */
+    private final AppendMessage append = new AppendMessage();
+
+    private final ReadIndexMessage readIndex = new ReadIndexMessage();
+    private final ReadIndexAckMessage readIndexAck = new ReadIndexAckMessage();
+    private boolean grantedPreVote;
+    private long recentCommitIndex;
+    private long sampledCommitIndex;
+    private long sampledNs;
+
+    RaftPeer(MemberContext member) {
+        this.member = member;
+        context = member.context();
+        log = member.log();
+        sender = member.sender();
+        timer = new ElectionTimer(member);
+        replies = new DurableReplies(member, timer);
+        consensus = new Consensus(member.group(), member.identity(), log, this);
+    }
+
+    Consensus consensus() {
+        return consensus;
+    }
+
+    ElectionTimer timer() {
+        return timer;
+    }
+
+    /** The leader's commit index of one to two heartbeats ago. A lazy follower under load never has the latest. */
+    long recentLeaderCommitIndex() {
+        return recentCommitIndex;
+    }
+
+    void receive(RaftHeader header, Reader in) {
+        long termBefore = log.term();
+        switch (header.type()) {
+            case APPEND -> receiveAppend(header, in);
+            case READ_INDEX -> receiveReadIndex(header, readIndex.read(in));
+            case PRE_VOTE -> receivePreVote(header, PreVoteMessage.read(in));
+            case PRE_VOTE_REPLY -> receivePreVoteReply(header, PreVoteReplyMessage.read(in));
+            case VOTE -> receiveBallot(header, VoteMessage.read(in));
+            case VOTE_REPLY -> receiveBallot(header, VoteReplyMessage.read(in));
+            case TIMEOUT_NOW -> {
+                if (member.isVoter() && member.isWillingToLead()) receiveBallot(header, TimeoutNowMessage.read(in));
+            }
+            // An answer to a leader that this member is not, or no longer is. Only its term matters.
+            default -> {
+                if (header.term() > termBefore) consensus.follow(header.raftTerm());
+            }
+        }
+        if (log.term() > termBefore && consensus.leader() == null) timer.electionBegan();
+    }
+
+    private void receiveAppend(RaftHeader header, Reader in) {
+        append.read(in);
+        if (header.term() >= log.term()) {
+            timer.heard(header.from());
+            sampleCommitIndex(append.commitIndex());
+        }
+        // With a disk that is behind, full or failing, it falls silent. A later heartbeat finds the gap.
+        if (!in.hasMore() || context.storage().hasRoom()) consensus.append(header, append, in);
+    }
+
+    private void sampleCommitIndex(long commitIndex) {
+        long ageNs = context.nowNs() - sampledNs;
+        boolean stale = sampledCommitIndex == 0 || ageNs > context.settings().electionNs();
+        if (!stale && ageNs < context.settings().heartbeatNs()) return;
+        recentCommitIndex = stale ? commitIndex : sampledCommitIndex;
+        sampledCommitIndex = commitIndex;
+        sampledNs = context.nowNs();
+    }
+
+    /** R2. The term in memory is never behind the one on disk, so this answer waits for nothing. */
+    private void receiveReadIndex(RaftHeader header, ReadIndexMessage request) {
+        if (header.term() < log.term()) {
+            appendRejected(header.from(), 0);
+            return;
+        }
+        if (header.term() == log.term()) timer.heard(header.from());
+        sender.send(header.from(), header.term(), readIndexAck.set(request.sequence()));
+    }
+
+    /** Two pre-votes that cross would both be granted, and the vote then split. So the later voter withdraws. */
+    private void receivePreVote(RaftHeader header, PreVoteMessage request) {
+        grantedPreVote = false;
+        receiveBallot(header, request);
+        List<Identity> voters = log.configuration().voters();
+        boolean isLater = voters.indexOf(header.from()) < voters.indexOf(member.identity());
+        if (grantedPreVote && consensus.isPreCandidate() && isLater) consensus.follow(0);
+    }
+
+    /** MicroRaft ignores the term of a refused pre-vote, and two survivors could then refuse each other for ever. */
+    private void receivePreVoteReply(RaftHeader header, PreVoteReplyMessage reply) {
+        if (timer.doubtsLeader()) consensus.expireLeaderStickiness();
+        if (header.term() > log.term() + 1) consensus.follow(header.raftTerm());
+        else consensus.handleBallot(header, reply);
+    }
+
+    private void receiveBallot(RaftHeader header, RaftMessageBody ballot) {
+        if (timer.doubtsLeader()) consensus.expireLeaderStickiness();
+        consensus.handleBallot(header, ballot);
+    }
+
+    @Override
+    public void appendAccepted(Identity leader, long term, long matchIndex) {
+        if (append.wantsAck()) replies.acknowledge(leader, term, matchIndex);
+    }
+
+    @Override
+    public void appendRejected(Identity leader, long previousIndex) {
+        // Either this log is too short, or it differs somewhere after what is committed.
+        long hintIndex = previousIndex > log.lastIndex() ? log.lastIndex() : log.commitIndex();
+        sender.send(leader, new AppendRejectedMessage(append.attempt(), previousIndex, hintIndex));
+    }
+
+    @Override
+    public void ballot(Identity to, long term, RaftMessageBody body) {
+        if (body instanceof PreVoteReplyMessage reply) grantedPreVote = reply.granted();
+        if (body instanceof VoteReplyMessage reply && reply.granted()) replies.grantVote(to, term);
+        else sender.send(to, term, body);
+    }
+
+    void sendDurableReplies() {
+        replies.release();
+    }
+}

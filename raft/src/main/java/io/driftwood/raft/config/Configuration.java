@@ -1,0 +1,77 @@
+package io.driftwood.raft.config;
+
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who the members of a group are. It is an entry of the log, in force from the moment that it is appended (thesis 4.1).
+ * Its members are identities rather than nodes (R4), and a node has at most one.
+ *
+ * @param loss what the forced recovery that began this epoch may have lost, in words
+ */
+public record Configuration(int epoch, List<Identity> voters, List<Identity> learners, String loss) {
+    public static final Configuration NONE = new Configuration(0, List.of(), List.of(), "");
+
+    public int majority() {
+        return voters.size() / 2 + 1;
+    }
+
+    public List<Identity> members() {
+        return learners.isEmpty()
+                ? voters
+                : Stream.concat(voters.stream(), learners.stream()).toList();
+    }
+
+    @Nullable
+    public Identity on(int node) {
+        for (Identity member : members()) if (member.node() == node) return member;
+        return null;
+    }
+
+    public Configuration without(int node) {
+        return new Configuration(epoch, except(voters, node), except(learners, node), loss);
+    }
+
+    /** Adds a learner, in place of any other member on its node. */
+    public Configuration withLearner(Identity member) {
+        return new Configuration(epoch, except(voters, member.node()), plus(learners, member), loss);
+    }
+
+    public Configuration withVoter(Identity member) {
+        return new Configuration(epoch, plus(voters, member), except(learners, member.node()), loss);
+    }
+
+    public static List<Integer> nodes(List<Identity> members) {
+        Integer[] nodes = new Integer[members.size()];
+        for (int i = 0; i < nodes.length; i++) nodes[i] = members.get(i).node();
+        return List.of(nodes);
+    }
+
+    private static List<Identity> except(List<Identity> members, int node) {
+        return members.stream().filter(member -> member.node() != node).toList();
+    }
+
+    private static List<Identity> plus(List<Identity> members, Identity member) {
+        return Stream.concat(except(members, member.node()).stream(), Stream.of(member))
+                .toList();
+    }
+
+    public void write(Writer out) {
+        out.u8(epoch)
+                .list(voters, Identity::write)
+                .list(learners, Identity::write)
+                .string(loss);
+    }
+
+    public static Configuration read(Reader in) {
+        return new Configuration(in.u8(), in.list(Identity::read), in.list(Identity::read), in.string());
+    }
+
+    @Override
+    public String toString() {
+        return "voters " + voters + (learners.isEmpty() ? "" : ", learners " + learners);
+    }
+}

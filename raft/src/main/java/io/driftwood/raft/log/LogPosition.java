@@ -1,0 +1,29 @@
+package io.driftwood.raft.log;
+
+import io.driftwood.raft.config.Configuration;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.Comparator;
+
+/** A place in the log, such as the one that a checkpoint stands for, and the configuration in force there. */
+public record LogPosition(long index, int term, Configuration configuration) {
+    public static final LogPosition START = new LogPosition(0, 0, Configuration.NONE);
+
+    /** Raft's order of logs by their ends, with the epoch before all. */
+    public static final Comparator<LogPosition> ORDER = Comparator.comparingInt(
+                    (LogPosition position) -> position.configuration.epoch())
+            .thenComparingInt(LogPosition::term)
+            .thenComparingLong(LogPosition::index);
+
+    public boolean isAfter(LogPosition other) {
+        return ORDER.compare(this, other) > 0;
+    }
+
+    public void write(Writer out) {
+        configuration.write(out.i64(index).i32(term));
+    }
+
+    public static LogPosition read(Reader in) {
+        return new LogPosition(in.i64(), in.i32(), Configuration.read(in));
+    }
+}

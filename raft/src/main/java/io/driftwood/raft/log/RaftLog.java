@@ -1,0 +1,336 @@
+package io.driftwood.raft.log;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.raft.config.Configuration;
+import io.driftwood.raft.config.Terms;
+import io.driftwood.storage.CheckpointWriter;
+import io.driftwood.storage.EntryCallback;
+import io.driftwood.storage.GroupLog;
+import io.driftwood.storage.Quarantine;
+import io.driftwood.storage.RecoveredEntry;
+import io.driftwood.storage.Storage;
+import io.driftwood.storage.StoredCheckpoint;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Raft's persistent state for one group on one node: its term, checkpoint and log. Unlike Raft's it has no vote, since
+ * it outlasts the identities that use it (R4). Changes show at once, and are durable later: see {@link #durableIndex}.
+ */
+public final class RaftLog {
+    public static final int MAX_ENTRY_BYTES = 4 << 20;
+
+    private static final int RECENT_ENTRIES = 2048;
+
+    private final Storage storage;
+    private final GroupLog stored;
+    private final EntryCache cache;
+    private final EntryIndex entries = new EntryIndex();
+    private final long[] recentIndexes = new long[RECENT_ENTRIES];
+    private final long[] recentPositions = new long[RECENT_ENTRIES];
+
+    /** The checkpoint's configuration and those after it, by index. */
+    private final TreeMap<Long, Configuration> configurations = new TreeMap<>();
+
+    private Configuration configuration = Configuration.NONE;
+
+    /** What the group had committed when this node last left it. */
+    private LogPosition tombstone = LogPosition.START;
+
+    private long term;
+    private long commitIndex;
+    private long durableIndex;
+    private long writtenPosition;
+    private @Nullable String damage;
+
+    public RaftLog(int group, Storage storage, EntryCache cache) {
+        this.storage = storage;
+        this.cache = cache;
+        stored = storage.group(group);
+        TreeMap<Long, Configuration> noted = new TreeMap<>();
+        if (stored.state().length > 0) {
+            Reader state = Reader.of(stored.state());
+            term = state.i64();
+            tombstone = LogPosition.read(state);
+            while (state.hasMore()) noted.put(state.i64(), Configuration.read(state));
+        }
+        startAt(positionOf(stored.checkpoint()));
+        for (RecoveredEntry entry : stored.takeRecovered()) {
+            check(entry.index() == lastIndex() + 1, "a recovered log has no gaps");
+            entries.add((int) entry.term(), entry.kind(), entry.handle(), entry.length());
+            commitIndex = Math.max(commitIndex, EntryTag.committedBefore(entry.index(), entry.kind()));
+            if (EntryTag.kind(entry.kind()) != EntryTag.CONFIGURATION) continue;
+            check(noted.containsKey(entry.index()), "a configuration is noted before its entry is written");
+            configurations.put(entry.index(), noted.get(entry.index()));
+        }
+        configuration = configurations.lastEntry().getValue();
+    }
+
+    private static LogPosition positionOf(@Nullable StoredCheckpoint checkpoint) {
+        return checkpoint == null ? LogPosition.START : LogPosition.read(Reader.of(checkpoint.metadata()));
+    }
+
+    private void startAt(LogPosition position) {
+        entries.reset(position.index(), position.term());
+        Arrays.fill(recentIndexes, 0);
+        configurations.clear();
+        configurations.put(position.index(), position.configuration());
+        configuration = position.configuration();
+        commitIndex = position.index();
+        durableIndex = position.index();
+    }
+
+    public long term() {
+        return term;
+    }
+
+    public void raiseTerm(long next) {
+        if (next <= term) return;
+        term = next;
+        saveState();
+    }
+
+    /** The configurations are repeated in the state record, so that recovery needs to read no entry. */
+    private void saveState() {
+        Writer state = new Writer().i64(term);
+        tombstone.write(state);
+        configurations.tailMap(checkpointIndex(), false).forEach((index, each) -> each.write(state.i64(index)));
+        stored.setState(state.toArray());
+        writtenPosition = storage.position();
+    }
+
+    /** Adds an entry, in place of any from its index on. */
+    public void append(long index, int entryTerm, int tag, byte[] bytes, int offset, int length) {
+        if (index <= lastIndex()) truncateFrom(index);
+        check(entryTerm >= lastTerm(), "terms never fall along a log");
+        check(entryTerm <= Terms.raftTerm(term), "a term is noted before its entries are");
+        if (EntryTag.kind(tag) == EntryTag.CONFIGURATION) {
+            configuration = Configuration.read(new Reader().wrap(bytes, offset, length));
+            configurations.put(index, configuration);
+            saveState();
+        }
+        entries.add(entryTerm, tag, stored.append(index, entryTerm, tag, bytes, offset, length), length);
+        writtenPosition = storage.position();
+        recentIndexes[(int) (index % RECENT_ENTRIES)] = index;
+        recentPositions[(int) (index % RECENT_ENTRIES)] = cache.put(bytes, offset, length);
+    }
+
+    private void truncateFrom(long index) {
+        check(index > commitIndex, "R1: no committed entry is replaced");
+        stored.truncateFrom(index);
+        entries.truncateFrom(index);
+        configurations.tailMap(index).clear();
+        configuration = configurations.lastEntry().getValue();
+        durableIndex = Math.min(durableIndex, index - 1);
+    }
+
+    public void commit(long index) {
+        check(index <= lastIndex(), "only entries that are here are committed");
+        commitIndex = Math.max(commitIndex, index);
+    }
+
+    public long commitIndex() {
+        return commitIndex;
+    }
+
+    public long durableIndex() {
+        while (durableIndex < lastIndex() && entries.handle(durableIndex + 1) < storage.durable()) durableIndex++;
+        return durableIndex;
+    }
+
+    /** The position in the node's storage that makes all that is here durable. */
+    public long writtenPosition() {
+        return writtenPosition;
+    }
+
+    public boolean isDurable() {
+        return storage.durable() >= writtenPosition;
+    }
+
+    public boolean isEmpty() {
+        return lastIndex() == 0;
+    }
+
+    /** The last entry that is no longer here. */
+    public long baseIndex() {
+        return entries.base();
+    }
+
+    public long lastIndex() {
+        return entries.last();
+    }
+
+    public int lastTerm() {
+        return termAt(lastIndex());
+    }
+
+    public int termAt(long index) {
+        return entries.term(index);
+    }
+
+    public int tagAt(long index) {
+        return entries.tag(index);
+    }
+
+    /** The bytes of the entries after {@code from}, up to and including {@code to}. */
+    public long bytes(long from, long to) {
+        return entries.bytes(from, to);
+    }
+
+    /** Where an entry is in the {@link EntryCache}, if it was ever put there. */
+    public long cachePosition(long index) {
+        int slot = (int) (index % RECENT_ENTRIES);
+        return recentIndexes[slot] == index ? recentPositions[slot] : EntryCache.NOWHERE;
+    }
+
+    public void read(long index, EntryCallback callback) {
+        stored.read(entries.handle(index), (int) bytes(index - 1, index), callback);
+    }
+
+    public Configuration configuration() {
+        return configuration;
+    }
+
+    public long configurationIndex() {
+        return configurations.lastKey();
+    }
+
+    public int configurationsSinceCheckpoint() {
+        return configurations.size() - 1;
+    }
+
+    /** The nodes of every configuration of this epoch that may be in force: the last known to be committed, and any after it. */
+    public List<Integer> possibleMembers() {
+        TreeSet<Integer> nodes = new TreeSet<>();
+        for (Configuration each :
+                configurations.tailMap(configurations.floorKey(commitIndex)).values())
+            if (each.epoch() == configuration.epoch()) nodes.addAll(Configuration.nodes(each.members()));
+        return List.copyOf(nodes);
+    }
+
+    @Nullable
+    public StoredCheckpoint checkpoint() {
+        return stored.checkpoint();
+    }
+
+    public long checkpointIndex() {
+        StoredCheckpoint checkpoint = stored.checkpoint();
+        return checkpoint == null ? 0 : checkpoint.index();
+    }
+
+    public LogPosition positionAt(long index) {
+        return new LogPosition(
+                index, termAt(index), configurations.floorEntry(index).getValue());
+    }
+
+    public CheckpointWriter beginCheckpoint(LogPosition position) {
+        Writer metadata = new Writer();
+        position.write(metadata);
+        return stored.beginCheckpoint(position.index(), position.term(), metadata.toArray());
+    }
+
+    /** Takes a checkpoint of this log's own entries. */
+    public void adopt(StoredCheckpoint checkpoint) {
+        check(checkpoint.index() <= commitIndex, "only what is committed is in a checkpoint");
+        stored.adopt(checkpoint);
+        configurations.headMap(configurations.floorKey(checkpoint.index())).clear();
+    }
+
+    /** Forgets every entry, and goes on from another member's checkpoint, which is durable (R8). */
+    public void resetTo(StoredCheckpoint checkpoint) {
+        check(checkpoint.index() > commitIndex, "R8: a replacement has all that is committed here");
+        stored.resetTo(checkpoint);
+        restartAt(checkpoint);
+    }
+
+    /** R8: goes on from nothing, but leaves the copy on the disk until it has been {@link #replaced}. */
+    public void setAside(String why) {
+        stored.setAside(why);
+        restartAt(null);
+    }
+
+    /** Why a copy was set aside that has not been replaced yet, or null. */
+    @Nullable
+    public String whySetAside() {
+        Quarantine.Kept kept = storage.quarantine().of(stored.id());
+        return kept == null ? null : kept.why();
+    }
+
+    public void replaced() {
+        storage.releaseQuarantine(stored.id());
+    }
+
+    private void restartAt(@Nullable StoredCheckpoint checkpoint) {
+        startAt(positionOf(checkpoint));
+        writtenPosition = storage.position();
+        damage = null;
+    }
+
+    /** Lets go of entries that the checkpoint covers. */
+    public void release(long through) {
+        if (through <= baseIndex()) return;
+        check(through <= checkpointIndex(), "only entries in a checkpoint are released");
+        durableIndex = Math.max(durableIndex(), through);
+        entries.forgetThrough(through);
+        stored.release(through);
+    }
+
+    /** Writes the entries after the checkpoint again, at the head of the node's log. None is left before it. */
+    public void repeat(List<byte[]> contents) {
+        List<GroupLog.Copy> copies = new ArrayList<>();
+        for (byte[] bytes : contents) {
+            long index = baseIndex() + copies.size() + 1;
+            copies.add(new GroupLog.Copy(termAt(index), tagAt(index), bytes));
+        }
+        long[] handles = stored.repeat(copies);
+        for (int i = 0; i < handles.length; i++) entries.handle(baseIndex() + i + 1, handles[i]);
+    }
+
+    public boolean holdsUpTrimming() {
+        return storage.oldestGroup() == stored;
+    }
+
+    /** Something that was read back fails its checksum. The member sets its copy aside, and starts again. */
+    public void damaged(String why) {
+        damage = why;
+    }
+
+    @Nullable
+    public String damage() {
+        return damage;
+    }
+
+    /** The latest place that is known here to be committed. */
+    public LogPosition committed() {
+        LogPosition own = positionAt(commitIndex);
+        return own.isAfter(tombstone) ? own : tombstone;
+    }
+
+    /**
+     * Comes before deleting a copy. R4 counts on each committed entry being on two disks, of which one may be lost. If
+     * the other had simply forgotten it, members with older logs could recover without it.
+     */
+    public void remember(LogPosition committed) {
+        if (!committed.isAfter(tombstone)) return;
+        tombstone = committed;
+        saveState();
+    }
+
+    /** Deletes all but the tombstone, and that too if the group itself is gone. */
+    public void delete(boolean abandoned) {
+        replaced();
+        if (abandoned || tombstone.index() == 0) {
+            stored.drop();
+        } else if (!isEmpty()) {
+            stored.resetTo(null);
+            restartAt(null);
+        }
+    }
+}

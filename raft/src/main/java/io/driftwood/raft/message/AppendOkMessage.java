@@ -1,0 +1,46 @@
+package io.driftwood.raft.message;
+
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/** The follower's log matches up to an index, and is on its disk (R1). A flyweight. */
+public final class AppendOkMessage implements RaftMessageBody {
+    private long matchIndex;
+    private boolean isReady;
+    private boolean isWilling;
+
+    public AppendOkMessage set(long matchIndex, boolean isReady, boolean isWilling) {
+        this.matchIndex = matchIndex;
+        this.isReady = isReady;
+        this.isWilling = isWilling;
+        return this;
+    }
+
+    public AppendOkMessage read(Reader in) {
+        return set(in.i64(), in.bool(), in.bool());
+    }
+
+    @Override
+    public RaftMessageType type() {
+        return RaftMessageType.APPEND_OK;
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i64(matchIndex).bool(isReady).bool(isWilling);
+    }
+
+    public long matchIndex() {
+        return matchIndex;
+    }
+
+    /** Whether its state machine could lead without a noticeable wait. */
+    public boolean isReady() {
+        return isReady;
+    }
+
+    /** Whether it would take over: it is not stopping, and its disk works. */
+    public boolean isWilling() {
+        return isWilling;
+    }
+}

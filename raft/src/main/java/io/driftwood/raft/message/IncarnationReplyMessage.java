@@ -1,0 +1,25 @@
+package io.driftwood.raft.message;
+
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/**
+ * A frame for another incarnation reached the sender instead, which proves that the other is dead (R4).
+ *
+ * @param addressed that incarnation, or 0 in answer to an {@link IncarnationQueryMessage}
+ */
+public record IncarnationReplyMessage(long addressed) implements RaftMessageBody {
+    public static IncarnationReplyMessage read(Reader in) {
+        return new IncarnationReplyMessage(in.i64());
+    }
+
+    @Override
+    public RaftMessageType type() {
+        return RaftMessageType.INCARNATION_REPLY;
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i64(addressed);
+    }
+}

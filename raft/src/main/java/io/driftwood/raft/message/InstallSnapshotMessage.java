@@ -1,0 +1,27 @@
+package io.driftwood.raft.message;
+
+import io.driftwood.raft.log.LogPosition;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/**
+ * One chunk of a snapshot. Number 0 is the {@link LogPosition} that it stands for, and the last is empty.
+ *
+ * @param transfer tells one sending of a snapshot from another in the same term; a later one is higher
+ */
+public record InstallSnapshotMessage(long transfer, int number, boolean isLast, byte[] bytes)
+        implements RaftMessageBody {
+    public static InstallSnapshotMessage read(Reader in) {
+        return new InstallSnapshotMessage(in.i64(), in.i32(), in.bool(), in.bytes());
+    }
+
+    @Override
+    public RaftMessageType type() {
+        return RaftMessageType.INSTALL_SNAPSHOT;
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i64(transfer).i32(number).bool(isLast).bytes(bytes);
+    }
+}

@@ -1,0 +1,52 @@
+package io.driftwood.raft.microraft;
+
+import io.driftwood.raft.log.RaftLog;
+import io.microraft.model.log.LogEntry;
+
+/**
+ * An entry on its way into the log. MicroRaft keeps the latest few for their index and term, so the bytes are only lent
+ * until they are stored.
+ */
+final class MicroRaftEntry implements LogEntry {
+    private static final byte[] STORED = {};
+
+    private final long index;
+    private final int term;
+    private final int tag;
+    private byte[] array;
+    private final int offset;
+    private final int length;
+
+    MicroRaftEntry(long index, int term, int tag, byte[] array, int offset, int length) {
+        this.index = index;
+        this.term = term;
+        this.tag = tag;
+        this.array = array;
+        this.offset = offset;
+        this.length = length;
+    }
+
+    static MicroRaftEntry stored(long index, int term) {
+        return new MicroRaftEntry(index, term, 0, STORED, 0, 0);
+    }
+
+    void storeIn(RaftLog log) {
+        log.append(index, term, tag, array, offset, length);
+        array = STORED;
+    }
+
+    @Override
+    public long getIndex() {
+        return index;
+    }
+
+    @Override
+    public int getTerm() {
+        return term;
+    }
+
+    @Override
+    public Object getOperation() {
+        return STORED;
+    }
+}
