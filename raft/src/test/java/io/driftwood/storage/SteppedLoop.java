@@ -32,7 +32,7 @@ public final class SteppedLoop implements Loop {
     }
 
     /** Lets time pass, with a turn at the start and after each timer. */
-    void run(long forNs, Runnable endTurn) {
+    public void run(long forNs, Runnable endTurn) {
         long endNs = nowNs + forNs;
         for (endTurn.run(); !timers.isEmpty() && timers.firstKey() <= endNs; endTurn.run()) {
             var first = timers.firstEntry();

@@ -21,6 +21,9 @@ public final class SnapshotSender {
     /** How many chunks may be unacknowledged. */
     static final int WINDOW = 32;
 
+    /** And how many bytes, but for one chunk more. A chunk may be megabytes long, and both ends hold the window. */
+    private static final int WINDOW_BYTES = 1 << 20;
+
     private static final int PATIENCE_ELECTIONS = 20;
 
     private enum State {
@@ -41,6 +44,7 @@ public final class SnapshotSender {
     private final ArrayDeque<InstallSnapshotMessage> window = new ArrayDeque<>();
     private State state = State.READING;
     private int nextNumber;
+    private int windowBytes;
     private long progressNs;
     private long resentNs;
 
@@ -77,7 +81,8 @@ public final class SnapshotSender {
             resentNs = clock.nowNs();
             for (InstallSnapshotMessage chunk : window) sender.send(to, chunk);
         }
-        if (state != State.READING || window.size() >= WINDOW || !throttle.allows()) return false;
+        if (state != State.READING || window.size() >= WINDOW || windowBytes >= WINDOW_BYTES || !throttle.allows())
+            return false;
         Reader chunk = reader.poll();
         String damage = reader.damage();
         if (chunk != null) {
@@ -94,6 +99,7 @@ public final class SnapshotSender {
     private void add(byte[] bytes, boolean isLast) {
         var chunk = new InstallSnapshotMessage(transfer, nextNumber++, isLast, bytes);
         window.addLast(chunk);
+        windowBytes += bytes.length;
         throttle.spend(bytes.length);
         sender.send(to, chunk);
     }
@@ -102,7 +108,7 @@ public final class SnapshotSender {
         if (ack.transfer() != transfer) return;
         if (ack.nextNumber() < 0) state = State.ABANDONED;
         while (!window.isEmpty() && window.getFirst().number() < ack.nextNumber()) {
-            window.removeFirst();
+            windowBytes -= window.removeFirst().bytes().length;
             progressNs = clock.nowNs();
         }
     }
