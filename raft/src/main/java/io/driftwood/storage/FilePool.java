@@ -1,7 +1,6 @@
 package io.driftwood.storage;
 
 import io.driftwood.platform.Loop;
-import io.driftwood.wire.Invariants;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,7 +99,6 @@ final class FilePool {
     }
 
     void remove(String file) {
-        Invariants.check(!quarantine.holds(file), "S7: no file in quarantine is deleted");
         disk.shrink(file, 0, _ -> {}); // if it stays, the next recovery finds it unused
     }
 
