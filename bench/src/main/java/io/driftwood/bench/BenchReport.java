@@ -53,6 +53,7 @@ record BenchReport(
                 .put("stored_at_end", result.stored())
                 .put("planners", options.allPlanners())
                 .put("tls", options.tls)
+                .put("delay_ms", options.delayMs)
                 .put("node_cores", options.nodeCores)
                 .put("planner_cores", options.plannerCores)
                 .put("chain", options.chain)
@@ -82,6 +83,7 @@ record BenchReport(
                 "collector_slice_ms_max collector_slice_cpu_ms_max",
                 "remote_share bytes_per_object_copy packets_per_replan",
                 "server_cores_busy replans_per_server_cpu_s client_cores_busy replans_per_client_cpu_s",
+                "round_trip_ms p50_round_trips",
                 "p50_ms p99_ms p999_ms max_ms missed wrong",
                 "replans_per_s won_per_s qualifies");
         for (String line : lines) {

@@ -74,6 +74,8 @@ final class Job implements LoadDriver.Observer {
     /** Starts whatever is needed, runs the script, and cleans up. After a failure, the nodes' logs are left. */
     static <T> T run(JobOptions options, PrintWriter out, Script<T> script) throws InterruptedException {
         options.allPlanners();
+        if (options.delayMs != 0 && !options.startsCluster())
+            throw new CommandException("--delay can't go with --seeds: give it to `cluster up`");
         if (!options.startsCluster())
             return run(options, out, options.seeds, options.credentials, new NodeKiller(null, out), script);
         Path directory =

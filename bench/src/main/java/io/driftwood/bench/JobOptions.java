@@ -94,6 +94,9 @@ final class JobOptions {
     @Option(names = "--tls", description = "Starts the cluster with TLS.")
     boolean tls;
 
+    @Option(names = "--delay", paramLabel = "MS", description = "Delays all traffic by so long, each way.")
+    double delayMs;
+
     @Option(
             names = "--ports",
             paramLabel = "LOW-HIGH",
@@ -137,6 +140,7 @@ final class JobOptions {
         ClusterPlan plan = new ClusterPlan(in, nodes)
                 .freePorts(Integer.parseInt(range[0]), Integer.parseInt(range[1]))
                 .tls(tls)
+                .delayMs(delayMs)
                 .nodeOptions(nodeOptions.toArray(String[]::new))
                 .jvmOptions(nodeJvm.toArray(String[]::new))
                 .cores(

@@ -34,6 +34,8 @@ record TrialFigures(Trial trial, int nodes) {
                         "replans_per_client_cpu_s",
                         ratio(trial.replansPerS(), trial.planners().cores()))
                 .put("p50_ms", tally.percentileMs(50))
+                .put("round_trip_ms", tally.roundTripMs())
+                .put("p50_round_trips", ratio(tally.percentileMs(50), tally.roundTripMs()))
                 .put("p99_ms", tally.percentileMs(99))
                 .put("p999_ms", tally.percentileMs(99.9))
                 .put("max_ms", tally.percentileMs(100))

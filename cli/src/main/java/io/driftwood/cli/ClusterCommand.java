@@ -44,6 +44,9 @@ final class ClusterCommand {
         @Option(names = "--tls", description = "Makes credentials, and requires them from now on.")
         private boolean tls;
 
+        @Option(names = "--delay", paramLabel = "MS", description = "Delays all traffic by so long, each way.")
+        private double delayMs;
+
         @Parameters(paramLabel = "NODE_OPTION", description = "After `--`: options of `node`, for every node.")
         private List<String> nodeOptions = new ArrayList<>();
 
@@ -53,6 +56,7 @@ final class ClusterCommand {
             var plan = new ClusterPlan(directory, nodes == null ? LocalCluster.earlierSize(directory) : nodes)
                     .basePort(port == null ? LocalCluster.earlierPort(directory) : port)
                     .tls(tls)
+                    .delayMs(delayMs)
                     .detached();
             if (memory != null) plan.memory(Units.parseBytes(memory));
             LocalCluster cluster = LocalCluster.start(plan.nodeOptions(nodeOptions.toArray(String[]::new)));

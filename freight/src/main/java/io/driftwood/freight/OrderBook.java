@@ -168,7 +168,7 @@ public final class OrderBook implements AutoCloseable {
         return (int) terminalZipf.next(random);
     }
 
-    Handle<Terminal> terminal(int number) {
+    public Handle<Terminal> terminal(int number) {
         return terminals.get(number);
     }
 

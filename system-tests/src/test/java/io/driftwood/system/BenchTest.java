@@ -20,7 +20,7 @@ class BenchTest extends SmallCluster {
     private static final String KEYS =
             "qualifies replans_per_s won_per_s replans_per_server_cpu_s replans_per_client_cpu_s"
                     + " p50_ms p99_ms p999_ms max_ms remote_share stored_over_live_max cycles cycle_s_max collector_pause_ms_max"
-                    + " collector_slice_ms_max collector_slice_cpu_ms_max bytes_per_object_copy packets_per_replan wrong";
+                    + " collector_slice_ms_max collector_slice_cpu_ms_max bytes_per_object_copy packets_per_replan wrong round_trip_ms p50_round_trips";
 
     /** One planner is the bench's own. The other joins as if from another machine, so their clocks are not trusted. */
     @Test

@@ -8,6 +8,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -26,6 +27,7 @@ public final class ClusterPlan {
 
     public static final int DEFAULT_PORT = 7400;
     private static final int SPARE_NODES = 2;
+    private static final int MAX_DELAY_MS = 1000;
     private static final Pattern SHARDS_PER_NODE = Pattern.compile("--shards-per-node[= ](\\d{1,2})");
 
     final Path directory;
@@ -36,6 +38,7 @@ public final class ClusterPlan {
     long memoryBytes;
     boolean tls;
     boolean detached;
+    Duration delay = Duration.ZERO;
     IntFunction<String> cores = _ -> "";
     boolean coresAreExclusive;
 
@@ -89,6 +92,14 @@ public final class ClusterPlan {
 
     public ClusterPlan tls(boolean on) {
         tls = on;
+        return this;
+    }
+
+    /** Delays all that goes to or from a node by so long, each way, with a {@link DelayProxy}. It needs Linux. */
+    public ClusterPlan delayMs(double ms) {
+        if (!(ms >= 0 && ms <= MAX_DELAY_MS))
+            throw new IllegalArgumentException("the delay must be from 0 to " + MAX_DELAY_MS + " ms");
+        delay = Duration.ofNanos(Math.round(ms * 1e6));
         return this;
     }
 

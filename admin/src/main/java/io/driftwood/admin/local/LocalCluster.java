@@ -42,7 +42,8 @@ public final class LocalCluster implements AutoCloseable {
 
     private LocalCluster(ClusterPlan plan) throws IOException {
         this.plan = plan;
-        if (nodesIn(plan.directory).stream().anyMatch(node -> node.handle().isPresent()))
+        if (nodesIn(plan.directory).stream()
+                .anyMatch(node -> node.process.handle().isPresent()))
             throw new CommandException("a cluster is already running in " + plan.directory);
         Path seedsFile = plan.directory.resolve(ClusterOptions.SEEDS_FILE);
         if (Files.exists(seedsFile)
@@ -95,10 +96,10 @@ public final class LocalCluster implements AutoCloseable {
     /** Gracefully stops whatever runs in a cluster's directory, whoever started it. Returns how many nodes that was. */
     public static int stopAll(Path directory) {
         List<LocalNode> running = nodesIn(directory).stream()
-                .filter(node -> node.handle().isPresent())
+                .filter(node -> node.process.handle().isPresent())
                 .toList();
-        running.forEach(LocalNode::terminate);
-        running.forEach(LocalNode::awaitEnd);
+        running.forEach(node -> node.process.terminate());
+        nodesIn(directory).forEach(LocalNode::awaitEnd);
         return running.size();
     }
 
@@ -170,11 +171,11 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Path log(int number) {
-        return node(number).log();
+        return node(number).process.log();
     }
 
     public long pid(int number) {
-        return node(number).handle().orElseThrow().pid();
+        return node(number).process.handle().orElseThrow().pid();
     }
 
     /** The directory that a program connects with, or null if the cluster is not secured. */
@@ -212,11 +213,12 @@ public final class LocalCluster implements AutoCloseable {
         List<String> command = new ArrayList<>();
         // In a session of its own, a node does not get the signals that are meant for this terminal.
         if (plan.detached && Files.isExecutable(Path.of("/usr/bin/setsid"))) command.add("/usr/bin/setsid");
+        String listen = plan.delay.isZero() ? address(number) : startProxy(number, command);
         String cores = plan.cores.apply(number);
         if (!cores.isEmpty()) command.addAll(List.of("taskset", "-c", cores));
         command.addAll(LocalNode.command(List.of(plan.maxHeapOption()), plan.jvmOptions));
-        command.addAll(
-                List.of("--listen", address(number), "--http", httpAddress(number), "--host", "local-" + number));
+        command.addAll(List.of("--listen", listen, "--advertise", address(number)));
+        command.addAll(List.of("--http", httpAddress(number), "--host", "local-" + number));
         command.addAll(List.of(
                 "--seeds", String.join(",", seeds()), "--data", data(number).toString()));
         command.addAll(List.of("--memory", String.valueOf(plan.memoryBytes)));
@@ -224,37 +226,47 @@ public final class LocalCluster implements AutoCloseable {
         if (plan.coresAreExclusive && cores.contains(","))
             command.add("--loop-core=" + cores.substring(0, cores.indexOf(',')));
         command.addAll(plan.nodeOptions);
-        node(number).start(command);
+        node(number).process.start(command);
         started.add(number);
+    }
+
+    /** Returns where the node is to listen: on the same port of another loopback address. */
+    private String startProxy(int number, List<String> prefix) {
+        String real = address(number).replace("127.0.0.1", "127.0.0.2");
+        List<String> command = new ArrayList<>(prefix);
+        command.addAll(DelayProxy.command(address(number), real, plan.delay));
+        if (node(number).process.handle().isEmpty()) node(number).awaitEnd();
+        node(number).proxy.start(command);
+        return real;
     }
 
     /** SIGTERM, and waits for it to end. */
     public void stop(int number) {
         started.remove(number);
-        node(number).terminate();
+        node(number).process.terminate();
         node(number).awaitEnd();
     }
 
     /** SIGKILL, and waits for it to end. */
     public void kill(int number) {
         started.remove(number);
-        node(number).kill();
+        node(number).process.kill();
         node(number).awaitEnd();
     }
 
     /** Signals every node before it waits for any. */
     public void killAll() {
         List<Integer> numbers = List.copyOf(started);
-        for (int number : numbers) node(number).kill();
+        for (int number : numbers) node(number).process.kill();
         for (int number : numbers) kill(number);
     }
 
     public void pause(int number) {
-        node(number).signal("STOP");
+        node(number).process.signal("STOP");
     }
 
     public void resume(int number) {
-        node(number).signal("CONT");
+        node(number).process.signal("CONT");
     }
 
     public Operator operator() {
@@ -301,17 +313,21 @@ public final class LocalCluster implements AutoCloseable {
             if (System.nanoTime() - deadlineNs > 0)
                 throw new CommandException(
                         "the cluster did not " + what + " within " + patience.toSeconds() + " s:\n" + seen);
-            LocalNode.sleep(100 + 2L * size);
+            LocalProcess.sleep(100 + 2L * size);
         }
     }
 
     /** Throws, with the end of its log, if a node has ended that was not told to. */
     public void checkAlive() {
         for (int number : started) {
-            if (node(number).handle().isEmpty() && started.contains(number))
-                throw new CommandException("node " + number + " has ended. " + log(number) + " says:\n"
-                        + node(number).logTail());
+            checkAlive(number, node(number).process, "node ");
+            if (!plan.delay.isZero()) checkAlive(number, node(number).proxy, "the proxy of node ");
         }
+    }
+
+    private void checkAlive(int number, LocalProcess process, String what) {
+        if (process.handle().isEmpty() && started.contains(number))
+            throw new CommandException(what + number + " has ended. " + process.log() + " says:\n" + process.logTail());
     }
 
     /** Kills the nodes. Their data and logs stay. */

@@ -1,27 +1,24 @@
 package io.driftwood.admin.local;
 
-import io.driftwood.admin.CommandException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 
-/** One node's process, found through its directory, so that a later command can find it too. */
+/** One node's directory, with its process, and the {@link DelayProxy} in front of it if it has one. */
 public final class LocalNode {
-    private static final Duration STOP_PATIENCE = Duration.ofSeconds(20);
-
+    final LocalProcess process;
+    final LocalProcess proxy;
     private final Path directory;
 
     LocalNode(Path directory) {
         this.directory = directory;
+        process = new LocalProcess(directory);
+        proxy = new LocalProcess(directory.resolve("proxy"));
     }
 
     /** What {@code ./driftwood node} runs, with this process's JDK and class path. The node's options go after it. */
@@ -31,122 +28,31 @@ public final class LocalNode {
 
     /** The user's own options override the first of these, and are overridden by the second. */
     static List<String> command(List<String> defaultJvmOptions, List<String> moreJvmOptions) {
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        List<String> options = new ArrayList<>();
         try (InputStream in = Objects.requireNonNull(LocalNode.class.getResourceAsStream("/node.options"))) {
             new String(in.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
                     .filter(line -> line.startsWith("-"))
-                    .forEach(command::add);
+                    .forEach(options::add);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        command.addAll(defaultJvmOptions);
+        options.addAll(defaultJvmOptions);
         String fromUser =
                 System.getenv().getOrDefault("DRIFTWOOD_JVM_OPTIONS", "").strip();
-        if (!fromUser.isEmpty()) command.addAll(List.of(fromUser.split("\\s+", -1)));
-        command.addAll(moreJvmOptions);
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), "io.driftwood.cli.Main", "node"));
-        return command;
+        if (!fromUser.isEmpty()) options.addAll(List.of(fromUser.split("\\s+", -1)));
+        options.addAll(moreJvmOptions);
+        return LocalProcess.java(options, "io.driftwood.cli.Main", "node");
     }
 
     Path data() {
         return directory.resolve("data");
     }
 
-    Path log() {
-        return directory.resolve("log");
-    }
-
-    void start(List<String> command) {
-        if (handle().isPresent()) throw new CommandException("a node is already running in " + directory);
-        try {
-            Files.createDirectories(directory);
-            Process process = new ProcessBuilder(command)
-                    .redirectErrorStream(true)
-                    .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
-                    .start();
-            process.getOutputStream().close();
-            Files.writeString(directory.resolve("pid"), process.pid() + " " + birth(process.pid()));
-        } catch (IOException e) {
-            throw new CommandException("cannot start a node in " + directory + ": " + e.getMessage());
-        }
-    }
-
-    /** Empty unless it is running. The time of its birth tells it from a later process that got the same id. */
-    Optional<ProcessHandle> handle() {
-        try {
-            String[] noted = Files.readString(directory.resolve("pid")).split(" ", 2);
-            long pid = Long.parseLong(noted[0]);
-            return ProcessHandle.of(pid)
-                    .filter(found -> !noted[1].isEmpty() && birth(pid).equals(noted[1]));
-        } catch (IOException e) {
-            return Optional.empty();
-        }
-    }
-
-    /** Empty if it has ended. Linux counts from boot, so setting the clock does not change its answer. */
-    private static String birth(long pid) {
-        if (!Files.exists(Path.of("/proc/self/stat")))
-            return ProcessHandle.of(pid)
-                    .flatMap(found -> found.info().startInstant())
-                    .map(Object::toString)
-                    .orElse("");
-        try {
-            String stat = Files.readString(Path.of("/proc/" + pid + "/stat"), StandardCharsets.ISO_8859_1);
-            String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
-            boolean ended = fields[0].equals("Z") && fields[17].equals("1"); // no thread is left to hold a lock
-            return ended ? "" : fields[19];
-        } catch (IOException e) {
-            return "";
-        }
-    }
-
-    void signal(String name) {
-        Optional<ProcessHandle> running = handle();
-        if (running.isEmpty()) return;
-        try {
-            new ProcessBuilder("sh", "-c", "kill -" + name + " " + running.get().pid())
-                    .start()
-                    .onExit()
-                    .join();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    void terminate() {
-        handle().ifPresent(ProcessHandle::destroy);
-    }
-
-    void kill() {
-        handle().ifPresent(ProcessHandle::destroyForcibly);
-    }
-
-    /** Kills it if it takes too long. */
+    /** Its proxy goes with it, so that callers are refused as by any dead process. */
     void awaitEnd() {
-        long deadlineNs = System.nanoTime() + STOP_PATIENCE.toNanos();
-        while (handle().isPresent()) {
-            if (System.nanoTime() - deadlineNs > 0) kill();
-            sleep(10);
-        }
-    }
-
-    String logTail() {
-        try {
-            List<String> lines = Files.readAllLines(log(), StandardCharsets.ISO_8859_1);
-            return String.join("\n", lines.subList(Math.max(0, lines.size() - 30), lines.size()));
-        } catch (IOException e) {
-            return "(no log)";
-        }
-    }
-
-    static void sleep(long ms) {
-        try {
-            TimeUnit.MILLISECONDS.sleep(ms);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new CommandException("interrupted");
-        }
+        process.awaitEnd();
+        proxy.kill();
+        proxy.awaitEnd();
     }
 }

@@ -40,6 +40,8 @@ final class OpenLoopRun {
     /** The same once the run has stopped, so that an overloaded one ends promptly. */
     private static final long LAST_PATIENCE_NS = SECOND_NS / 10;
 
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(50);
+
     private static final OperatingSystemMXBean SYSTEM =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
@@ -96,6 +98,7 @@ final class OpenLoopRun {
         measured = runner.recorder(work.run(), true);
         reporter = Thread.ofPlatform().name("reporter").daemon().start(this::report);
         paceAfter(0);
+        probeAfter(Duration.ofSeconds(work.warmUpS()));
     }
 
     /** Returns when this worker's own replans have ended. Some that it handed off may not have. */
@@ -138,6 +141,14 @@ final class OpenLoopRun {
             begun++;
         }
         paceAfter(0);
+    }
+
+    private void probeAfter(Duration delay) {
+        ReplanRunner.orDie(runner.heap().after(delay).thenRun(() -> {
+            if (isStopping()) return;
+            runner.timeRoundTrip(measured);
+            probeAfter(PROBE_INTERVAL);
+        }));
     }
 
     private ReplanRunner.Variant pickVariant() {

@@ -8,6 +8,7 @@ import io.driftwood.client.FreedException;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
+import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.freight.AckedWrites;
@@ -43,6 +44,7 @@ final class ReplanRunner {
     private final Consumer<ControlMessage.Report> reports;
     private final PartnerClock nextClock = new PartnerClock();
     private final Map<Integer, Recorder> recorders = new ConcurrentHashMap<>();
+    private int probes;
 
     enum Variant {
         PLAIN,
@@ -122,6 +124,18 @@ final class ReplanRunner {
             if (variant == Variant.MIGRATE) recorder.tally.count(Count.MIGRATED);
         };
         finish(planner.replanAsync(scope, order, plan, variant == Variant.MIGRATE), scope, recorder, note, then);
+    }
+
+    /**
+     * Times the read of a terminal, each in turn. They are on every shard and immutable, so that is one round trip over a
+     * connection of the load's, with no follower and no disk in it.
+     */
+    void timeRoundTrip(Recorder recorder) {
+        TypedScope scope = book.scope();
+        long sentNs = System.nanoTime();
+        var _ = scope.readAsync(book.terminal(probes++ % FreightWorkload.TERMINALS), Fetch.alone())
+                .thenRun(() -> recorder.tally.roundTrip(sentNs))
+                .whenComplete((_, _) -> scope.close());
     }
 
     /** Notes how a move of the shell game ends. */

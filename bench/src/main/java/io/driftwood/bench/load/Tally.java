@@ -37,14 +37,16 @@ public final class Tally {
 
     private final long[] counts;
     private final Histogram latenciesUs;
+    private final Histogram roundTripsUs;
 
     public Tally() {
-        this(new long[Count.KINDS], new Histogram(DIGITS));
+        this(new long[Count.KINDS], new Histogram(DIGITS), new Histogram(DIGITS));
     }
 
-    Tally(long[] counts, Histogram latenciesUs) {
+    Tally(long[] counts, Histogram latenciesUs, Histogram roundTripsUs) {
         this.counts = counts;
         this.latenciesUs = latenciesUs;
+        this.roundTripsUs = roundTripsUs;
     }
 
     public long get(Count count) {
@@ -62,6 +64,7 @@ public final class Tally {
     public void add(Tally other) {
         Arrays.setAll(counts, i -> counts[i] + other.counts[i]);
         latenciesUs.add(other.latenciesUs);
+        roundTripsUs.add(other.roundTripsUs);
     }
 
     /** Once the load has stopped, whatever was offered and never heard of again is a miss too. */
@@ -78,14 +81,23 @@ public final class Tally {
         return answered == 0 ? 0 : latenciesUs.getValueAtPercentile(100 * rank / answered) / 1e3;
     }
 
+    /** The median of the round trips that were timed meanwhile, or 0. */
+    public double roundTripMs() {
+        return roundTripsUs.getValueAtPercentile(50) / 1e3;
+    }
+
     public double slowestAcknowledgedMs() {
         return latenciesUs.getMaxValue() / 1e3;
     }
 
     byte[] toBytes() {
-        ByteBuffer out = ByteBuffer.allocate(8 * counts.length + latenciesUs.getNeededByteBufferCapacity());
+        ByteBuffer out = ByteBuffer.allocate(8 * counts.length
+                + 2 * Integer.BYTES
+                + latenciesUs.getNeededByteBufferCapacity()
+                + roundTripsUs.getNeededByteBufferCapacity());
         for (long count : counts) out.putLong(count);
-        latenciesUs.encodeIntoCompressedByteBuffer(out, 1);
+        write(latenciesUs, out);
+        write(roundTripsUs, out);
         return Arrays.copyOf(out.array(), out.position());
     }
 
@@ -93,8 +105,19 @@ public final class Tally {
         ByteBuffer in = ByteBuffer.wrap(bytes);
         long[] counts = new long[Count.KINDS];
         Arrays.setAll(counts, _ -> in.getLong());
+        return new Tally(counts, read(in), read(in));
+    }
+
+    private static void write(Histogram histogram, ByteBuffer out) {
+        int at = out.position();
+        out.putInt(at, histogram.encodeIntoCompressedByteBuffer(out.position(at + Integer.BYTES), 1));
+    }
+
+    private static Histogram read(ByteBuffer in) {
+        byte[] encoded = new byte[in.getInt()];
+        in.get(encoded);
         try {
-            return new Tally(counts, Histogram.decodeFromCompressedByteBuffer(in, 0));
+            return Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(encoded), 0);
         } catch (DataFormatException e) {
             throw new IllegalArgumentException("a planner's tally is damaged", e);
         }

@@ -9,21 +9,29 @@ import org.HdrHistogram.Recorder;
 final class TallyRecorder {
     private final AtomicLongArray counts = new AtomicLongArray(Count.KINDS);
     private final Recorder latenciesUs = new Recorder(Tally.LONGEST_US, Tally.DIGITS);
+    private final Recorder roundTripsUs = new Recorder(Tally.DIGITS);
 
     void count(Count count) {
         counts.incrementAndGet(count.code);
     }
 
     void acknowledged(boolean won, long intendedStartNs) {
-        long elapsedUs = Math.ceilDiv(System.nanoTime() - intendedStartNs, 1000);
-        latenciesUs.recordValue(Math.clamp(elapsedUs, 0, Tally.LONGEST_US));
+        latenciesUs.recordValue(usSince(intendedStartNs));
         count(won ? Count.WON : Count.LOST);
+    }
+
+    void roundTrip(long sentNs) {
+        roundTripsUs.recordValue(usSince(sentNs));
+    }
+
+    private static long usSince(long startNs) {
+        return Math.clamp(Math.ceilDiv(System.nanoTime() - startNs, 1000), 0, Tally.LONGEST_US);
     }
 
     /** All that has been noted since the last call. */
     Tally take() {
         long[] taken = new long[counts.length()];
         Arrays.setAll(taken, i -> counts.getAndSet(i, 0));
-        return new Tally(taken, latenciesUs.getIntervalHistogram());
+        return new Tally(taken, latenciesUs.getIntervalHistogram(), roundTripsUs.getIntervalHistogram());
     }
 }
