@@ -19,6 +19,12 @@ found: its symptom, cause and fix.
 | [Slices](slices.md) | Bound every step of collection, and share bitmaps rather than copy them | The longest step went from 10.5 ms of CPU to 2.4 |
 | [Handles and roots](handles-and-roots.md) | The client's loop alone records what a program holds | Reasoning: only one queue gives an exact instant without stopping threads |
 
+## Transactions
+
+| entry | decision | what decided it |
+|---|---|---|
+| [Transactions](transactions.md) | Commit at one shard: in one write through its outbox, or in two rounds with no-wait locks | A replan's packets alone took 6.7 round trips, and 4.0 in this shape |
+
 ## Replication and storage
 
 | entry | decision | what decided it |

@@ -8,11 +8,12 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
-import io.driftwood.wire.Utf8;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -248,6 +249,23 @@ public final class AsyncScope {
         return TicketCalls.redeem(call(), ticket);
     }
 
+    /**
+     * The body gives a future, and must not block: it reads with {@link Transaction#readAsync}. After a conflict it runs again
+     * on the client's loop.
+     */
+    public <T> CompletableFuture<T> transact(Function<Transaction, ? extends CompletionStage<T>> body) {
+        return this.<T>runner(true).runAsync(body);
+    }
+
+    public <T> CompletableFuture<T> transactOnce(Function<Transaction, ? extends CompletionStage<T>> body) {
+        return this.<T>runner(false).runAsync(body);
+    }
+
+    <T> TransactionRunner<T> runner(boolean retries) {
+        owner.checkOpen();
+        return new TransactionRunner<>(owner, timeoutNs, retries);
+    }
+
     Batch batch(Place place) {
         return new Batch(new ClientCall(owner.forNext(), timeoutNs, 320), place);
     }
@@ -261,10 +279,7 @@ public final class AsyncScope {
     }
 
     private ClientCall onRoot(Op op, String name) {
-        ClientCall call = call().begin(op);
-        call.where(Where.ROOTS);
-        call.ops.bytes(Utf8.encode(name, BadArgumentException::new));
-        return call;
+        return call().onRoot(op, name);
     }
 
     /** Runs work on the loop, if the object is still held when its turn comes. */

@@ -1,6 +1,7 @@
 package io.driftwood.client;
 
 import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
@@ -8,6 +9,7 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Utf8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,6 +50,12 @@ class ClientCall extends Request implements Runnable {
         return this;
     }
 
+    final ClientCall onRoot(Op op, String name) {
+        begin(op).where(Where.ROOTS);
+        ops.bytes(Utf8.encode(name, BadArgumentException::new));
+        return this;
+    }
+
     final ClientCall target(Ref ref) {
         return put(ref, Use.TARGET);
     }
@@ -69,6 +77,7 @@ class ClientCall extends Request implements Runnable {
         if (ref == null) {
             ops.i64(Refs.NULL);
         } else if (ref.isPending()) {
+            ref.owner.checkOpen();
             if (mentions == null) mentions = new ArrayList<>();
             mentions.add(new Mention(ops.reserve(8), ref));
         } else {

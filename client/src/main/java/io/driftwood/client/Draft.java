@@ -4,6 +4,7 @@ import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ public final class Draft {
     private static final byte[][] NO_BLOBS = {};
 
     private final int type;
+    private long flags;
     private @Nullable Ref[] refs = NO_REFS;
     private long[] longs = NO_LONGS;
     private byte[][] blobs = NO_BLOBS;
@@ -55,6 +57,12 @@ public final class Draft {
         return draft;
     }
 
+    /** Makes every write to the object an error. In return it is read more quickly, and causes no conflicts. */
+    public Draft immutable() {
+        flags = ObjectLayout.IMMUTABLE;
+        return this;
+    }
+
     /** Replaces the row of references. The draft keeps the array. */
     public Draft refs(@Nullable Ref... values) {
         refs = values;
@@ -88,18 +96,30 @@ public final class Draft {
         return this;
     }
 
-    /** Throws unless the heap would take it. */
-    void check() {
+    /** Throws unless the heap would take it. Returns its size. */
+    int check() {
         checkCounts(refs.length, longs.length, blobs.length);
         long size = ObjectLayout.dataOffset(header());
         for (byte[] blob : blobs) size += blob.length;
         if (size > ObjectLayout.MAX_BYTES) throw new BadArgumentException(Limit.OBJECT_BYTES.exceededBy(size));
+        return (int) size;
     }
 
     void writeTo(ClientCall call) {
         check();
         Writer out = call.ops.i64(header());
         for (Ref ref : refs) call.value(ref);
+        writeAfterRefs(out);
+    }
+
+    byte[] toImage(ToLongFunction<@Nullable Ref> idOf) {
+        Writer out = new Writer(check()).i64(header());
+        for (Ref ref : refs) out.i64(idOf.applyAsLong(ref));
+        writeAfterRefs(out);
+        return out.array();
+    }
+
+    private void writeAfterRefs(Writer out) {
         for (long value : longs) out.i64(value);
         int end = 0;
         for (byte[] blob : blobs) {
@@ -110,10 +130,10 @@ public final class Draft {
     }
 
     private long header() {
-        return ObjectLayout.header(type, refs.length, longs.length, blobs.length);
+        return ObjectLayout.header(type, refs.length, longs.length, blobs.length) | flags;
     }
 
-    private static void checkCounts(int refs, int longs, int blobs) {
+    static void checkCounts(int refs, int longs, int blobs) {
         if ((refs | longs | blobs) < 0)
             throw new BadArgumentException(
                     "an object cannot have " + refs + " references, " + longs + " longs and " + blobs + " byte fields");

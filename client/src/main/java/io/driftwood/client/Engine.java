@@ -93,7 +93,7 @@ final class Engine implements Actor {
     /** Throws unless the handle is open, names an object, and is this client's. */
     void checkOwns(Ref handle) {
         handle.owner.checkOpen();
-        if (handle.isPending()) throw new BadArgumentException("this object's batch has not committed");
+        if (handle.isPending()) throw new BadArgumentException("this object's transaction or batch has not committed");
         if (handle.owner.engine != this)
             throw new BadArgumentException("the handle is another client's; pass it by a channel, a root or a ticket");
     }

@@ -2,7 +2,11 @@ package io.driftwood.client;
 
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.roots.RootSet;
+import io.driftwood.wire.Refs;
 import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The callers' side of a {@link RootSet}: what handles point to. A scope has one. In the automatic scope each handle and
@@ -12,10 +16,20 @@ final class HandleOwner {
     static final CallFailure CLOSED = new CallFailure(
             CallFailure.Kind.CLOSED, "a scope, or one of its handles, was used after the scope had closed");
 
+    private static final String OF_FAILED_ATTEMPT =
+            "a handle was used after the attempt at a transaction that gave it had failed";
+
     final Engine engine;
     final RootSet rootSet = new RootSet();
     private final boolean automatic;
     private volatile boolean closed;
+    private volatile boolean failed;
+    /** For an attempt at a transaction: its new objects, by name. */
+    private List<Ref> created = List.of();
+    /** The owners of transactions that have committed in this one's scope, and close with it, as a linked list. */
+    private @Nullable HandleOwner firstAdopted;
+
+    private @Nullable HandleOwner nextAdopted;
 
     private HandleOwner(Engine engine, boolean automatic) {
         this.engine = engine;
@@ -40,6 +54,7 @@ final class HandleOwner {
 
     /** A handle on something that this owner holds. */
     Ref handle(long id) {
+        if (Refs.isName(id)) return created.get(Refs.slot(id));
         return automatic ? automatic(engine).copy(this, id) : new Ref(this, id);
     }
 
@@ -62,13 +77,50 @@ final class HandleOwner {
     }
 
     void checkOpen() {
-        if (closed) throw new ClosedException(CLOSED.message(), false);
+        if (closed) throw new ClosedException(failed ? OF_FAILED_ATTEMPT : CLOSED.message(), false);
     }
 
     void close() {
         if (automatic) throw new UnsupportedOperationException("the automatic scope cannot be closed");
-        if (closed) return;
-        closed = true;
-        engine.release(rootSet);
+        synchronized (this) {
+            if (closed) return;
+            closed = true;
+        }
+        for (HandleOwner adopted = firstAdopted; adopted != null; adopted = adopted.nextAdopted) adopted.closed = true;
+        engine.post(() -> {
+            engine.program.release(rootSet);
+            for (HandleOwner adopted = firstAdopted; adopted != null; adopted = adopted.nextAdopted)
+                engine.program.release(adopted.rootSet);
+        });
+    }
+
+    /** A handle on this attempt's next new object. */
+    Ref declare() {
+        if (created.isEmpty()) created = new ArrayList<>();
+        Ref declared = new Ref(this, Refs.name(created.size()));
+        created.add(declared);
+        return declared;
+    }
+
+    /** This attempt has committed, and these are its new objects. */
+    void name(long[] ids) {
+        for (int i = 0; i < ids.length; i++) created.get(i).id = ids[i];
+    }
+
+    /** From now on the attempt's handles last as long as this owner's. */
+    synchronized void adopt(HandleOwner attempt) {
+        if (automatic) {
+            engine.releaseWhenDropped(attempt, attempt.rootSet);
+        } else if (closed) {
+            attempt.close();
+        } else {
+            attempt.nextAdopted = firstAdopted;
+            firstAdopted = attempt;
+        }
+    }
+
+    void fail() {
+        failed = true;
+        close();
     }
 }

@@ -89,7 +89,7 @@ final class PathRead implements Runnable {
             int at = in.position();
             ObjectLayout.skip(in);
             program.holdEdges(owner.rootSet, in.array(), at);
-            View view = new View(owner, object, shardOr(0), in.array(), at, from);
+            View view = new View(owner, object, object == id ? shardOr(0) : Refs.shard(object), in.array(), at, from);
             for (int edge = 0; edge < from.fields.length; edge++) {
                 long next = in.i64();
                 Path rest = from.then[edge];

@@ -1,6 +1,7 @@
 package io.driftwood.client;
 
 import io.driftwood.client.internal.routing.Where;
+import io.driftwood.wire.Refs;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,8 @@ public final class Place {
 
     /** On the same shard as another object, so that one batch can work on both. */
     public static Place near(Ref neighbour) {
-        return new Place(new Where(Where.Kind.NEAR, neighbour.id()), neighbour);
+        return new Place(
+                new Where(Where.Kind.NEAR, Refs.isName(neighbour.id) ? neighbour.id : neighbour.id()), neighbour);
     }
 
     /** On one of the shards that a {@link Node} should lead. */

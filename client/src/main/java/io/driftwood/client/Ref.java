@@ -19,7 +19,7 @@ public final class Ref {
 
     /** Names the object for all its life, through every migration, and never names another. It keeps nothing alive. */
     public long id() {
-        if (isPending()) throw new BadArgumentException("this object's batch has not committed");
+        if (isPending()) throw new BadArgumentException("this object's transaction or batch has not committed");
         return id;
     }
 

@@ -3,6 +3,7 @@ package io.driftwood.client;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,20 @@ public final class Scope implements AutoCloseable {
     public Ref keep(Ref handle) {
         engine.checkOwns(handle);
         return owner.forNext().copy(handle.owner, handle.id());
+    }
+
+    /**
+     * Runs a strictly serializable transaction, over any objects on any shards, and returns what its body did. After a
+     * conflict the body runs again, until the deadline brings a refusal. If the body throws, nothing has changed. Once it has
+     * committed, its handles belong to this scope.
+     */
+    public <T extends @Nullable Object> T transact(Function<Transaction, T> body) {
+        return async.<T>runner(true).run(body);
+    }
+
+    /** The same, but the body runs once, and a conflict is a {@link ConflictException}. */
+    public <T extends @Nullable Object> T transactOnce(Function<Transaction, T> body) {
+        return async.<T>runner(false).run(body);
     }
 
     /** Begins an atomic batch. It runs where the objects that it works on are, or anywhere if it only allocates. */

@@ -1,5 +1,6 @@
 package io.driftwood.client;
 
+import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
@@ -7,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +59,8 @@ public final class View {
         return ObjectLayout.type(header);
     }
 
-    /** Whether it has been reserved and not yet filled. */
-    public boolean isBlank() {
-        return type() == ObjectLayout.BLANK;
+    public boolean isImmutable() {
+        return ObjectLayout.isImmutable(header);
     }
 
     public int refCount() {
@@ -118,6 +119,28 @@ public final class View {
     /** Whether the read's {@link Path} had an edge for this field. */
     public boolean hasFollowed(int field) {
         return path.edgeOf(field) >= 0;
+    }
+
+    /** This view and all that its path found. */
+    void forEach(Consumer<View> action) {
+        action.accept(this);
+        for (View next : followed) if (next != null) next.forEach(action);
+    }
+
+    byte[] image() {
+        return Arrays.copyOfRange(bytes, at, at + size());
+    }
+
+    boolean hasImageOf(View other) {
+        return Arrays.equals(bytes, at, at + size(), other.bytes, other.at, other.at + other.size());
+    }
+
+    Access.ExpectImage expectation() {
+        return new Access.ExpectImage(id, bytes, at, size());
+    }
+
+    private int size() {
+        return ObjectLayout.blobOffset(bytes, at, bytesCount());
     }
 
     private int start(int field) {

@@ -55,6 +55,15 @@ public final class SatbBarrier {
         onDelete(PIN, ref);
     }
 
+    /**
+     * X3: as {@link #onUnpin}, for a reference in the outbox. All that is there is exported, and is taken as a root at TRACE,
+     * and what comes later is like the field of an object that was allocated black. That leaves only this gap: the destination
+     * may have begun to trace, and have passed the blank, before the object was delivered.
+     */
+    public void onEndOfTransit(long ref) {
+        if (state.phase() == Phase.BARRIER_ON) enqueue(ref);
+    }
+
     /** A holder that was allocated black is never scanned, and holds only what a program could reach after its report. */
     public boolean isActiveFor(int holder) {
         return state.phase().isMarking() && !state.allocatedBlack().get(holder);

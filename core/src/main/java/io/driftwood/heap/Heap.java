@@ -185,6 +185,16 @@ public final class Heap {
         Memory.copyOut(address, out.array(), at, size);
     }
 
+    public boolean hasImage(int slot, byte[] image, int at, int size) {
+        long address = address(slot);
+        if (imageBytesAt(address) != size) return false;
+        int done = 0;
+        for (; done + Long.BYTES <= size; done += Long.BYTES)
+            if (Memory.getLong(address + done) != Bytes.i64(image, at + done)) return false;
+        // An image is at least one word long, so the last can overlap the one before.
+        return done == size || Memory.getLong(address + size - Long.BYTES) == Bytes.i64(image, at + size - Long.BYTES);
+    }
+
     /** Copies out part of an image. */
     public void copy(int slot, int offset, int bytes, Writer out) {
         long address = address(slot);
@@ -222,11 +232,7 @@ public final class Heap {
         long header = header(slot);
         if (ObjectLayout.type(header) == ObjectLayout.BLANK || type == ObjectLayout.BLANK)
             throw new HeapAccessException("a change of type to or from blank");
-        swap(
-                slot,
-                address(slot),
-                ObjectLayout.header(
-                        type, ObjectLayout.refs(header), ObjectLayout.longs(header), ObjectLayout.blobs(header)));
+        swap(slot, address(slot), ObjectLayout.withType(header, type));
         return ObjectLayout.type(header);
     }
 
@@ -304,7 +310,11 @@ public final class Heap {
 
     /** What the shard takes. It is the same on every member, so a limit on it refuses the same requests on each. */
     public long bytes() {
-        return pages.usedBytes() + (long) Slots.BYTES * slots.liveCount() + extraBytes;
+        long blanks = slots.liveCount() - pages.usedCells();
+        return pages.usedBytes()
+                + (long) Slots.BYTES * slots.liveCount()
+                + ObjectLayout.BLANK_BYTES * blanks
+                + extraBytes;
     }
 
     /** M2: what the shard keeps besides objects, and is to count against its limit as they do. */
@@ -313,12 +323,12 @@ public final class Heap {
     }
 
     public boolean hasRoomToCreate(long limitBytes) {
-        return bytes() + Slots.BYTES <= limitBytes && !slots.isExhausted();
+        return bytes() + Slots.BYTES + ObjectLayout.BLANK_BYTES <= limitBytes && !slots.isExhausted();
     }
 
-    /** An object that does not grow always has room. */
+    /** An object that does not grow always has room, and nor does a blank grow within its claim (X2). */
     public boolean hasRoomToReplace(int slot, int size, long limitBytes) {
-        int growth = Pages.cellBytes(size) - cellBytes(slot);
+        int growth = Pages.cellBytes(size) - (cellBytes(slot) == 0 ? ObjectLayout.BLANK_BYTES : cellBytes(slot));
         return growth <= 0 || bytes() + growth <= limitBytes;
     }
 

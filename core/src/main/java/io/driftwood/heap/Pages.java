@@ -44,6 +44,7 @@ final class Pages {
     private long residentBytes;
     private long peakBytes;
     private long usedBytes;
+    private int usedCells;
     private long freedSinceCompactionBytes;
     private boolean grewWhileWasteful;
 
@@ -83,6 +84,7 @@ final class Pages {
         int cell = page.take();
         if (page.used == page.capacity) unlist(page);
         usedBytes += cellBytes;
+        usedCells++;
         return (long) page.number << CELL_BITS | cell;
     }
 
@@ -91,6 +93,7 @@ final class Pages {
         Page page = page(place);
         page.give(cell(place));
         usedBytes -= page.cellBytes;
+        usedCells--;
         freedSinceCompactionBytes += page.cellBytes;
         if (page.used == 0) removePage(page);
         // A page with a cell or two free would scatter the next allocations, so it waits until it has more.
@@ -176,6 +179,10 @@ final class Pages {
 
     boolean isEvacuating(long place) {
         return place != BLANK && page(place).evacuating;
+    }
+
+    int usedCells() {
+        return usedCells;
     }
 
     long usedBytes() {

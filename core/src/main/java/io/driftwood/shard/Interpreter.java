@@ -3,6 +3,7 @@ package io.driftwood.shard;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.HeapAccessException;
+import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
@@ -12,6 +13,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Utf8;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
@@ -40,7 +42,10 @@ final class Interpreter {
     private final Results results;
     private final Reader in = new Reader();
 
-    /** The slot of each object that this request has visited, or ABSENT. */
+    private final Reader undelivered = new Reader();
+    private int program;
+    private boolean mayWrite;
+    /** For each object that this request has visited: its slot; or ABSENT, less its offset in the reply if it is from the outbox. */
     private int[] visits = new int[16];
 
     private int visitCount;
@@ -75,12 +80,15 @@ final class Interpreter {
      */
     int run(
             Reader frame,
+            int program,
             boolean mayWrite,
             Writer reply,
             long number,
             @Nullable ClientRootSet clientRoots,
             int roomBytes,
             @Nullable RequestFailure ifNoRoom) {
+        this.program = program;
+        this.mayWrite = mayWrite;
         results.beginFrame(reply, number, clientRoots, roomBytes, ifNoRoom);
         int budgetEnd = reply.length() + FRAME_BUDGET_BYTES;
         int count = 0;
@@ -90,7 +98,7 @@ final class Interpreter {
             try {
                 results.checkRoomToRun();
                 if (reply.length() > budgetEnd) throw new RequestFailure(Outcome.BUSY);
-                runRequest(mayWrite);
+                runRequest();
                 results.endRequest();
             } catch (RequestFailure failure) {
                 budgetEnd -= fail(failure);
@@ -127,12 +135,13 @@ final class Interpreter {
     /** Returns the request's work, in bytes. A node has many shards, so none keeps the buffers of its largest request. */
     private int finish() {
         operands.reset();
+        state.locks.endRequest();
         visitCount = 0;
         if (visits.length > MAX_KEPT_VISITS) visits = new int[16];
         return mutator.finish();
     }
 
-    private void runRequest(boolean mayWrite) {
+    private void runRequest() {
         for (boolean first = true; in.hasMore(); first = false) {
             Op op = Op.read(in);
             if (!op.writes()) read(op);
@@ -158,6 +167,8 @@ final class Interpreter {
             case EXPECT_REF -> expect(nextRef(readable()) == operands.target(in));
             case EXPECT_LONG -> expect(nextLong(readable()) == in.i64());
             case EXPECT_TYPE -> expectType(readable(), in.u16());
+            case EXPECT_IMAGE -> expectImage(readable());
+            case EXPECT_ROOT -> expect(state.pins.root(rootName()) == in.i64());
             case GET_ROOT -> results.ref(state.pins.root(rootName()));
             case LIST_ROOTS -> {
                 List<String> names = state.pins.namesAfter(in.string(), Math.clamp(in.i32(), 0, MAX_LISTED_ROOTS));
@@ -175,7 +186,7 @@ final class Interpreter {
                 results.ref(ref);
             }
             case RESERVE -> reserve(in.u16());
-            case FILL -> operands.fill(mutator.writable(operands.target(in)), in);
+            case FILL -> operands.fill(mutator.existing(operands.target(in)), in);
             case GROW -> grow(writable());
             case SET_REF, SWAP_REF, CAS_REF -> writeRef(op, writable());
             case SET_LONG, SWAP_LONG, CAS_LONG, ADD -> writeLong(op, writable());
@@ -194,7 +205,11 @@ final class Interpreter {
             case TAKE -> readIfHere(state.channels.take(operands.target(in)));
             case ISSUE_TICKET -> issueTicket(operands.target(in));
             case REDEEM_TICKET -> redeemTicket(in.i64());
-            case MIGRATE -> migrate(first, writable());
+            case MIGRATE -> migrate(first, movable());
+            case POST -> post(in.i64());
+            case PREPARE -> prepare(first, transaction());
+            case COMMIT -> state.home.commit(transaction(), peer(in.u16()));
+            case ABORT -> abort(first, transaction());
             default -> throw new AssertionError(op);
         }
     }
@@ -204,12 +219,16 @@ final class Interpreter {
     }
 
     private int writable() {
+        int slot = movable();
+        if (ObjectLayout.isImmutable(heap.header(slot)))
+            throw new RequestFailure(Refs.format(heap.refAt(slot)) + " is immutable");
+        return slot;
+    }
+
+    private int movable() {
         long ref = operands.target(in);
         int slot = mutator.writable(ref);
-        int type = heap.type(slot);
-        if (type == ObjectLayout.BLANK)
-            throw new RequestFailure(Refs.format(ref) + " is reserved, and has not been filled");
-        if (type > ObjectLayout.MAX_USER_TYPE) throw new RequestFailure(Refs.format(ref) + " is a channel");
+        if (heap.type(slot) > ObjectLayout.MAX_USER_TYPE) throw new RequestFailure(Refs.format(ref) + " is a channel");
         return slot;
     }
 
@@ -255,13 +274,18 @@ final class Interpreter {
         if (!holds) throw new RequestFailure(Outcome.CONFLICT);
     }
 
+    private void expectImage(int slot) {
+        int at = in.position();
+        int size = ObjectLayout.skip(in);
+        expect(heap.type(slot) != ObjectLayout.CHANNEL && heap.hasImage(slot, in.array(), at, size));
+    }
+
     private void expectType(int slot, int expected) {
         int type = heap.type(slot);
         if (type == expected) return;
-        String found = type == ObjectLayout.BLANK ? "reserved and not yet filled" : "of type " + type;
         throw new RequestFailure(
                 Outcome.WRONG_TYPE,
-                "expected type " + expected + ", but " + Refs.format(heap.refAt(slot)) + " is " + found);
+                "expected type " + expected + ", but " + Refs.format(heap.refAt(slot)) + " is of type " + type);
     }
 
     private int visit(int slot) {
@@ -276,16 +300,46 @@ final class Interpreter {
         if (visit >= visitCount)
             throw new RequestFailure("the request follows an edge from visit " + visit + ", which it has not made");
         int from = visits[visit];
-        boolean hasField = from != ABSENT && field >= 0 && field < visibleRefs(from);
-        readIfHere(hasField ? heap.getRef(from, field) : Refs.NULL);
+        if (from >= 0) readIfHere(field >= 0 && field < visibleRefs(from) ? heap.getRef(from, field) : Refs.NULL);
+        else readIfHere(from == ABSENT ? Refs.NULL : refInReply(ABSENT - from, field));
+    }
+
+    private long refInReply(int imageAt, int field) {
+        byte[] reply = results.plain().array();
+        boolean hasField = field >= 0 && field < ObjectLayout.refs(Bytes.i64(reply, imageAt));
+        return hasField ? Bytes.i64(reply, imageAt + ObjectLayout.refOffset(field)) : Refs.NULL;
     }
 
     private void readIfHere(long ref) {
-        boolean isHere = heap.contains(ref) && Mutator.isReadable(heap.type(Refs.slot(ref)));
         results.ref(ref);
-        results.plain().bool(isHere);
-        if (isHere) image(Refs.slot(ref));
-        visit(isHere ? Refs.slot(ref) : ABSENT);
+        if (!heap.contains(ref)) {
+            visit(mayWrite ? absent() : readFromOutbox(ref));
+            return;
+        }
+        int slot = Refs.slot(ref);
+        // The whole request waits. Were this object left out, it would be read at another instant than the rest.
+        mutator.checkSettled(ref, heap.type(slot));
+        if (!Mutator.isReadable(heap.type(slot))) {
+            visit(absent());
+            return;
+        }
+        results.plain().bool(true);
+        image(visit(slot));
+    }
+
+    private int absent() {
+        results.plain().bool(false);
+        return ABSENT;
+    }
+
+    /** X4: only an immutable object. A mutable one may have been delivered already, and changed since. */
+    private int readFromOutbox(long ref) {
+        if (!state.outbox.find(ref, undelivered)) return absent();
+        int at = undelivered.position();
+        if (!ObjectLayout.isImmutable(Bytes.i64(undelivered.array(), at))) return absent();
+        int replyAt = results.plain().bool(true).length();
+        results.plain().raw(undelivered.array(), at, ObjectLayout.skip(undelivered));
+        return ABSENT - replyAt;
     }
 
     private void locate(long ref) {
@@ -309,11 +363,7 @@ final class Interpreter {
         String excess = ObjectLayout.tooManyFields(refs, longs, blobs);
         if (excess != null) throw new RequestFailure(excess);
         long old = heap.header(slot);
-        long header = ObjectLayout.header(
-                ObjectLayout.type(old),
-                Math.max(refs, ObjectLayout.refs(old)),
-                Math.max(longs, ObjectLayout.longs(old)),
-                Math.max(blobs, ObjectLayout.blobs(old)));
+        long header = ObjectLayout.grown(old, refs, longs, blobs);
         if (header != old) mutator.grow(slot, header);
     }
 
@@ -406,5 +456,35 @@ final class Interpreter {
         if (state.incoming.isArriving(heap.refAt(slot))) throw new RequestFailure(Outcome.FROZEN);
         state.outgoing.start(slot, home, destination);
         mutator.onRollback(state.outgoing::cancelLatest);
+    }
+
+    private void post(long blank) {
+        peer(Refs.shard(blank));
+        state.home.post(blank, operands.posted(in));
+    }
+
+    private void prepare(boolean first, TransactionId id) {
+        int home = peer(in.u16());
+        int patienceMs = in.u16();
+        if (!first) throw new RequestFailure("a prepare must begin its request");
+        state.participant.prepare(id, home, patienceMs);
+        for (int left = in.count(9); left > 0; left--) state.participant.lock(operands.target(in), in.bool());
+    }
+
+    /** Being alone, it cannot be followed by a failure, and so needs no undoing. */
+    private void abort(boolean first, TransactionId id) {
+        if (!first || in.hasMore()) throw new RequestFailure("an abort must be alone in its request");
+        state.participant.decide(id, false);
+    }
+
+    private TransactionId transaction() {
+        return new TransactionId(program, in.i64());
+    }
+
+    /** What is sent to another shard is repeated until it is answered, so it must be one that exists. */
+    private int peer(int shard) {
+        if (shard == heap.shard()) throw new RequestFailure("shard " + shard + " is this one");
+        if (!state.peers.get(shard)) throw new RequestFailure(Outcome.BUSY);
+        return shard;
     }
 }

@@ -23,6 +23,7 @@ final class Mutator {
     private final Heap heap;
     private final ShardCollector collector;
     private final UndoLog undo;
+    private final LockTable locks;
     private long limitBytes;
 
     /** An object that is being rewritten, before and after. */
@@ -33,7 +34,8 @@ final class Mutator {
     /** What this request has cost beyond its own bytes and its results: all that it rewrote or took back. */
     private int workBytes;
 
-    Mutator(Heap heap, ShardCollector collector) {
+    Mutator(Heap heap, ShardCollector collector, LockTable locks) {
+        this.locks = locks;
         this.heap = heap;
         this.collector = collector;
         this.undo = new UndoLog(heap);
@@ -47,13 +49,20 @@ final class Mutator {
     int readable(long ref) {
         int slot = existing(ref);
         int type = heap.type(slot);
+        checkSettled(ref, type);
         if (isReadable(type)) return slot;
         if (type == ObjectLayout.FORWARDER) throw new RequestFailure(Outcome.MOVED, ref, heap.getRef(slot, 0));
-        throw new RequestFailure(Refs.format(ref) + " is part of a channel");
+        throw new RequestFailure(Refs.format(ref) + " is part of a channel or a transaction");
+    }
+
+    /** X4, X7: a call waits while a transaction's outcome is on its way to an object. */
+    void checkSettled(long ref, int type) {
+        if (type == ObjectLayout.BLANK) throw new RequestFailure(Outcome.UNDELIVERED);
+        locks.checkReadable(ref);
     }
 
     static boolean isReadable(int type) {
-        return type <= ObjectLayout.MAX_USER_TYPE || type == ObjectLayout.BLANK || type == ObjectLayout.CHANNEL;
+        return type <= ObjectLayout.MAX_USER_TYPE || type == ObjectLayout.CHANNEL;
     }
 
     int existing(long ref) {
@@ -65,6 +74,7 @@ final class Mutator {
     int writable(long ref) {
         int slot = readable(ref);
         if (heap.isFrozen(slot)) throw new RequestFailure(Outcome.FROZEN);
+        locks.checkUnread(ref);
         return slot;
     }
 
@@ -121,31 +131,24 @@ final class Mutator {
     }
 
     void setBlob(int slot, int blob, byte[] bytes, int at, int length) {
-        int from = heap.blobOffset(slot, blob);
-        int to = heap.blobOffset(slot, blob + 1);
-        byte[] image = beginRewrite(slot);
-        long header = Bytes.i64(image, 0);
-        scratch.raw(image, 0, from).raw(bytes, at, length).raw(image, to, before.length() - to);
-        for (int later = blob; later < ObjectLayout.blobs(header); later++) {
-            int end = ObjectLayout.endOffset(header, later);
-            Bytes.putI32(scratch.array(), end, Bytes.i32(scratch.array(), end) + length - (to - from));
-        }
+        ObjectLayout.writeWithBlob(beginRewrite(slot), blob, bytes, at, length, scratch);
         endRewrite(slot);
     }
 
     /** Adds empty fields after the existing ones of each kind. */
     void grow(int slot, long newHeader) {
-        byte[] image = beginRewrite(slot);
-        long header = Bytes.i64(image, 0);
-        int dataBytes = before.length() - ObjectLayout.dataOffset(header);
-        scratch.i64(newHeader).raw(image, ObjectLayout.refOffset(0), 8 * ObjectLayout.refs(header));
-        for (int i = ObjectLayout.refs(header); i < ObjectLayout.refs(newHeader); i++) scratch.i64(Refs.NULL);
-        scratch.raw(image, ObjectLayout.longOffset(header, 0), 8 * ObjectLayout.longs(header));
-        for (int i = ObjectLayout.longs(header); i < ObjectLayout.longs(newHeader); i++) scratch.i64(0);
-        scratch.raw(image, ObjectLayout.endOffset(header, 0), 4 * ObjectLayout.blobs(header));
-        for (int i = ObjectLayout.blobs(header); i < ObjectLayout.blobs(newHeader); i++) scratch.i32(dataBytes);
-        scratch.raw(image, ObjectLayout.dataOffset(header), dataBytes);
+        ObjectLayout.writeGrown(beginRewrite(slot), newHeader, scratch);
         endRewrite(slot);
+    }
+
+    /** Makes a copy of an object, with another type. */
+    long copy(int slot, int type) {
+        byte[] image = beginRewrite(slot);
+        Bytes.putI64(image, 0, ObjectLayout.withType(Bytes.i64(image, 0), type));
+        workBytes += before.length();
+        long copy = create();
+        replace(Refs.slot(copy), image, 0, before.length());
+        return copy;
     }
 
     /** Returns the object's image. Its next one is to be written to {@link #scratch}. */

@@ -6,6 +6,7 @@ import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
 import java.util.Arrays;
 
 /** Reads the references in one request, turning names into the objects that it creates. */
@@ -15,6 +16,7 @@ final class Operands {
 
     private final Heap heap;
     private final Mutator mutator;
+    private final Writer posted = new Writer();
 
     /** The object for each name. One that is used before its ALLOCATE is made then, blank. */
     private long[] named = new long[16];
@@ -89,16 +91,36 @@ final class Operands {
     /** Gives a blank object the image that comes next in the request. */
     void fill(int slot, Reader in) {
         int at = in.position();
-        int size = ObjectLayout.skip(in);
+        int size = skipUserImage(in);
         byte[] image = in.array();
         long header = Bytes.i64(image, at);
-        if (ObjectLayout.type(header) > ObjectLayout.MAX_USER_TYPE)
-            throw new RequestFailure("type " + ObjectLayout.type(header) + " is the runtime's");
         mutator.fill(slot, image, at, size);
         for (int field = 0; field < ObjectLayout.refs(header); field++) {
             long given = Bytes.i64(image, at + ObjectLayout.refOffset(field));
             long ref = resolve(given);
             if (ref != given) mutator.setRef(slot, field, ref);
         }
+    }
+
+    /** The image that comes next, for another shard's blank, with references in place of its names. */
+    Writer posted(Reader in) {
+        int at = in.position();
+        int size = skipUserImage(in);
+        if (size > ObjectLayout.BLANK_BYTES)
+            throw new RequestFailure("an image of " + size + " bytes is too large to post");
+        byte[] image = posted.truncate(0).raw(in.array(), at, size).array();
+        for (int field = 0; field < ObjectLayout.refs(Bytes.i64(image, 0)); field++) {
+            int offset = ObjectLayout.refOffset(field);
+            Bytes.putI64(image, offset, resolve(Bytes.i64(image, offset)));
+        }
+        return posted;
+    }
+
+    private static int skipUserImage(Reader in) {
+        int at = in.position();
+        int size = ObjectLayout.skip(in);
+        int type = ObjectLayout.type(Bytes.i64(in.array(), at));
+        if (type > ObjectLayout.MAX_USER_TYPE) throw new RequestFailure("type " + type + " is the runtime's");
+        return size;
     }
 }

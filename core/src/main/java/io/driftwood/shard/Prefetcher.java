@@ -61,12 +61,16 @@ final class Prefetcher {
                     visits[visited++] = note(visits[from], request.i32());
                 }
                 case ALLOCATE -> addImage(request);
-                case FILL -> {
+                case FILL, POST -> {
                     note(request.i64());
                     addImage(request);
                 }
                 case GET_REF, GET_LONG, GET_BYTES -> addTarget(request, 4);
                 case SET_REF, SET_LONG, SWAP_REF, SWAP_LONG, ADD, EXPECT_REF, EXPECT_LONG -> addTarget(request, 12);
+                case EXPECT_IMAGE -> {
+                    note(request.i64());
+                    ObjectLayout.skip(request);
+                }
                 case EXPECT_TYPE -> addTarget(request, 2);
                 case CAS_REF, CAS_LONG -> addTarget(request, 20);
                 case SET_BYTES, SWAP_BYTES, CAS_BYTES, GROW, SEND, TAKE -> addTarget(request, request.remaining() - 8);

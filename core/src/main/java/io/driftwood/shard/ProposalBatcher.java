@@ -115,7 +115,11 @@ final class ProposalBatcher implements GcLog {
 
     /** Copies the rest of a frame into a record. Returns false if there is no room just now. */
     boolean add(RecordKind kind, Reader body) {
-        Writer record = beginRecord(kind, body.remaining(), priority(body.remaining()));
+        return add(kind, body, priority(body.remaining()));
+    }
+
+    boolean add(RecordKind kind, Reader body, Priority priority) {
+        Writer record = beginRecord(kind, body.remaining(), priority);
         if (record == null) return false;
         record.raw(body.array(), body.position(), body.remaining());
         endRecord();
@@ -127,7 +131,7 @@ final class ProposalBatcher implements GcLog {
         return frameBytes <= MAX_SMALL_BYTES ? Priority.SMALL : Priority.BULK;
     }
 
-    private boolean isEmpty() {
+    boolean isEmpty() {
         return entry.length() == HEADER_BYTES;
     }
 

@@ -19,7 +19,13 @@ enum RecordKind implements Coded {
     /** {@code shard:u16...}: shards that the leader's map shows as open, and that the log has not named yet. */
     PEERS(4),
     /** {@code program:i32 resolved:i64}: it has the replies up to that one, and has no WRITE on which to say so. */
-    RESOLVED(5);
+    RESOLVED(5),
+    /** The body of a DELIVER frame, at the shard that it was sent to. */
+    DELIVER(6),
+    /** {@code destination:u16 position:i64}: it has acknowledged the outbox up to there. */
+    DELIVERED(7),
+    /** The body of an INQUIRE frame, at the transactions' home. */
+    INQUIRE(8);
 
     private static final Codes<RecordKind> CODES = Codes.of(RecordKind.class);
 

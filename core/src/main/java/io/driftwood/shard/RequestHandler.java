@@ -148,7 +148,8 @@ final class RequestHandler {
         if (isProvisional)
             provisionalReply.set(group.term(), group.quorumPeers(), number).frame(out, shard);
         else reply.set(number).frame(out, shard);
-        requests += interpreter.run(body, false, out, number, collector.clientRoots(program), Integer.MAX_VALUE, null);
+        requests += interpreter.run(
+                body, program, false, out, number, collector.clientRoots(program), Integer.MAX_VALUE, null);
         from.send(out);
         out.reset(MAX_IDLE_BYTES);
     }

@@ -13,6 +13,7 @@ import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.ShardStats;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.InquireMessage;
 import io.driftwood.wire.message.WriteMessage;
 import java.util.Arrays;
 import java.util.List;
@@ -94,6 +95,9 @@ public final class Shard implements StateMachine {
                 case WRITE -> applyWrite(record.i32(), record);
                 case MOVE -> state.incoming.applyQuestion(MoveMessage.read(record), record);
                 case MOVE_ACK -> state.outgoing.applyAnswer(MoveAckMessage.read(record));
+                case DELIVER -> state.participant.applyDeliveries(record);
+                case DELIVERED -> state.outbox.drop(record.u16(), record.i64());
+                case INQUIRE -> state.home.applyInquiry(InquireMessage.read(record));
                 case COLLECTOR -> state.collector.apply(record);
                 case PEERS -> {
                     while (record.hasMore()) state.peers.set(record.u16());
@@ -136,6 +140,7 @@ public final class Shard implements StateMachine {
         Writer reply = sessions.beginReply(number);
         int count = interpreter.run(
                 frame,
+                program,
                 true,
                 reply,
                 number,

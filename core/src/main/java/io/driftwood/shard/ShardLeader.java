@@ -13,6 +13,10 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DeliverAckMessage;
+import io.driftwood.wire.message.DeliverMessage;
+import io.driftwood.wire.message.DeliveryKind;
+import io.driftwood.wire.message.InquireMessage;
 import io.driftwood.wire.message.ShardMarkAckMessage;
 import io.driftwood.wire.message.ShardMarkMessage;
 import io.driftwood.wire.message.WhoLeadsMessage;
@@ -31,6 +35,8 @@ final class ShardLeader {
     private final long resendNs;
     private final Alarm alarm;
     private final Account clientRoots;
+    private final DeliverySender deliveries;
+    private final LockMonitor lockMonitor;
     private final long startNs;
     private final long startClockMs;
     private final Reader peek = new Reader();
@@ -57,11 +63,15 @@ final class ShardLeader {
         this.clientRoots = context.budget().open(Use.CLIENT_ROOTS);
         this.collector = state.collector.startLeading(log, clientRoots);
         this.handler = new RequestHandler(group, state, interpreter, log, collector, context);
+        this.deliveries = new DeliverySender(group.id(), state.outbox, log, context);
+        this.lockMonitor = new LockMonitor(group.id(), group.term(), state.locks, context);
+        state.outbox.listen(deliveries);
         for (Move move : state.outgoing.all()) move.asked = false;
     }
 
     /** Gives back all that the term held of the node's budget. */
     void close() {
+        state.outbox.listen(null);
         log.close();
         handler.close();
         clientRoots.giveBackAll();
@@ -88,6 +98,12 @@ final class ShardLeader {
             case MOVE_ACK -> {
                 if (state.outgoing.awaits(MoveAckMessage.read(peek))) log.add(RecordKind.MOVE_ACK, body);
             }
+            case DELIVER -> deliver(from, DeliverMessage.read(peek), body);
+            case DELIVER_ACK -> deliveries.acknowledged(DeliverAckMessage.read(peek));
+            case INQUIRE -> {
+                if (!InquireMessage.read(peek).transactions().isEmpty())
+                    log.add(RecordKind.INQUIRE, body, Priority.SYSTEM);
+            }
             default -> throw new MalformedException(type + " is not for a shard");
         }
     }
@@ -99,6 +115,14 @@ final class ShardLeader {
         collector.receiveMarks(marks.cycle(), marks.refs(), marks.count(), () -> from.send(ack.frame(out, source)));
     }
 
+    /** X2. Locks and outboxes wait for this, so it goes ahead of programs' requests. */
+    private void deliver(Link from, DeliverMessage head, Reader body) {
+        var ack = new DeliverAckMessage(state.heap.shard(), head.term(), head.position(), peek.remaining());
+        while (peek.hasMore()) DeliveryKind.skip(peek);
+        if (log.add(RecordKind.DELIVER, body, Priority.SYSTEM))
+            log.afterApply(() -> from.send(ack.frame(out, head.source())));
+    }
+
     private void acknowledge(Link to, MoveMessage move) {
         long copy = state.incoming.copy(move.source(), move.id());
         to.send(new MoveAckMessage(state.heap.shard(), move.id(), move.stage(), copy).frame(out, move.source()));
@@ -106,6 +130,8 @@ final class ShardLeader {
 
     void endTurn() {
         handler.endTurn();
+        deliveries.endTurn();
+        lockMonitor.endTurn();
         log.flush();
         if (!state.outgoing.all().isEmpty()) driveMoves(loop.nanoTime());
         keepTime();

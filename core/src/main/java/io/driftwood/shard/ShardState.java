@@ -23,6 +23,10 @@ final class ShardState implements RootProvider {
     final OutgoingMigrations outgoing;
     final IncomingMigrations incoming;
     final ClientSessions sessions;
+    final LockTable locks = new LockTable();
+    final Outbox outbox;
+    final TransactionHome home;
+    final TransactionParticipant participant;
 
     /** The shards that are known to be open, which they then are for good. Members' maps differ, so the log says. */
     final BitSet peers = new BitSet();
@@ -41,12 +45,15 @@ final class ShardState implements RootProvider {
         observer = context.observer();
         heap = new Heap(id);
         collector = new ShardCollector(heap, this, new GcContext(context.loop(), context.routes(), context.settings()));
-        mutator = new Mutator(heap, collector);
+        mutator = new Mutator(heap, collector, locks);
         sessions = new ClientSessions(heap);
         prefetcher = new Prefetcher(heap);
         channels = new ChannelQueues(heap, mutator);
         outgoing = new OutgoingMigrations(heap, collector);
         incoming = new IncomingMigrations(heap, collector, mutator);
+        outbox = new Outbox(collector);
+        home = new TransactionHome(collector, mutator, outbox);
+        participant = new TransactionParticipant(heap, collector, mutator, locks);
     }
 
     void applyHeader(Reader entry) {
@@ -82,11 +89,14 @@ final class ShardState implements RootProvider {
     public void forEachMoving(LongConsumer pin) {
         outgoing.forEachPin(pin);
         incoming.forEachPin(pin);
+        outbox.forEachPin(pin);
+        locks.forEachPin(pin);
     }
 
     @Override
     public void fenced(ExpiredPrograms fence) {
         sessions.fenced(fence);
+        home.fenced(fence);
     }
 
     @Override
@@ -104,6 +114,9 @@ final class ShardState implements RootProvider {
         incoming.write(out.next());
         sessions.write(out);
         out.next().longs(peers.toLongArray());
+        locks.write(out.next());
+        outbox.write(out.next());
+        home.write(out.next());
         return out;
     }
 
@@ -117,5 +130,8 @@ final class ShardState implements RootProvider {
         incoming.read(in);
         sessions.read(in);
         peers.or(BitSet.valueOf(in.longs()));
+        locks.read(in);
+        outbox.read(in);
+        home.read(in);
     }
 }

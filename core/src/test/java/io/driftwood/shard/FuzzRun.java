@@ -17,7 +17,10 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DeliverMessage;
+import io.driftwood.wire.message.DeliveryKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -42,6 +45,8 @@ final class FuzzRun implements ShardObserver {
         SWEPT,
         MOVED_OUT,
         MOVED_IN,
+        DECIDED,
+        DELIVERED,
         RESTORED,
         FAILED_OVER
     }
@@ -70,7 +75,7 @@ final class FuzzRun implements ShardObserver {
     FuzzRun(int seed, Map<String, Long> counts) {
         this.random = new SplittableRandom(seed);
         this.counts = counts;
-        long limitBytes = 1024L << random.nextInt(7);
+        long limitBytes = 2048L << random.nextInt(7);
         this.rig = new Rig(limitBytes);
         this.model = new ShardModel(limitBytes);
         this.requests = new HostileRequests(random, model);
@@ -88,6 +93,7 @@ final class FuzzRun implements ShardObserver {
                 case 4 -> askMove();
                 case 5, 6 -> advanceCheckpoint();
                 case 7 -> failOver();
+                case 8 -> deliver();
                 default -> sendFrame();
             }
             rig.settle();
@@ -248,6 +254,29 @@ final class FuzzRun implements ShardObserver {
         }
         rig.fromOtherShard(
                 MessageType.MOVE, object.write(moveFrame(id, Move.Stage.SAVE).i64(id)));
+    }
+
+    /** Plays the home of transactions, which may repeat itself. */
+    private void deliver() {
+        ModelState state = model.state;
+        Writer frame = new Writer();
+        new DeliverMessage(Rig.OTHER_SHARD, 1, 0).write(frame);
+        long transaction = random.nextInt(4);
+        boolean commits = random.nextBoolean();
+        new TransactionId(1, transaction).write(frame.code(commits ? DeliveryKind.COMMIT : DeliveryKind.ABORT));
+        if (state.prepared.containsKey(transaction)) count(Event.DECIDED);
+        state.decide(transaction, commits);
+        if (!state.objects.isEmpty()) {
+            long ref = state.objects.lastKey();
+            var object = ModelObject.empty(0, 2, random.nextInt(40)).withRef(0, Rig.REMOTE);
+            object.write(frame.code(DeliveryKind.OBJECT).i64(ref));
+            if (state.get(ref).type() == ObjectLayout.BLANK) {
+                state.force(ref, object);
+                count(Event.DELIVERED);
+            }
+        }
+        noteGarbage();
+        rig.fromOtherShard(MessageType.DELIVER, frame);
     }
 
     private static Writer moveFrame(long id, Move.Stage stage) {

@@ -59,11 +59,12 @@ final class HostileRequests {
         out = new Writer();
         allocated = 0;
         named = 0;
+        if (mayWrite && mix.contains(Op.PREPARE) && random.nextInt(6) == 0) add(Op.PREPARE);
         for (int left = 1 + random.nextInt(1 << random.nextInt(5)); left > 0; left--) {
             Op op = mix.get(random.nextInt(mix.size()));
             if (mayWrite && !isWild()) prepareFor(op);
             if (mayWrite || !op.writes() || isWild()) add(op);
-            if (op == Op.MIGRATE && !isWild()) break;
+            if ((op == Op.MIGRATE || op == Op.ABORT) && !isWild()) break;
         }
         while (allocated < named && !isWild()) add(Op.ALLOCATE);
         // A failure at the very end has the most to take back.
@@ -115,8 +116,36 @@ final class HostileRequests {
             case TAKE -> this::channel;
             case ISSUE_TICKET -> () -> target(_ -> true).i64(number(6)).i64(number(3000));
             case REDEEM_TICKET -> () -> out.i64(number(6));
-            case MIGRATE -> () -> userObject().i64(home()).u16(isWild() ? number(4) : Rig.OTHER_SHARD);
+            case MIGRATE -> () -> userObject().i64(home()).u16(peer());
+            case EXPECT_IMAGE -> this::expectImage;
+            case EXPECT_ROOT -> () -> rootName().i64(expected());
+            case POST ->
+                () -> object(allocated).write(out.i64(isWild() ? anyRef() : Refs.of(Rig.OTHER_SHARD, 1 << 20, 1)));
+            case PREPARE -> this::prepare;
+            case COMMIT -> () -> out.i64(number(1000)).u16(peer());
+            case ABORT -> () -> out.i64(number(4));
         };
+    }
+
+    private int peer() {
+        return isWild() ? number(4) : Rig.OTHER_SHARD;
+    }
+
+    private void expectImage() {
+        userObject();
+        model.state
+                .objects
+                .getOrDefault(isWild() ? Refs.NULL : target, ModelObject.empty(0, 1, 1))
+                .write(out);
+    }
+
+    private void prepare() {
+        int count = random.nextInt(3);
+        out.i64(number(4)).u16(peer()).u16(60_000).i32(count);
+        for (; count > 0; count--) {
+            target = isWild() ? anyRef() : existing(type -> type <= ObjectLayout.MAX_USER_TYPE);
+            out.i64(target).bool(random.nextInt(3) > 0);
+        }
     }
 
     private boolean isWild() {
@@ -203,7 +232,8 @@ final class HostileRequests {
 
     private ModelObject object(int madeSoFar) {
         int type = isWild() ? ObjectLayout.MAX_USER_TYPE + random.nextInt(8) : random.nextInt(3);
-        var object = new ModelObject(type, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        var object =
+                new ModelObject(type, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), random.nextInt(10) == 0);
         // Or each object that is made to answer a name would, on average, name another.
         for (int left = count(); left > 0; left--) object.refs().add(madeSoFar > 8 ? Refs.NULL : value());
         for (int left = count(); left > 0; left--) object.longs().add((long) number(3));

@@ -164,7 +164,8 @@ class LimitsTest {
     /** An object of nearly 2 MiB. */
     private long large() {
         long object = rig.allocate();
-        rig.results(new Writer().code(Op.GROW).i64(object).i32(0).i32(250_000).i32(0));
+        rig.results(
+                new Writer().code(Op.GROW).i64(object).i32(125_000).i32(125_000).i32(0));
         return object;
     }
 

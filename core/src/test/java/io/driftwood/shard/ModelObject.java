@@ -9,7 +9,11 @@ import java.util.Collections;
 import java.util.List;
 
 /** An object of the {@link ShardModel}. It is never changed. */
-record ModelObject(int type, List<Long> refs, List<Long> longs, List<byte[]> blobs) {
+record ModelObject(int type, List<Long> refs, List<Long> longs, List<byte[]> blobs, boolean isImmutable) {
+    ModelObject(int type, List<Long> refs, List<Long> longs, List<byte[]> blobs) {
+        this(type, refs, longs, blobs, false);
+    }
+
     static ModelObject empty(int type, int refs, int longs) {
         return new ModelObject(type, List.of(), List.of(), List.of()).grown(refs, longs, 0);
     }
@@ -17,8 +21,12 @@ record ModelObject(int type, List<Long> refs, List<Long> longs, List<byte[]> blo
     static ModelObject read(Reader from) {
         Reader in = new Reader().wrap(from.array(), from.position(), ObjectLayout.skip(from));
         long header = in.i64();
-        var object =
-                new ModelObject(ObjectLayout.type(header), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        var object = new ModelObject(
+                ObjectLayout.type(header),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                ObjectLayout.isImmutable(header));
         for (int i = 0; i < ObjectLayout.refs(header); i++) object.refs.add(in.i64());
         for (int i = 0; i < ObjectLayout.longs(header); i++) object.longs.add(in.i64());
         int[] ends = new int[ObjectLayout.blobs(header) + 1];
@@ -29,7 +37,8 @@ record ModelObject(int type, List<Long> refs, List<Long> longs, List<byte[]> blo
     }
 
     Writer write(Writer out) {
-        out.i64(ObjectLayout.header(type, refs.size(), longs.size(), blobs.size()));
+        out.i64(ObjectLayout.header(type, refs.size(), longs.size(), blobs.size())
+                | (isImmutable ? ObjectLayout.IMMUTABLE : 0));
         refs.forEach(out::i64);
         longs.forEach(out::i64);
         int end = 0;
@@ -48,7 +57,7 @@ record ModelObject(int type, List<Long> refs, List<Long> longs, List<byte[]> blo
     }
 
     boolean isReadable() {
-        return type != ObjectLayout.FORWARDER && type != ObjectLayout.CELL && type != ObjectLayout.MESSAGE;
+        return type <= ObjectLayout.MAX_USER_TYPE || type == ObjectLayout.CHANNEL;
     }
 
     ModelObject publicImage() {
@@ -56,7 +65,7 @@ record ModelObject(int type, List<Long> refs, List<Long> longs, List<byte[]> blo
     }
 
     ModelObject withType(int newType) {
-        return new ModelObject(newType, refs, longs, blobs);
+        return new ModelObject(newType, refs, longs, blobs, isImmutable);
     }
 
     ModelObject withRef(int field, long ref) {

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** All that the {@link ShardModel} knows, in ordinary collections of values that never change. */
 final class ModelState {
@@ -29,6 +30,13 @@ final class ModelState {
     final TreeMap<Long, Departure> departing = new TreeMap<>();
 
     final TreeMap<Long, Long> arriving = new TreeMap<>();
+    /** By the number of the transaction. */
+    final TreeMap<Long, List<LockTable.Lock>> prepared = new TreeMap<>();
+
+    final Set<Long> committed = new HashSet<>();
+    /** Every reference in the outbox. The other shard never acknowledges it. */
+    final List<Long> posted = new ArrayList<>();
+
     private final BitSet liveSlots = new BitSet();
     long departures;
     long clockMs;
@@ -71,6 +79,9 @@ final class ModelState {
         copy.queues.putAll(queues);
         copy.departing.putAll(departing);
         copy.arriving.putAll(arriving);
+        copy.prepared.putAll(prepared);
+        copy.committed.addAll(committed);
+        copy.posted.addAll(posted);
         copy.liveSlots.or(liveSlots);
         copy.departures = departures;
         copy.clockMs = clockMs;
@@ -83,7 +94,7 @@ final class ModelState {
     }
 
     long create() {
-        charge(8);
+        charge(8 + ObjectLayout.BLANK_BYTES);
         slots.cursor = slots.next(liveSlots);
         long ref = slots.nextRefAt(slots.cursor);
         if (slots.cursor == slots.generations.size()) slots.generations.add(0);
@@ -129,11 +140,34 @@ final class ModelState {
     private static int cellBytes(ModelObject object) {
         int size = object.bytes();
         int step = size <= 256 || size > 8192 ? 8 : Integer.highestOneBit(size - 1) / 16;
-        return object.type() == ObjectLayout.BLANK ? 0 : Math.max(16, Math.ceilDiv(size, step) * step);
+        return object.type() == ObjectLayout.BLANK
+                ? ObjectLayout.BLANK_BYTES
+                : Math.max(16, Math.ceilDiv(size, step) * step);
     }
 
     boolean isFrozen(long ref) {
         return departing.values().stream().anyMatch(move -> move.object == ref && move.stage == Move.Stage.SAVE);
+    }
+
+    Stream<LockTable.Lock> locks() {
+        return prepared.values().stream().flatMap(List::stream);
+    }
+
+    void decide(long transaction, boolean commits) {
+        for (LockTable.Lock lock : prepared.getOrDefault(transaction, List.of())) {
+            if (!lock.isExclusive()) continue;
+            ModelObject before = get(lock.beforeImage());
+            if (!commits && objects.containsKey(lock.object()))
+                force(lock.object(), before.withType(get(lock.object()).type()));
+            force(lock.beforeImage(), ModelObject.empty(ObjectLayout.BEFORE_IMAGE, 0, 0));
+        }
+        prepared.remove(transaction);
+    }
+
+    /** As {@link #put}, for what cannot be refused. */
+    void force(long ref, ModelObject object) {
+        bytes += cellBytes(object) - cellBytes(get(ref));
+        objects.put(ref, object);
     }
 
     List<Queued> queue(long channel) {
@@ -150,6 +184,8 @@ final class ModelState {
         tickets.values().forEach(ticket -> pins.add(ticket.ref()));
         departing.values().forEach(move -> pins.add(move.object));
         pins.addAll(arriving.values());
+        pins.addAll(posted);
+        locks().filter(LockTable.Lock::isExclusive).forEach(lock -> pins.add(lock.beforeImage()));
         return pins;
     }
 

@@ -35,6 +35,9 @@ final class ShardModel {
     private Writer out = new Writer();
     private final List<Long> named = new ArrayList<>();
     private int allocated;
+    /** The locks that it has taken. */
+    private List<LockTable.Lock> own = new ArrayList<>();
+
     private final List<Long> visits = new ArrayList<>();
 
     /** @param body the results, or what follows another outcome, unless that is words */
@@ -53,6 +56,7 @@ final class ShardModel {
         named.clear();
         visits.clear();
         allocated = 0;
+        own = new ArrayList<>();
         try {
             for (boolean first = true; in.hasMore(); first = false) {
                 Op op = Op.read(in);
@@ -89,7 +93,7 @@ final class ShardModel {
             case LIST_ROOTS -> listRoots(in.string(), in.i32());
             case ALLOCATE -> out.i64(fill(make(allocated++)));
             case RESERVE -> reserve(in.u16());
-            case FILL -> fill(unfrozen(target()));
+            case FILL -> fill(existing(target()));
             case GROW -> grow(writable(), in.i32(), in.i32(), in.i32());
             case SET_REF, SWAP_REF, CAS_REF -> writeRef(op, writable());
             case SET_LONG, SWAP_LONG, CAS_LONG, ADD -> writeLong(op, writable());
@@ -100,7 +104,13 @@ final class ShardModel {
             case TAKE -> take(channel(target()));
             case ISSUE_TICKET -> issueTicket(target(), in.i64(), in.i64());
             case REDEEM_TICKET -> redeemTicket(in.i64());
-            case MIGRATE -> migrate(first, writable(), in.i64(), in.u16());
+            case MIGRATE -> migrate(first, movable(), in.i64(), in.u16());
+            case EXPECT_IMAGE -> expectImage(visible(), ModelObject.read(in));
+            case EXPECT_ROOT -> expect(state.roots.getOrDefault(rootName(), Refs.NULL) == in.i64());
+            case POST -> post(in.i64());
+            case PREPARE -> prepare(first, in.i64(), peer(in.u16()));
+            case COMMIT -> commit(in.i64(), peer(in.u16()));
+            case ABORT -> abort(first, in.i64());
         };
     }
 
@@ -154,8 +164,16 @@ final class ShardModel {
         ModelObject object = state.get(existing(ref));
         if (object.type() == ObjectLayout.FORWARDER)
             throw new RequestFailure(Outcome.MOVED, ref, object.refs().getFirst());
+        checkSettled(ref);
         require(object.isReadable());
         return ref;
+    }
+
+    private void checkSettled(long ref) {
+        require(state.get(ref).type() != ObjectLayout.BLANK, Outcome.UNDELIVERED);
+        require(
+                state.locks().noneMatch(lock -> lock.object() == ref && lock.isExclusive() && !own.contains(lock)),
+                Outcome.LOCKED);
     }
 
     private long unfrozen(long ref) {
@@ -164,7 +182,14 @@ final class ShardModel {
     }
 
     private long writable() {
+        long ref = movable();
+        require(!state.get(ref).isImmutable());
+        return ref;
+    }
+
+    private long movable() {
         long ref = unfrozen(target());
+        require(state.locks().noneMatch(lock -> lock.object() == ref && !lock.isExclusive()), Outcome.LOCKED);
         require(state.get(ref).type() <= ObjectLayout.MAX_USER_TYPE);
         return ref;
     }
@@ -206,6 +231,7 @@ final class ShardModel {
 
     private long show(long ref) {
         ModelObject object = state.objects.get(ref);
+        if (object != null) checkSettled(ref);
         out.i64(ref).bool(object != null && object.isReadable());
         if (object == null || !object.isReadable()) return visit(Refs.NULL);
         object.publicImage().write(out);
@@ -238,7 +264,7 @@ final class ShardModel {
         state.put(blank, given);
         List<Long> refs = new ArrayList<>();
         for (long ref : given.refs()) refs.add(value(ref));
-        return state.put(blank, new ModelObject(given.type(), refs, given.longs(), given.blobs()));
+        return state.put(blank, new ModelObject(given.type(), refs, given.longs(), given.blobs(), given.isImmutable()));
     }
 
     private long grow(long ref, int refs, int longs, int blobs) {
@@ -317,6 +343,7 @@ final class ShardModel {
         long message = target(name);
         long channel = channel(target);
         ModelObject body = state.get(message);
+        checkSettled(message);
         require(body.type() <= ObjectLayout.MAX_USER_TYPE);
         var queue = new ArrayList<>(state.queue(channel));
         if (queue.size() == state.get(channel).longs().get(1))
@@ -360,6 +387,58 @@ final class ShardModel {
         require(!state.arriving.containsValue(ref), Outcome.FROZEN);
         require(state.departing.size() < 128, Outcome.BUSY);
         state.departing.put(++state.departures, new ModelState.Departure(ref, home, Move.Stage.SAVE));
+        return out;
+    }
+
+    private Writer expectImage(ModelObject object, ModelObject expected) {
+        return expect(object.type() != ObjectLayout.CHANNEL && Arrays.equals(imageOf(object), imageOf(expected)));
+    }
+
+    private static byte[] imageOf(ModelObject object) {
+        return object.write(new Writer()).toArray();
+    }
+
+    private static int peer(int shard) {
+        require(shard != Rig.SHARD);
+        require(shard == Rig.OTHER_SHARD, Outcome.BUSY);
+        return shard;
+    }
+
+    private Writer post(long blank) {
+        peer(Refs.shard(blank));
+        ModelObject given = ModelObject.read(in);
+        require(given.type() <= ObjectLayout.MAX_USER_TYPE && given.bytes() <= ObjectLayout.BLANK_BYTES);
+        state.posted.add(blank);
+        for (long ref : given.refs()) if (ref != Refs.NULL) state.posted.add(value(ref));
+        return out;
+    }
+
+    private Writer prepare(boolean first, long transaction, int home) {
+        in.u16();
+        require(first && home == Rig.OTHER_SHARD && state.prepared.putIfAbsent(transaction, own) == null);
+        for (int left = in.count(9); left > 0; left--) lock(target(), in.bool());
+        return out;
+    }
+
+    private void lock(long ref, boolean isExclusive) {
+        ModelObject object = state.get(readable(ref));
+        require(object.type() <= ObjectLayout.MAX_USER_TYPE);
+        require(!state.isFrozen(ref), Outcome.FROZEN);
+        require(!isExclusive || state.locks().noneMatch(lock -> lock.object() == ref), Outcome.LOCKED);
+        workBytes += object.bytes();
+        long before = isExclusive ? state.put(state.create(), object.withType(ObjectLayout.BEFORE_IMAGE)) : Refs.NULL;
+        own.add(new LockTable.Lock(ref, before));
+    }
+
+    private Writer commit(long transaction, int participant) {
+        require(transaction > 0, Outcome.ABORTED);
+        require(participant == Rig.OTHER_SHARD && state.committed.add(transaction));
+        return out;
+    }
+
+    private Writer abort(boolean first, long transaction) {
+        require(first && !in.hasMore());
+        state.decide(transaction, false);
         return out;
     }
 }

@@ -33,6 +33,12 @@ public enum Limit {
     MIGRATIONS(1024, "migrations under way from a shard"),
     MIGRATIONS_TO_ONE_SHARD(128, "migrations under way from one shard to another"),
 
+    TRANSACTION_LOCKS(4096, "objects of a transaction on a shard other than its home"),
+    LOCKS(1 << 14, "locks on a shard"),
+    PREPARED_TRANSACTIONS(4096, "prepared transactions on a shard"),
+    UNDELIVERED_DECISIONS(1 << 14, "undelivered decisions of a shard"),
+    OUTBOX_BYTES(1 << 20, "undelivered bytes of a shard"),
+    OUTBOX_BYTES_FOR_ONE_SHARD(256 << 10, "undelivered bytes from one shard to another"),
     MAP_KEY_BYTES(1024, "bytes in a map's key"),
     LIST_PAGE_ELEMENTS(1 << 14, "elements in a page of a list"),
     LIST_PAGES(1 << 20, "pages in a list"),

@@ -49,6 +49,9 @@ public enum MessageType implements Coded {
     SHARD_MARK_ACK(26, Sender.NODE),
     MOVE(27, Sender.NODE),
     MOVE_ACK(28, Sender.NODE),
+    DELIVER(38, Sender.NODE),
+    DELIVER_ACK(39, Sender.NODE),
+    INQUIRE(40, Sender.NODE),
     CYCLE(24, Sender.NODE),
 
     // Families of messages, each with a second code: within a Raft group, and between nodes and the directory

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * An object's bytes. They are the same on the wire, in the log and in the heap, so moving an object is one copy.
  *
  * <pre>
- * header: i64      | type: 16 | blobs: 12 | longs: 18 | refs: 18 |
+ * header: i64      | type: 16 | blobs: 12 | immutable: 1 | longs: 17 | refs: 18 |
  * refs:   i64 each
  * longs:  i64 each
  * ends:   i32 for each blob: where it ends, counted from the start of the blobs' bytes
@@ -19,7 +19,7 @@ public final class ObjectLayout {
     public static final int HEADER_BYTES = 8;
     public static final int MAX_BYTES = 2 << 20;
     public static final int MAX_REFS = (1 << 18) - 1;
-    public static final int MAX_LONGS = (1 << 18) - 1;
+    public static final int MAX_LONGS = (1 << 17) - 1;
     public static final int MAX_BLOBS = (1 << 12) - 1;
 
     /** Programs choose types from 0 to this. The rest are the runtime's, and only it writes their fields. */
@@ -40,6 +40,15 @@ public final class ObjectLayout {
     /** An object that is waiting in a channel. Its cell remembers its own type, which it gets back when it is taken. */
     public static final int MESSAGE = 0xFFF4;
 
+    /** What an object held before a transaction that has yet to be decided wrote to it (X5). */
+    public static final int BEFORE_IMAGE = 0xFFF5;
+
+    /** X2: the room that a blank claims, and so the largest image that can be delivered to one. */
+    public static final int BLANK_BYTES = 512;
+
+    /** I1: a bit of the header. */
+    public static final long IMMUTABLE = 1L << 35;
+
     private ObjectLayout() {}
 
     public static long header(int type, int refs, int longs, int blobs) {
@@ -48,6 +57,23 @@ public final class ObjectLayout {
 
     public static int type(long header) {
         return (int) (header >>> 48);
+    }
+
+    public static long withType(long header, int type) {
+        return (long) type << 48 | (header & ((1L << 48) - 1));
+    }
+
+    public static boolean isImmutable(long header) {
+        return (header & IMMUTABLE) != 0;
+    }
+
+    /** The header of a mutable object, once it has at least so many fields of each kind. */
+    public static long grown(long header, int refs, int longs, int blobs) {
+        return header(
+                type(header),
+                Math.max(refs, refs(header)),
+                Math.max(longs, longs(header)),
+                Math.max(blobs, blobs(header)));
     }
 
     public static int refs(long header) {
@@ -121,5 +147,31 @@ public final class ObjectLayout {
         int size = in.position() - at;
         if (size > MAX_BYTES) throw new MalformedException(Limit.OBJECT_BYTES.exceededBy(size));
         return size;
+    }
+
+    /** Writes the valid image that begins the array, but with other bytes in one of its byte fields. */
+    public static void writeWithBlob(byte[] image, int blob, byte[] bytes, int at, int length, Writer out) {
+        long header = Bytes.i64(image, 0);
+        int from = blobOffset(image, 0, blob);
+        int to = blobOffset(image, 0, blob + 1);
+        int start = out.length();
+        out.raw(image, 0, from).raw(bytes, at, length).raw(image, to, blobOffset(image, 0, blobs(header)) - to);
+        for (int later = blob; later < blobs(header); later++) {
+            int end = start + endOffset(header, later);
+            Bytes.putI32(out.array(), end, Bytes.i32(out.array(), end) + length - (to - from));
+        }
+    }
+
+    /** Writes the valid image that begins the array, with empty fields after the existing ones of each kind. */
+    public static void writeGrown(byte[] image, long newHeader, Writer out) {
+        long header = Bytes.i64(image, 0);
+        int dataBytes = blobOffset(image, 0, blobs(header)) - dataOffset(header);
+        out.i64(newHeader).raw(image, refOffset(0), 8 * refs(header));
+        for (int i = refs(header); i < refs(newHeader); i++) out.i64(Refs.NULL);
+        out.raw(image, longOffset(header, 0), 8 * longs(header));
+        for (int i = longs(header); i < longs(newHeader); i++) out.i64(0);
+        out.raw(image, endOffset(header, 0), 4 * blobs(header));
+        for (int i = blobs(header); i < blobs(newHeader); i++) out.i32(dataBytes);
+        out.raw(image, dataOffset(header), dataBytes);
     }
 }

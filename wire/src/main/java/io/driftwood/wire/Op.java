@@ -30,6 +30,10 @@ public enum Op implements Coded {
     EXPECT_LONG(8, Access.READS),
     /** {@code target type:u16 ->}. The request ends in WRONG_TYPE unless the object is of this type. */
     EXPECT_TYPE(33, Access.READS),
+    /** {@code target image ->}. The request ends in CONFLICT unless the object has exactly this image. */
+    EXPECT_IMAGE(34, Access.READS),
+    /** {@code name:string i64 ->}. The same for a named root. */
+    EXPECT_ROOT(35, Access.READS),
     /** {@code name:string -> ref}. Named roots live on {@link ClusterMap#rootShard}. */
     GET_ROOT(9, Access.READS),
     /** {@code after:string limit:i32 -> count:i32 string...}. Names in order. */
@@ -87,7 +91,18 @@ public enum Op implements Coded {
      * {@code target home:i64 destination:u16 ->}. Starts a move (T4), and must be alone in its request. Home is the
      * reference that the program holds; the target is where the object is now. LOCATE tells when the move is over.
      */
-    MIGRATE(32, Access.WRITES);
+    MIGRATE(32, Access.WRITES),
+    /** {@code blank:i64 image ->}. Has the shard deliver a small image, which may hold names, to another shard's blank (X1). */
+    POST(36, Access.WRITES),
+    /**
+     * {@code transaction:i64 home:u16 patienceMs:u16 count:i32 (target exclusive:bool)... ->}. It must come first. It takes
+     * locks, and what the rest of the request writes to those objects is undone unless the transaction commits (X5).
+     */
+    PREPARE(37, Access.WRITES),
+    /** {@code transaction:i64 participant:u16 ->}. At the home shard, once for each shard that has prepared (X6). */
+    COMMIT(38, Access.WRITES),
+    /** {@code transaction:i64 ->}. To a shard that has prepared, from a program that will never commit. It must be alone. */
+    ABORT(39, Access.WRITES);
 
     private static final Codes<Op> CODES = Codes.of(Op.class);
 

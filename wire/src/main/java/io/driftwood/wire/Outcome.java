@@ -26,7 +26,15 @@ public enum Outcome implements Coded {
     /** {@code string}: what was wrong. */
     BAD_ARGUMENT(9),
     /** {@code string}: an EXPECT_TYPE did not hold. */
-    WRONG_TYPE(10);
+    WRONG_TYPE(10),
+    /** A transaction has a lock on an object that is in the way (X7). Ask again shortly. */
+    LOCKED(11),
+    /** An object is a blank, whose image is on its way from another shard (X4). Ask again shortly. */
+    UNDELIVERED(12),
+    /** There is no room for a POST (X3). FILL the blank at its own shard instead. */
+    OUTBOX_FULL(13),
+    /** The COMMIT came too late: a participant has been told that the transaction aborted (X7). */
+    ABORTED(14);
 
     private static final Codes<Outcome> CODES = Codes.of(Outcome.class);
 

@@ -23,6 +23,8 @@ import io.driftwood.client.internal.rpc.Migrator;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.ShardSession;
 import io.driftwood.client.internal.rpc.ShardSessions;
+import io.driftwood.client.internal.transactions.ChangeSet;
+import io.driftwood.client.internal.transactions.Committer;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
@@ -69,6 +71,7 @@ public final class ProgramProtocol implements Actor {
     private final AdminClient admin;
     private final ProgramRoots roots;
     private final BlankPools pools;
+    private final Committer committer;
     private final ChannelTable channels;
     private final Lease lease;
     private final Consumer<ClusterMap> onMap;
@@ -97,6 +100,7 @@ public final class ProgramProtocol implements Actor {
         admin = new AdminClient(loop, encoder, maps);
 
         pools = new BlankPools(loop, dispatcher, selector, roots);
+        committer = new Committer(loop, dispatcher, selector, forwarding, roots, pools);
         channels = new ChannelTable(loop, dispatcher, sessions, roots);
         lease = new Lease(loop, encoder, maps, coordinator, roots, why -> close(why, () -> {}));
     }
@@ -178,6 +182,16 @@ public final class ProgramProtocol implements Actor {
     public void ask(
             @Nullable String address, String command, byte[] arguments, long deadlineNs, Caller<byte[]> caller) {
         if (isRunning(caller)) admin.ask(address, command, arguments, deadlineNs, caller);
+    }
+
+    /** See {@link Committer#commit}. */
+    public void commit(ChangeSet changes, RootSet rootSet, long deadlineNs, Caller<long[]> caller) {
+        if (isRunning(caller)) committer.commit(changes, rootSet, deadlineNs, caller);
+    }
+
+    /** See {@link Committer#backOff}. */
+    public void backOff(int conflicts, long attemptNs, long deadlineNs, CallFailure ifTooLate, Caller<Void> caller) {
+        if (isRunning(caller)) committer.backOff(conflicts, attemptNs, deadlineNs, ifTooLate, caller);
     }
 
     @Override
@@ -294,6 +308,7 @@ public final class ProgramProtocol implements Actor {
         loop.end(why);
         channels.end(why);
         pools.end(why);
+        committer.end(why);
         admin.end(why);
         for (Request request : roots.requests()) dispatcher.fail(request, why);
     }

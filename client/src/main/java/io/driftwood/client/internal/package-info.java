@@ -3,6 +3,6 @@
  * or clocks of its own, so the simulator runs it as it is.
  *
  * <p>{@link io.driftwood.client.internal.ProgramProtocol} connects the layers. Each uses only those before it: {@code
- * common}, {@code routing}, {@code rpc}, {@code roots}, {@code channels}, {@code lease}.
+ * common}, {@code routing}, {@code rpc}, {@code roots}, {@code transactions}, {@code channels}, {@code lease}.
  */
 package io.driftwood.client.internal;

@@ -59,4 +59,9 @@ public final class Field<T, V> {
     public String toString() {
         return layout.type.getSimpleName() + "." + slot.name();
     }
+
+    /** How many fields of a row an object needs, to have this one. */
+    int lengthFor(Kind.Row row) {
+        return slot.kind().row == row ? slot.number() + 1 : 0;
+    }
 }

@@ -41,6 +41,7 @@ final class RecordLayout {
     final int index = COUNT.getAndIncrement();
 
     final Class<?> type;
+    final boolean isImmutable;
     final List<Slot> slots = new ArrayList<>();
     private final int[] rowLengths = new int[Row.values().length];
     private final MethodHandle decoder;
@@ -72,6 +73,7 @@ final class RecordLayout {
         if (!type.isRecord())
             throw new DeclarationException(type.getName() + " is neither a record nor a sealed interface of records");
         this.type = type;
+        isImmutable = type.isAnnotationPresent(Immutable.class);
         for (RecordComponent component : type.getRecordComponents()) slots.add(slot(component));
         decoder = buildDecoder();
         encoder = buildEncoder();

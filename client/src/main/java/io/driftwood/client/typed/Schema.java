@@ -94,7 +94,8 @@ public final class Schema {
     /** A record as the untyped calls take it. */
     public Draft encode(Object value) {
         RecordLayout layout = RecordLayout.of(value.getClass());
-        return layout.encode(value).draft(number(layout));
+        Draft draft = layout.encode(value).draft(number(layout));
+        return layout.isImmutable ? draft.immutable() : draft;
     }
 
     /** A record from what an untyped call read. */
@@ -104,8 +105,7 @@ public final class Schema {
         if (layout != null && expected.isAssignableFrom(layout.type)) return expected.cast(layout.decode(view));
         String found =
                 line >= 0 && line < layouts.length ? "a " + entries.get(line).name() : "of an undeclared type";
-        throw new WrongTypeException("expected a " + RecordLayout.nameOf(expected) + ", but " + view + " is "
-                + (view.isBlank() ? "reserved and not yet filled" : found));
+        throw new WrongTypeException("expected a " + RecordLayout.nameOf(expected) + ", but " + view + " is " + found);
     }
 
     int number(RecordLayout layout) {

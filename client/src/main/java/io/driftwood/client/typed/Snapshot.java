@@ -5,16 +5,20 @@ import org.jspecify.annotations.Nullable;
 
 /** An object as it was read, with those that a {@link Fetch} read along with it. Nothing here asks the cluster. */
 public final class Snapshot<T> {
-    private final Schema schema;
+    private final Decoder decoder;
     private final Handle<T> handle;
     private final View view;
     private final T value;
 
-    Snapshot(Schema schema, Handle<T> handle, View view) {
-        this.schema = schema;
+    interface Decoder {
+        <V> V decode(View view, Class<V> expected);
+    }
+
+    Snapshot(Decoder decoder, Handle<T> handle, View view) {
+        this.decoder = decoder;
         this.handle = handle;
         this.view = view;
-        this.value = schema.decode(view, handle.type());
+        this.value = decoder.decode(view, handle.type());
     }
 
     public T value() {
@@ -34,7 +38,7 @@ public final class Snapshot<T> {
     public <U> @Nullable Snapshot<U> follow(Field<T, Handle<U>> field) {
         View next = view.follow(field.slot.number());
         Handle<U> target = field.accessor.get(value);
-        return next == null || target == null ? null : new Snapshot<>(schema, target, next);
+        return next == null || target == null ? null : new Snapshot<>(decoder, target, next);
     }
 
     @Override

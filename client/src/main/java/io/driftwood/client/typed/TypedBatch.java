@@ -99,12 +99,8 @@ public final class TypedBatch {
         checked = ref;
         checkedLayout = field.layout;
         if (schema.wasAddedLater(field))
-            batch.grow(ref, lengthFor(field, Row.REFS), lengthFor(field, Row.LONGS), lengthFor(field, Row.BYTES));
+            batch.grow(ref, field.lengthFor(Row.REFS), field.lengthFor(Row.LONGS), field.lengthFor(Row.BYTES));
         return ref;
-    }
-
-    private static int lengthFor(Field<?, ?> field, Row row) {
-        return field.slot.kind().row == row ? field.slot.number() + 1 : 0;
     }
 
     public void commit() {

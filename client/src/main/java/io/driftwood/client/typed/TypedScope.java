@@ -10,6 +10,9 @@ import io.driftwood.client.View;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Scope} over records. See there for how long handles last, and for the ways in which a call can end. */
@@ -25,6 +28,33 @@ public final class TypedScope implements AutoCloseable {
     /** The same scope, for the calls that have no use for types: migration, tickets, opening channels and futures. */
     public Scope raw() {
         return scope;
+    }
+
+    /** See {@link Scope#transact}. */
+    public <T extends @Nullable Object> T transact(Function<TypedTransaction, T> body) {
+        return scope.transact(tx -> body.apply(new TypedTransaction(schema, tx)));
+    }
+
+    /** {@link #transact}, for a body that has nothing to return. */
+    public void update(Consumer<TypedTransaction> body) {
+        scope.transact(tx -> {
+            body.accept(new TypedTransaction(schema, tx));
+            return null;
+        });
+    }
+
+    /** See {@link Scope#transactOnce}. */
+    public <T extends @Nullable Object> T transactOnce(Function<TypedTransaction, T> body) {
+        return scope.transactOnce(tx -> body.apply(new TypedTransaction(schema, tx)));
+    }
+
+    /** See {@link io.driftwood.client.AsyncScope#transact}. */
+    public <T> CompletableFuture<T> transactAsync(Function<TypedTransaction, ? extends CompletionStage<T>> body) {
+        return scope.async().transact(tx -> body.apply(new TypedTransaction(schema, tx)));
+    }
+
+    public <T> CompletableFuture<T> transactOnceAsync(Function<TypedTransaction, ? extends CompletionStage<T>> body) {
+        return scope.async().transactOnce(tx -> body.apply(new TypedTransaction(schema, tx)));
     }
 
     public <T> Handle<T> keep(Handle<T> handle) {
@@ -50,16 +80,18 @@ public final class TypedScope implements AutoCloseable {
 
     /** The object and some that it leads to, in one request for each stretch that lies together on a shard. */
     public <T> Snapshot<T> read(Handle<T> object, Fetch<T> fetch) {
-        return new Snapshot<>(schema, object, scope.read(object.ref(), fetch.path()));
+        return new Snapshot<>(schema::decode, object, scope.read(object.ref(), fetch.path()));
     }
 
     public <T> CompletableFuture<Snapshot<T>> readAsync(Handle<T> object, Fetch<T> fetch) {
-        return scope.async().read(object.ref(), fetch.path()).thenApply(view -> new Snapshot<>(schema, object, view));
+        return scope.async()
+                .read(object.ref(), fetch.path())
+                .thenApply(view -> new Snapshot<>(schema::decode, object, view));
     }
 
     /** What an untyped read found. */
     public <T> Snapshot<T> snapshot(View view, Class<T> type) {
-        return new Snapshot<>(schema, Handle.of(type, view.ref()), view);
+        return new Snapshot<>(schema::decode, Handle.of(type, view.ref()), view);
     }
 
     public <T, V> void set(Handle<T> object, Field<T, V> field, @Nullable V value) {

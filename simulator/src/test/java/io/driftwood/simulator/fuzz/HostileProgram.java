@@ -140,7 +140,7 @@ final class HostileProgram implements Actor {
             case LIST_ROOTS -> "si";
             case ALLOCATE -> "o";
             case RESERVE -> "h";
-            case FILL -> "ro";
+            case FILL, POST, EXPECT_IMAGE -> "ro";
             case GROW -> "riii";
             case SET_BYTES, SWAP_BYTES -> "ris";
             case CAS_REF -> "rirr";
@@ -151,8 +151,11 @@ final class HostileProgram implements Actor {
             case OPEN_CHANNEL -> "i";
             case SEND -> "rr";
             case ISSUE_TICKET -> "rnn";
-            case REDEEM_TICKET -> "n";
+            case REDEEM_TICKET, ABORT -> "n";
             case MIGRATE -> "mh";
+            case EXPECT_ROOT -> "sr";
+            case PREPARE -> "nhh1rz";
+            case COMMIT -> "nh";
         };
     }
 
@@ -160,6 +163,7 @@ final class HostileProgram implements Actor {
         for (int i = 0; i < signature.length(); i++) {
             switch (signature.charAt(i)) {
                 case 'z' -> out.bool(random.nextInt(8) == 0);
+                case '1' -> out.i32(1);
                 case 'h' -> out.u16((int) number(random));
                 case 'i' -> out.i32((int) number(random));
                 case 'n' -> out.i64(number(random));

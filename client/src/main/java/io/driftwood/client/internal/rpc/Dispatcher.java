@@ -75,6 +75,13 @@ public final class Dispatcher implements OutcomeHandler {
     @Override
     public void dispatch(Request request) {
         int shard = aim(request);
+        if (request.onlyAt != ShardSelector.NONE) {
+            if (shard != ShardSelector.NONE && shard != request.onlyAt) {
+                decline(request, Outcome.MOVED);
+                return;
+            }
+            shard = request.onlyAt;
+        }
         if (shard == APART) {
             gather(request);
             return;
@@ -202,24 +209,30 @@ public final class Dispatcher implements OutcomeHandler {
                     redirect(request, shard);
                 }
             }
-            case FROZEN -> retryAfterMove(request, shard, "the object is being migrated");
+            case FROZEN -> awaitObject(request, shard, outcome, "the object is being migrated");
+            case LOCKED -> awaitObject(request, shard, outcome, "the object is locked by a transaction");
+            case UNDELIVERED ->
+                awaitObject(request, shard, outcome, "the object has yet to come from its transaction's home shard");
+            case OUTBOX_FULL, ABORTED -> decline(request, outcome);
             case BUSY -> {
                 String why = in.hasMore() ? ": " + in.string() : "";
                 retry(request, shard, CallFailure.refused("shard " + shard + " is busy" + why));
             }
             case CHANNEL_FULL -> {
                 String why = "the channel is full" + (in.hasMore() ? ", at its capacity of " + in.i64() : "");
-                retry(request, shard, new CallFailure(Kind.CHANNEL_FULL, why));
+                if (request.mayWait()) retry(request, shard, new CallFailure(Kind.CHANNEL_FULL, why));
+                else fail(request, new CallFailure(Kind.CHANNEL_FULL, why));
             }
             case HEAP_FULL -> {
                 selector.foundFull(shard);
                 String limit = in.hasMore() ? ", at its limit of " + in.i64() + " bytes" : "";
                 CallFailure full = new CallFailure(Kind.HEAP_FULL, "shard " + shard + " is full" + limit);
                 // A collection is probably under way, so give it half of the call's time.
-                if (loop.now() - request.startNs < request.deadlineNs - loop.now()) retry(request, shard, full);
+                if (request.mayWait() && loop.now() - request.startNs < request.deadlineNs - loop.now())
+                    retry(request, shard, full);
                 else fail(request, full);
             }
-            case CONFLICT -> fail(request, new CallFailure(Kind.CONFLICT, "an expectation of the batch did not hold"));
+            case CONFLICT -> fail(request, new CallFailure(Kind.CONFLICT, "something had changed since it was read"));
             case NO_TICKET ->
                 fail(request, new CallFailure(Kind.NO_TICKET, "the ticket is spent, or its life has ended"));
             case WRONG_TYPE -> fail(request, new CallFailure(Kind.WRONG_TYPE, in.string()));
@@ -248,6 +261,17 @@ public final class Dispatcher implements OutcomeHandler {
     /** The longest pause between looks at a move. One that has waited for a failover is over in a moment. */
     static long pauseNs(long waitedNs, long maxNs) {
         return Math.max(BRISK_POLL_NS, Math.min(maxNs, waitedNs / 32));
+    }
+
+    private void awaitObject(Request request, int shard, Outcome outcome, String why) {
+        if (request.mayWait()) retryAfterMove(request, shard, why);
+        else decline(request, outcome);
+    }
+
+    private void decline(Request request, Outcome outcome) {
+        if (request.ended) return;
+        end(request, false);
+        request.onDeclined(outcome);
     }
 
     private void retryAfterMove(Request request, int shard, String why) {

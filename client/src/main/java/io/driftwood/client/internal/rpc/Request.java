@@ -5,6 +5,7 @@ import io.driftwood.client.internal.routing.Where;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -33,6 +34,9 @@ public abstract class Request {
     private long @Nullable [] homes;
 
     Where where = Where.ANYWHERE;
+    /** The one shard that it may go to, or 0. */
+    int onlyAt;
+
     boolean writes;
     long startNs;
     long deadlineNs;
@@ -91,6 +95,22 @@ public abstract class Request {
 
     /** It is a write that has been sent, and its deadline has passed. It will still end as usual. */
     protected void onOverdue(String why) {}
+
+    /** Whether it is to be tried again when it finds an object in use, or no room. */
+    protected boolean mayWait() {
+        return true;
+    }
+
+    /** It ends with no effect, for a reason that its sender must deal with: see {@link #onlyAt} and {@link #mayWait}. */
+    protected void onDeclined(Outcome outcome) {
+        onFailure(new CallFailure(CallFailure.Kind.BROKEN, "a shard gave the unexpected answer " + outcome));
+    }
+
+    /** X6: if its targets turn out to be on another shard, it is declined as MOVED rather than sent after them. */
+    public final void onlyAt(int shard) {
+        onlyAt = shard;
+        where = Where.shard(shard);
+    }
 
     public final void op(Op op) {
         ops.code(op);

@@ -1,0 +1,293 @@
+package io.driftwood.client;
+
+import io.driftwood.client.internal.routing.Where;
+import io.driftwood.client.internal.transactions.Access;
+import io.driftwood.client.internal.transactions.ChangeSet;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Utf8;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a transaction: what the body of {@link Scope#transact} reads and writes with. Reads go to the cluster,
+ * and show the attempt's own changes. Changes are kept here until the body returns, and then happen together or not at
+ * all, if nothing that it read has changed (optimistic concurrency control, validated by value).
+ *
+ * <p>An attempt that is going to fail may see objects as of different instants. So the body should do nothing but use
+ * its transaction, and it may run more than once. The handles of a failed attempt are closed.
+ */
+public final class Transaction {
+    private final HandleOwner owner;
+    private final Engine engine;
+    private final long deadlineNs;
+    private final List<Access> reads = new ArrayList<>(2);
+    private final List<Access> writes = new ArrayList<>(2);
+    /** By name, as the owner's {@link HandleOwner#created} is. An image is empty until it is defined. */
+    private final List<ChangeSet.NewObject> created = new ArrayList<>();
+    /** Handles of other scopes that it names. */
+    private final List<Ref> borrowed = new ArrayList<>(4);
+    /** The latest reading of each mutable object. */
+    private final Map<Long, View> seen = new HashMap<>(4);
+
+    private final Map<Long, List<Access>> writesByObject = new HashMap<>(4);
+    /** The one reply that all its readings came in, and whether there were others after all. */
+    private byte @Nullable [] snapshot;
+
+    private boolean spansInstants;
+    private boolean ended;
+
+    Transaction(HandleOwner owner, long deadlineNs) {
+        this.owner = owner;
+        this.engine = owner.engine;
+        this.deadlineNs = deadlineNs;
+    }
+
+    public View read(Ref object) {
+        return read(object, Path.NONE);
+    }
+
+    /** Reads an object and those that a path leads to from it. See {@link View#follow}. */
+    public View read(Ref object, Path path) {
+        return await(readAsync(object, path));
+    }
+
+    /** For reads that should overlap, and for the body of an asynchronous transaction. */
+    public synchronized CompletableFuture<View> readAsync(Ref object, Path path) {
+        checkRunning();
+        if (isNew(object)) return withChanges(new View(owner, object.id, 0, image(object), 0, Path.NONE), path);
+        engine.checkOwns(object);
+        PathRead read = new PathRead(owner, object, PathRead.ITSELF, path, timeLeftNs());
+        engine.start(read, read.promise);
+        if (writes.isEmpty()) return read.promise.thenApply(this::noteReadings);
+        return read.promise.thenCompose(view -> withChanges(noteReadings(view), path));
+    }
+
+    private synchronized View noteReadings(View tree) {
+        if (!ended) tree.forEach(this::noteReading);
+        return tree;
+    }
+
+    private void noteReading(View view) {
+        if (view.isImmutable()) return;
+        if (view.type() == ObjectLayout.CHANNEL) throw new BadArgumentException("a transaction cannot read a channel");
+        View earlier = seen.put(view.id(), view);
+        // If the two differ then both are expected, and the commit fails as it should.
+        if (earlier != null && earlier.hasImageOf(view)) return;
+        Access.ExpectImage reading = view.expectation();
+        reads.add(reading);
+        noteInstant(reading.bytes());
+    }
+
+    private void noteInstant(byte[] reply) {
+        spansInstants |= snapshot != null && snapshot != reply;
+        snapshot = reply;
+    }
+
+    /** The tree as this attempt has changed it. Where an edge is new, what it leads to is read too. */
+    private synchronized CompletableFuture<View> withChanges(View read, Path path) {
+        byte[] image = read.image();
+        for (Access write : writesByObject.getOrDefault(read.id(), List.of())) image = Images.after(write, image);
+        View changed = new View(owner, read.id(), read.shard(), image, 0, path);
+        List<CompletableFuture<?>> edges = new ArrayList<>();
+        for (int edge = 0; edge < path.fields.length; edge++) {
+            int field = path.fields[edge];
+            Ref target = field < changed.refCount() ? changed.getRef(field) : null;
+            if (target == null) continue;
+            View old = read.hasFollowed(field) ? read.follow(field) : null;
+            int at = edge;
+            edges.add((old != null && old.id() == target.id
+                            ? withChanges(old, path.then[edge])
+                            : readAsync(stored(target), path.then[edge]))
+                    .thenAccept(next -> changed.followed[at] = next));
+        }
+        return CompletableFuture.allOf(edges.toArray(CompletableFuture[]::new)).thenApply(all -> changed);
+    }
+
+    /** What was stored may be another scope's, which the attempt does not hold until it commits. */
+    private Ref stored(Ref target) {
+        for (Ref handle : borrowed) if (handle.id == target.id) return handle;
+        return target;
+    }
+
+    /** A handle on an object that will be {@link #define defined} later, so that others can point to it first. */
+    public Ref declare(Place place) {
+        if (place.neighbour != null) idOf(place.neighbour);
+        return declare(place.where);
+    }
+
+    /** The same, on the shard of what the transaction changes, which costs least. */
+    public Ref declare() {
+        return declare((Where) null);
+    }
+
+    private synchronized Ref declare(@Nullable Where place) {
+        checkRunning();
+        if (created.size() == Limit.NEW_OBJECTS.max()) throw new BadArgumentException(Limit.NEW_OBJECTS.reached());
+        created.add(new ChangeSet.NewObject(place, ClientCall.NO_BYTES));
+        return owner.declare();
+    }
+
+    /** Gives a declared object its fields. Until the commit, its handle works only in this transaction. */
+    public synchronized Ref define(Ref declared, Draft fields) {
+        checkRunning();
+        if (!isNew(declared) || created.get(Refs.slot(declared.id)).image().length > 0)
+            throw new BadArgumentException("the handle was not declared by this attempt, or is defined already");
+        setImage(declared, fields.toImage(this::idOf));
+        return declared;
+    }
+
+    /** Makes an object. Until the commit, its handle works only in this transaction. */
+    public Ref create(Place place, Draft fields) {
+        return define(declare(place), fields);
+    }
+
+    /** The same, on the shard of what the transaction changes, which costs least. */
+    public Ref create(Draft fields) {
+        return define(declare(), fields);
+    }
+
+    public void setRef(Ref object, int field, @Nullable Ref value) {
+        write(object, new Access.SetRef(idOf(object), field, idOf(value)));
+    }
+
+    public void setLong(Ref object, int field, long value) {
+        write(object, new Access.SetLong(idOf(object), field, value));
+    }
+
+    public void setBytes(Ref object, int field, byte[] value) {
+        write(object, new Access.SetBytes(idOf(object), field, value.clone()));
+    }
+
+    /** Adds empty fields until the object has at least so many of each kind. */
+    public void grow(Ref object, int refs, int longs, int blobs) {
+        Draft.checkCounts(refs, longs, blobs);
+        write(object, new Access.Grow(idOf(object), refs, longs, blobs));
+    }
+
+    private synchronized void write(Ref object, Access write) {
+        if (isNew(object)) {
+            setImage(object, Images.after(write, image(object)));
+            return;
+        }
+        writes.add(write);
+        writesByObject.computeIfAbsent(object.id, id -> new ArrayList<>(2)).add(write);
+    }
+
+    /** Unless the object has this type, the transaction fails with a {@link WrongTypeException}. */
+    public synchronized void expectType(Ref object, int type) {
+        long id = idOf(object);
+        View known = isNew(object) ? new View(owner, id, 0, image(object), 0, Path.NONE) : seen.get(id);
+        if (known == null) {
+            reads.add(new Access.ExpectType(id, Draft.checkType(type)));
+            spansInstants = true;
+        } else if (known.type() != type) {
+            throw new WrongTypeException(object + " has type " + known.type() + ", not " + type);
+        }
+    }
+
+    /** Adds a message to a channel if the transaction commits. Its channels and named roots must be on one shard. */
+    public synchronized void send(Ref channel, Draft message) {
+        checkRunning();
+        engine.checkOwns(channel);
+        writes.add(new Access.Send(idOf(channel), create(message).id));
+    }
+
+    public @Nullable Ref getRoot(String name) {
+        return await(getRootAsync(name));
+    }
+
+    public synchronized CompletableFuture<@Nullable Ref> getRootAsync(String name) {
+        checkRunning();
+        byte[] utf8 = Utf8.encode(name, BadArgumentException::new);
+        for (int i = writes.size() - 1; i >= 0; i--) {
+            if (writes.get(i) instanceof Access.SetRoot set && Arrays.equals(set.name(), utf8))
+                return CompletableFuture.completedFuture(
+                        set.stored() == Refs.NULL ? null : stored(owner.handle(set.stored())));
+        }
+        ClientCall call = new ClientCall(owner, timeLeftNs(), 32).onRoot(Op.GET_ROOT, name);
+        return call.send(call.expect(ClientCall::readRef)).thenApply(value -> noteRoot(utf8, value));
+    }
+
+    private synchronized @Nullable Ref noteRoot(byte[] name, @Nullable Ref value) {
+        if (ended) return value;
+        reads.add(new Access.ExpectRoot(name, value == null ? Refs.NULL : value.id));
+        noteInstant(name);
+        return value;
+    }
+
+    /** Points a named root at an object, or removes it if the value is null. */
+    public synchronized void setRoot(String name, @Nullable Ref value) {
+        writes.add(new Access.SetRoot(Utf8.encode(name, BadArgumentException::new), idOf(value)));
+    }
+
+    /** Waits for one of this transaction's futures, and throws what a blocking call would. */
+    public <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+        engine.checkMayBlock();
+        return engine.await(future);
+    }
+
+    private long timeLeftNs() {
+        return deadlineNs - engine.deadline(0);
+    }
+
+    private boolean isNew(Ref object) {
+        return object.owner == owner && object.isPending();
+    }
+
+    private byte[] image(Ref object) {
+        byte[] image = created.get(Refs.slot(object.id)).image();
+        if (image.length == 0) throw new BadArgumentException("the object has been declared, but not yet defined");
+        return image;
+    }
+
+    private void setImage(Ref object, byte[] image) {
+        int name = Refs.slot(object.id);
+        created.set(name, new ChangeSet.NewObject(created.get(name).place(), image));
+    }
+
+    /** An id, or the name of a new object. */
+    private synchronized long idOf(@Nullable Ref handle) {
+        checkRunning();
+        if (handle == null) return Refs.NULL;
+        if (handle.owner != owner) {
+            engine.checkOwns(handle);
+            borrowed.add(handle);
+        }
+        return handle.id;
+    }
+
+    private void checkRunning() {
+        if (ended) throw new ClosedException("a transaction was used after its body had ended", false);
+    }
+
+    /** Ends the body. Returns what is to be committed, or null if nothing need be asked. */
+    synchronized @Nullable ChangeSet end(boolean keepsChanges) {
+        ended = true;
+        if (keepsChanges && (!writes.isEmpty() || !created.isEmpty())) {
+            for (ChangeSet.NewObject object : created) {
+                if (object.image().length == 0)
+                    throw new BadArgumentException("the transaction declared an object and never defined it");
+            }
+            return new ChangeSet(reads, writes, created);
+        }
+        // X8. What came in one reply was all so at one instant, which is then the transaction's.
+        return spansInstants ? new ChangeSet(reads, List.of(), List.of()) : null;
+    }
+
+    /** On the loop, once it has ended. False if a scope has closed since it lent a handle (T1). */
+    boolean holdBorrowed() {
+        for (Ref handle : borrowed) {
+            if (handle.owner.rootSet.isReleased()) return false;
+            engine.program.hold(owner.rootSet, handle.id);
+        }
+        return true;
+    }
+}

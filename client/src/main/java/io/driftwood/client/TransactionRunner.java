@@ -1,0 +1,171 @@
+package io.driftwood.client;
+
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.transactions.ChangeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a transaction's body and commits it, again after each conflict, until its deadline. */
+final class TransactionRunner<T extends @Nullable Object> {
+    private final HandleOwner scope;
+    private final Engine engine;
+    private final long deadlineNs;
+    private final boolean retries;
+    private int attempts;
+    private long attemptStartNs;
+
+    TransactionRunner(HandleOwner scope, long timeoutNs, boolean retries) {
+        this.scope = scope;
+        this.engine = scope.engine;
+        this.deadlineNs = engine.deadline(timeoutNs);
+        this.retries = retries;
+    }
+
+    /** Every attempt's body runs on the caller's thread. */
+    T run(Function<Transaction, T> body) {
+        engine.checkMayBlock();
+        while (true) {
+            CompletableFuture<T> outcome = new CompletableFuture<>();
+            attempt(tx -> CompletableFuture.completedFuture(body.apply(tx)), outcome);
+            try {
+                return engine.await(outcome);
+            } catch (ConflictException conflict) {
+                if (!retries) throw conflict;
+                engine.await(backOff(conflict));
+            } catch (CompletionException wrapped) {
+                Throwable thrown = outcome.handle((value, failure) -> failure).join();
+                if (thrown instanceof Error error) throw error;
+                throw thrown instanceof RuntimeException unchecked ? unchecked : wrapped;
+            }
+        }
+    }
+
+    /** The first attempt's body runs on the caller's thread, and any other on the loop. */
+    CompletableFuture<T> runAsync(Function<Transaction, ? extends CompletionStage<T>> body) {
+        CompletableFuture<T> outcome = new CompletableFuture<>();
+        attempt(body, outcome);
+        if (!retries) return outcome;
+        CompletableFuture<T> last = new CompletableFuture<>();
+        retryOnConflict(body, outcome, last);
+        return last;
+    }
+
+    private void retryOnConflict(
+            Function<Transaction, ? extends CompletionStage<T>> body,
+            CompletableFuture<T> outcome,
+            CompletableFuture<T> last) {
+        var unused = outcome.whenComplete((value, failure) -> {
+            if (failure == null) last.complete(value);
+            else if (!(failure instanceof ConflictException conflict) || last.isDone())
+                last.completeExceptionally(failure);
+            else
+                backOff(conflict).whenDone((none, tooLate) -> {
+                    CompletableFuture<T> next = new CompletableFuture<>();
+                    if (tooLate != null) next.completeExceptionally(tooLate);
+                    else attempt(body, next);
+                    retryOnConflict(body, next, last);
+                });
+        });
+    }
+
+    private CallFuture<Void> backOff(ConflictException conflict) {
+        CallFuture<Void> rested = new CallFuture<>();
+        long tookNs = engine.deadline(0) - attemptStartNs;
+        CallFailure ifTooLate = CallFailure.refused(
+                "the transaction ran out of time after " + attempts + " attempts: " + conflict.getMessage());
+        int failures = attempts;
+        engine.start(() -> engine.program.backOff(failures, tookNs, deadlineNs, ifTooLate, rested), rested);
+        return rested;
+    }
+
+    private void attempt(Function<Transaction, ? extends CompletionStage<T>> body, CompletableFuture<T> outcome) {
+        attempts++;
+        attemptStartNs = engine.deadline(0);
+        Attempt attempt = new Attempt(outcome);
+        try {
+            scope.checkOpen();
+            var unused = body.apply(attempt.tx).whenComplete(attempt::bodyEnded);
+        } catch (RuntimeException | Error thrown) {
+            attempt.bodyEnded(null, thrown);
+        }
+    }
+
+    private final class Attempt {
+        private final HandleOwner owner = HandleOwner.scoped(engine);
+        private final Transaction tx = new Transaction(owner, deadlineNs);
+        private final CompletableFuture<T> outcome;
+
+        Attempt(CompletableFuture<T> outcome) {
+            this.outcome = outcome;
+        }
+
+        void bodyEnded(@Nullable T value, @Nullable Throwable wrapped) {
+            Throwable thrown = wrapped instanceof CompletionException ? wrapped.getCause() : wrapped;
+            ChangeSet changes;
+            try {
+                changes = tx.end(thrown == null);
+            } catch (BadArgumentException incomplete) {
+                bodyEnded(null, incomplete);
+                return;
+            }
+            // X8. A body that saw objects of different instants may throw anything, so that counts only if they
+            // validate.
+            if (changes == null || isFailureOfACall(thrown)) settle(outcome, value, thrown);
+            else commit(changes).whenDone((ids, failure) -> committed(changes, value, thrown, failure));
+        }
+
+        private boolean isFailureOfACall(@Nullable Throwable thrown) {
+            return thrown instanceof RefusedException
+                    || thrown instanceof ExpiredException
+                    || thrown instanceof ClosedException;
+        }
+
+        private CallFuture<Void> commit(ChangeSet changes) {
+            CallFuture<Void> committed = new CallFuture<>();
+            engine.start(
+                    () -> {
+                        if (!tx.holdBorrowed()) committed.failed(HandleOwner.CLOSED);
+                        else
+                            engine.program.commit(changes, owner.rootSet, deadlineNs, committed.after(ids -> {
+                                owner.name(ids);
+                                return null;
+                            }));
+                    },
+                    committed);
+            return committed;
+        }
+
+        private void committed(
+                ChangeSet changes, @Nullable T value, @Nullable Throwable thrown, @Nullable Throwable failure) {
+            if (!(failure instanceof OutcomeUnknownException unknown)) {
+                settle(outcome, value, failure != null ? failure : thrown);
+            } else if (changes.writes().isEmpty() && changes.created().isEmpty()) {
+                settle(outcome, null, new RefusedException("the transaction's reads could not be validated in time"));
+            } else {
+                CompletableFuture<T> late = new CompletableFuture<>();
+                var unused = unknown.outcome().whenComplete((none, refusal) -> settle(late, value, asRefusal(refusal)));
+                outcome.completeExceptionally(new OutcomeUnknownException(String.valueOf(unknown.getMessage()), late));
+            }
+        }
+
+        /** It is too late for another attempt. */
+        private @Nullable Throwable asRefusal(@Nullable Throwable failure) {
+            return retries && failure instanceof ConflictException
+                    ? new RefusedException("the transaction ran out of time: " + failure.getMessage())
+                    : failure;
+        }
+
+        private void settle(CompletableFuture<T> future, @Nullable T value, @Nullable Throwable failure) {
+            if (failure == null) {
+                scope.adopt(owner);
+                future.complete(value);
+            } else {
+                owner.fail();
+                future.completeExceptionally(failure);
+            }
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package io.driftwood.client.internal.transactions;
+
+import io.driftwood.client.internal.rpc.Request;
+import io.driftwood.client.internal.rpc.Request.Use;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Refs;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * One thing that a transaction checks or changes in an existing object, a channel or a named root. A reference that it
+ * stores may be the {@link Refs#name name} of one of the transaction's new objects.
+ */
+public sealed interface Access {
+    /** NULL for a named root. */
+    long object();
+
+    default boolean writes() {
+        return true;
+    }
+
+    /** X6: whether it cannot be prepared, and so decides which shard is the home. */
+    default boolean needsHome() {
+        return object() == Refs.NULL;
+    }
+
+    /** The reference that it stores, or NULL. */
+    default long stored() {
+        return Refs.NULL;
+    }
+
+    /** @param resolve gives what a request is to say in place of a name */
+    void addTo(Request request, LongUnaryOperator resolve);
+
+    private static Request begin(Request request, Op op, long object) {
+        request.op(op);
+        request.ref(object, Use.TARGET);
+        return request;
+    }
+
+    /** A name or null is not held, and cannot be exported. */
+    static void store(Request request, long ref) {
+        if (ref == Refs.NULL || Refs.isName(ref)) request.ops.i64(ref);
+        else request.ref(ref, Use.VALUE);
+    }
+
+    /** The object was read, and had the image that lies in these bytes. */
+    record ExpectImage(long object, byte[] bytes, int at, int size) implements Access {
+        @Override
+        public boolean writes() {
+            return false;
+        }
+
+        @Override
+        public void addTo(Request request, LongUnaryOperator resolve) {
+            begin(request, Op.EXPECT_IMAGE, object).ops.raw(bytes, at, size);
+        }
+    }
+
+    record ExpectType(long object, int type) implements Access {
+        @Override
+        public boolean writes() {
+            return false;
+        }
+
+        @Override
+        public void addTo(Request request, LongUnaryOperator resolve) {
+            begin(request, Op.EXPECT_TYPE, object).ops.u16(type);
+        }
+    }
+
+    record SetRef(long object, int field, long stored) implements Access {
+        @Override
+        public void addTo(Request request, LongUnaryOperator resolve) {
+            begin(request, Op.SET_REF, object).ops.i32(field);
+            store(request, resolve.applyAsLong(stored));
+        }
+    }
+
+    record SetLong(long object, int field, long value) implements Access {
+        @Override
+        public void addTo(Request request, LongUnaryOperator resolve) {
+            begin(request, Op.SET_LONG, object).ops.i32(field).i64(value);
+        }
+    }
+
+    record SetBytes(long object, int field, byte[] value) implements Access {
+        @Override
+        public void addTo(Request request, LongUnaryOperator resolve) {
+            begin(request, Op.SET_BYTES, object).ops.i32(field).bytes(value);
+        }
+    }
+
+    record Grow(long object, int refs, int longs, int blobs) implements Access {
+        @Override
+        public void addTo(Request request, LongUnaryOperator resolve) {
+            begin(request, Op.GROW, object).ops.i32(refs).i32(longs).i32(blobs);
+        }
+    }
+
+    /** @param stored the message, which is a new object at the home shard */
+    record Send(long object, long stored) implements Access {
+        @Override
+        public boolean needsHome() {
+            return true;
+        }
+
+        @Override
+        public void addTo(Request request, LongUnaryOperator resolve) {
+            begin(request, Op.SEND, object).ops.i64(resolve.applyAsLong(stored));
+        }
+    }
+
+    record ExpectRoot(byte[] name, long value) implements Access {
+        @Override
+        public long object() {
+            return Refs.NULL;
+        }
+
+        @Override
+        public boolean writes() {
+            return false;
+        }
+
+        @Override
+        public void addTo(Request request, LongUnaryOperator resolve) {
+            request.op(Op.EXPECT_ROOT);
+            request.ops.bytes(name).i64(value);
+        }
+    }
+
+    record SetRoot(byte[] name, long stored) implements Access {
+        @Override
+        public long object() {
+            return Refs.NULL;
+        }
+
+        @Override
+        public void addTo(Request request, LongUnaryOperator resolve) {
+            request.op(Op.SWAP_ROOT);
+            request.ops.bytes(name);
+            store(request, resolve.applyAsLong(stored));
+        }
+    }
+}

@@ -1,0 +1,261 @@
+package io.driftwood.client.internal.transactions;
+
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.routing.ForwardingCache;
+import io.driftwood.client.internal.routing.ShardSelector;
+import io.driftwood.client.internal.routing.Where;
+import io.driftwood.client.internal.rpc.Request;
+import io.driftwood.client.internal.rpc.Request.Use;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Which shard gets which part of a {@link ChangeSet}, going by where objects were last seen, and the requests that say so. */
+final class CommitPlan implements LongUnaryOperator {
+    /** More than this would crowd others out of the outbox. */
+    private static final int MAX_POSTED_BYTES = 32 << 10;
+
+    private final ChangeSet changes;
+    private final ShardSelector selector;
+    private final ForwardingCache forwarding;
+    private final List<Access> atHome = new ArrayList<>();
+    /** The other shards whose existing objects take part. */
+    private Map<Integer, List<Access>> participants = Map.of();
+
+    // By the name of a new object.
+    private final int[] shards;
+    private final boolean[] takesBlank;
+    /** A blank, or a name in the home shard's request. After the commit, the object. */
+    final long[] refs;
+
+    int home = ShardSelector.NONE;
+    /** X1: whether the home shard delivers other shards' new objects. Otherwise they are written first. */
+    private boolean posts;
+
+    CommitPlan(ChangeSet changes, ShardSelector selector, ForwardingCache forwarding) {
+        this.changes = changes;
+        this.selector = selector;
+        this.forwarding = forwarding;
+        shards = new int[changes.created().size()];
+        takesBlank = new boolean[shards.length];
+        refs = new long[shards.length];
+    }
+
+    /** Returns what is wrong, if anything is. */
+    @Nullable
+    CallFailure route(boolean mayPost) {
+        if (!chooseHome())
+            return CallFailure.badArgument("a transaction's channels and named roots must all be on one shard");
+        for (Access read : changes.reads()) assign(read);
+        for (Access write : changes.writes()) assign(write);
+        Where nowhere = placeNewObjects();
+        if (nowhere != null) return selector.explain(nowhere);
+        posts = mayPost && participants.isEmpty() && fitsInBlanks();
+        for (int name = 0; name < shards.length; name++) takesBlank[name] = shards[name] != home;
+        if (!posts) blankWhatTheFirstRoundNames();
+        for (List<Access> accesses : participants.values()) {
+            int count = locks(accesses).size();
+            if (count > Limit.TRANSACTION_LOCKS.max())
+                return CallFailure.badArgument(Limit.TRANSACTION_LOCKS.exceededBy(count));
+        }
+        return null;
+    }
+
+    /** The home takes no locks, so it had best be a shard that is written. False if there can be none. */
+    private boolean chooseHome() {
+        int first = ShardSelector.NONE;
+        for (List<Access> accesses : List.of(changes.writes(), changes.reads())) {
+            for (Access access : accesses) {
+                if (first == ShardSelector.NONE) first = shardOf(access);
+                if (!access.needsHome()) continue;
+                if (home != ShardSelector.NONE && home != shardOf(access)) return false;
+                home = shardOf(access);
+            }
+        }
+        if (home == ShardSelector.NONE) home = first;
+        return true;
+    }
+
+    private int shardOf(Access access) {
+        return access.object() == Refs.NULL
+                ? selector.choose(Where.ROOTS)
+                : Refs.shard(forwarding.locationOf(access.object()));
+    }
+
+    private void assign(Access access) {
+        int shard = shardOf(access);
+        if (shard != home && participants.isEmpty()) participants = new TreeMap<>();
+        (shard == home ? atHome : participants.computeIfAbsent(shard, none -> new ArrayList<>())).add(access);
+    }
+
+    /** Returns a place for which there is no shard, if there is one. */
+    private @Nullable Where placeNewObjects() {
+        int anywhere = ShardSelector.NONE;
+        for (int name = 0; name < shards.length; name++) {
+            Where place = changes.created().get(name).place();
+            if (place == null) place = home == ShardSelector.NONE ? Where.ANYWHERE : null;
+            if (place == null) {
+                shards[name] = home;
+            } else if (place.kind() == Where.Kind.NEAR && Refs.isName(place.value())) {
+                shards[name] = shards[Refs.slot(place.value())];
+            } else if (place.kind() == Where.Kind.ANYWHERE) {
+                if (anywhere == ShardSelector.NONE) anywhere = selector.choose(place);
+                shards[name] = anywhere;
+            } else {
+                shards[name] = selector.choose(place);
+            }
+            if (shards[name] == ShardSelector.NONE) return place;
+            if (home == ShardSelector.NONE) home = shards[name];
+        }
+        return null;
+    }
+
+    /** X2: a delivery cannot be refused, so it must fit in the room that its blank has claimed. */
+    private boolean fitsInBlanks() {
+        int bytes = 0;
+        for (int name = 0; name < shards.length; name++) {
+            if (shards[name] == home) continue;
+            bytes += image(name).length;
+            if (image(name).length > ObjectLayout.BLANK_BYTES || bytes > MAX_POSTED_BYTES) return false;
+        }
+        return true;
+    }
+
+    /** Only the home shard can turn its names into references, and it will not have been asked yet. */
+    private void blankWhatTheFirstRoundNames() {
+        for (int name = 0; name < shards.length; name++) {
+            if (shards[name] == home) continue;
+            for (int field = ObjectLayout.refs(Bytes.i64(image(name), 0)) - 1; field >= 0; field--)
+                blankIfNew(Bytes.i64(image(name), ObjectLayout.refOffset(field)));
+        }
+        for (List<Access> accesses : participants.values()) for (Access access : accesses) blankIfNew(access.stored());
+    }
+
+    private void blankIfNew(long ref) {
+        if (Refs.isName(ref)) takesBlank[Refs.slot(ref)] = true;
+    }
+
+    private byte[] image(int name) {
+        return changes.created().get(name).image();
+    }
+
+    /** Where each blank is to come from. */
+    Where[] blanksWanted() {
+        int count = 0;
+        for (boolean takes : takesBlank) if (takes) count++;
+        Where[] places = new Where[count];
+        for (int name = shards.length - 1; name >= 0; name--)
+            if (takesBlank[name]) places[--count] = Where.shard(shards[name]);
+        return places;
+    }
+
+    void useBlanks(long[] blanks) {
+        int used = 0;
+        int allocated = 0;
+        for (int name = 0; name < refs.length; name++)
+            refs[name] = takesBlank[name] ? blanks[used++] : Refs.name(allocated++);
+    }
+
+    /** What a request is to say in place of a reference. */
+    @Override
+    public long applyAsLong(long ref) {
+        return Refs.isName(ref) ? refs[Refs.slot(ref)] : ref;
+    }
+
+    boolean takesLocks() {
+        return !participants.isEmpty();
+    }
+
+    boolean isParticipant(int shard) {
+        return participants.containsKey(shard);
+    }
+
+    /** The shards that must be written before the home is. */
+    Set<Integer> firstRound() {
+        if (posts) return Set.of();
+        Set<Integer> all = new TreeSet<>(participants.keySet());
+        for (int shard : shards) if (shard != home) all.add(shard);
+        return all;
+    }
+
+    /** X5. Nobody can reach the new objects before the commit, so they need neither locks nor undoing. */
+    void writeFirstRound(int shard, Request request, long number, int patienceMs) {
+        List<Access> accesses = participants.getOrDefault(shard, List.of());
+        if (!accesses.isEmpty()) {
+            Map<Long, Boolean> locks = locks(accesses);
+            request.op(Op.PREPARE);
+            request.ops.i64(number).u16(home).u16(patienceMs).i32(locks.size());
+            locks.forEach((object, isExclusive) -> {
+                request.ref(object, Use.TARGET);
+                request.ops.bool(isExclusive);
+            });
+        }
+        for (Access access : accesses) access.addTo(request, this);
+        for (int name = 0; name < shards.length; name++) if (shards[name] == shard) create(request, Op.FILL, name);
+    }
+
+    /** For each object, whether its lock is exclusive. */
+    private static Map<Long, Boolean> locks(List<Access> accesses) {
+        Map<Long, Boolean> locks = new LinkedHashMap<>();
+        for (Access access : accesses) locks.merge(access.object(), access.writes(), Boolean::logicalOr);
+        return locks;
+    }
+
+    /** X1, X6. The checks come first, so that a conflict costs little, and the new objects' references first among the results. */
+    void writeCommit(Request request, long number) {
+        int next = 0;
+        while (next < atHome.size() && !atHome.get(next).writes())
+            atHome.get(next++).addTo(request, this);
+        for (int name = 0; name < shards.length; name++) {
+            if (shards[name] == home) create(request, takesBlank[name] ? Op.FILL : Op.ALLOCATE, name);
+            else if (posts) create(request, Op.POST, name);
+        }
+        while (next < atHome.size()) atHome.get(next++).addTo(request, this);
+        for (int participant : participants.keySet()) {
+            request.op(Op.COMMIT);
+            request.ops.i64(number).u16(participant);
+        }
+    }
+
+    private void create(Request request, Op op, int name) {
+        request.op(op);
+        // L2: a blank that is posted is exported, like any reference that another shard will keep.
+        if (op != Op.ALLOCATE) request.ref(refs[name], op == Op.POST ? Use.VALUE : Use.TARGET);
+        byte[] image = image(name);
+        long header = Bytes.i64(image, 0);
+        request.ops.i64(header);
+        int count = ObjectLayout.refs(header);
+        for (int field = 0; field < count; field++)
+            Access.store(request, applyAsLong(Bytes.i64(image, ObjectLayout.refOffset(field))));
+        request.ops.raw(image, ObjectLayout.refOffset(count), image.length - ObjectLayout.refOffset(count));
+    }
+
+    /** About how long the home shard's request is. */
+    int commitBytes() {
+        int bytes = 128 * atHome.size();
+        for (int name = 0; name < shards.length; name++)
+            if (posts || shards[name] == home) bytes += 9 + image(name).length;
+        return bytes;
+    }
+
+    /** Takes the references of the objects that the home shard has allocated. */
+    void readAllocated(Reader results) {
+        for (int name = 0; name < refs.length; name++) if (!takesBlank[name]) refs[name] = results.i64();
+    }
+
+    boolean tookBlank(int name) {
+        return takesBlank[name];
+    }
+}

@@ -1,0 +1,288 @@
+package io.driftwood.client.internal.transactions;
+
+import static io.driftwood.client.internal.common.ProgramLoop.MS;
+
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.common.CallFailure.Kind;
+import io.driftwood.client.internal.common.Caller;
+import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.client.internal.roots.BlankPools;
+import io.driftwood.client.internal.roots.ProgramRoots;
+import io.driftwood.client.internal.roots.RootSet;
+import io.driftwood.client.internal.routing.ForwardingCache;
+import io.driftwood.client.internal.routing.ShardSelector;
+import io.driftwood.client.internal.rpc.Dispatcher;
+import io.driftwood.client.internal.rpc.Request;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The program's part in a commit. It takes blanks, has the other shards prepare if any must, and then sends the one write
+ * that decides. Only that write's outcome can be unknown: until it is sent, giving up is a plain refusal.
+ */
+public final class Committer {
+    private static final int MIN_PATIENCE_MS = 250;
+    private static final int MAX_PATIENCE_MS = 8000;
+    private static final long ABORT_NS = 5000 * MS;
+    private static final long MAX_BACKOFF_UNIT_NS = 16 * MS;
+    private static final int MAX_BACKOFF_DOUBLINGS = 4;
+    private static final CallFailure CLOSED = new CallFailure(Kind.CLOSED, "the transaction's scope has closed");
+
+    private final ProgramLoop loop;
+    private final Dispatcher dispatcher;
+    private final ShardSelector selector;
+    private final ForwardingCache forwarding;
+    private final ProgramRoots roots;
+    private final BlankPools pools;
+    private long lastNumber;
+    private final Set<Caller<Void>> backingOff = new LinkedHashSet<>();
+    /** X7: how long a participant is to hold locks before it asks the home. It grows only when that has proved too short. */
+    private int patienceMs = MIN_PATIENCE_MS;
+
+    public Committer(
+            ProgramLoop loop,
+            Dispatcher dispatcher,
+            ShardSelector selector,
+            ForwardingCache forwarding,
+            ProgramRoots roots,
+            BlankPools pools) {
+        this.loop = loop;
+        this.dispatcher = dispatcher;
+        this.selector = selector;
+        this.forwarding = forwarding;
+        this.roots = roots;
+        this.pools = pools;
+    }
+
+    /** Gives the new objects, which go in the root set. It must hold every reference in the changes. */
+    public void commit(ChangeSet changes, RootSet rootSet, long deadlineNs, Caller<long[]> caller) {
+        new Commit(changes, rootSet, deadlineNs, caller).start(true);
+    }
+
+    /**
+     * Waits a random time after a conflict. It is counted in attempts' lengths, so it suits any network, and it grows slowly,
+     * or a transaction that had been unlucky would starve behind newer ones.
+     */
+    public void backOff(int conflicts, long attemptNs, long deadlineNs, CallFailure ifTooLate, Caller<Void> caller) {
+        long unitNs = Math.max(MS / 4, Math.min(attemptNs, MAX_BACKOFF_UNIT_NS));
+        long waitNs = loop.random().nextLong(unitNs << Math.min((conflicts - 1) / 2, MAX_BACKOFF_DOUBLINGS));
+        // An attempt that begins at the last moment would turn a plain refusal into an unknown outcome.
+        if (loop.now() + waitNs + 4 * unitNs - deadlineNs >= 0) {
+            caller.failed(ifTooLate);
+            return;
+        }
+        backingOff.add(caller);
+        loop.after(waitNs, () -> {
+            backingOff.remove(caller);
+            caller.done(null);
+        });
+    }
+
+    public void end(CallFailure why) {
+        for (Caller<Void> caller : backingOff) caller.failed(why);
+        backingOff.clear();
+    }
+
+    /** One try with one plan. It is the caller of the pools. */
+    private final class Commit implements Caller<long[]> {
+        private final ChangeSet changes;
+        private final RootSet rootSet;
+        private final long deadlineNs;
+        private final Caller<long[]> caller;
+        private final CommitPlan plan;
+        private final long number = ++lastNumber;
+        private final int patienceGivenMs = patienceMs;
+        private final long startNs = loop.now();
+        private List<Integer> prepared = List.of();
+        private @Nullable Request decision;
+        private int unanswered;
+        private boolean mayPost;
+        /** It is certain never to commit. */
+        private boolean abandoned;
+
+        Commit(ChangeSet changes, RootSet rootSet, long deadlineNs, Caller<long[]> caller) {
+            this.changes = changes;
+            this.rootSet = rootSet;
+            this.deadlineNs = deadlineNs;
+            this.caller = caller;
+            this.plan = new CommitPlan(changes, selector, forwarding);
+        }
+
+        void start(boolean posting) {
+            mayPost = posting;
+            CallFailure wrong = rootSet.isReleased() ? CLOSED : plan.route(mayPost);
+            if (wrong != null) failed(wrong);
+            else pools.reserve(plan.blanksWanted(), rootSet, deadlineNs, this);
+        }
+
+        /** The blanks have come. Every request is made before any is sent, so one that is too large changes nothing. */
+        @Override
+        public boolean done(long @Nullable [] blanks) {
+            if (blanks != null) plan.useBlanks(blanks);
+            List<Request> requests = new ArrayList<>(1);
+            for (int shard : plan.firstRound()) requests.add(new FirstRound(shard));
+            unanswered = requests.size();
+            requests.add(new Decision());
+            int longest = 0;
+            for (Request request : requests) longest = Math.max(longest, request.ops.length());
+            decision = requests.remove(unanswered);
+            if (longest > Request.MAX_BYTES) failed(CallFailure.badArgument(Limit.REQUEST_BYTES.exceededBy(longest)));
+            else if (requests.isEmpty()) submit(decision);
+            else requests.forEach(this::submit);
+            return true;
+        }
+
+        /** T1: a request may name only what is held, and between the rounds only the root set holds it. */
+        private void submit(Request request) {
+            if (rootSet.isReleased()) failed(CLOSED);
+            if (!abandoned) dispatcher.submit(request, deadlineNs);
+        }
+
+        @Override
+        public void failed(CallFailure failure) {
+            if (abandon()) caller.failed(new CallFailure(failure.kind(), failure.message()));
+        }
+
+        /** Before the deciding write, a late answer can only be a vote. */
+        @Override
+        public void overdue(String why) {
+            failed(CallFailure.refused("a shard has not answered the transaction's first round in time"));
+        }
+
+        @Override
+        public boolean hasGivenUp() {
+            return abandoned;
+        }
+
+        /** False if it had been abandoned already. */
+        private boolean abandon() {
+            if (abandoned) return false;
+            abandoned = true;
+            for (int shard : prepared) abort(shard);
+            return true;
+        }
+
+        /** This only saves the participant the wait. If it is lost, the home shard says the same (X7). */
+        private void abort(int shard) {
+            dispatcher.submit(new Abort(shard, number), loop.now() + ABORT_NS);
+        }
+
+        private void declined(Outcome outcome) {
+            switch (outcome) {
+                case MOVED -> planAgain(mayPost, "an object of the transaction keeps moving");
+                case OUTBOX_FULL -> planAgain(false, "shard " + plan.home + " has too much to deliver");
+                case ABORTED -> {
+                    patienceMs = Math.max(patienceMs, Math.min(MAX_PATIENCE_MS, 2 * patienceGivenMs));
+                    failed(new CallFailure(Kind.CONFLICT, "the transaction held its locks too long, and was aborted"));
+                }
+                default ->
+                    failed(new CallFailure(Kind.CONFLICT, "an object of the transaction was in use: " + outcome));
+            }
+        }
+
+        /** X6: with a new number and new blanks. Were one request merely sent elsewhere, two shards could each decide. */
+        private void planAgain(boolean posting, String ifTooLate) {
+            if (loop.now() - deadlineNs >= 0) failed(CallFailure.refused(ifTooLate));
+            else if (abandon()) new Commit(changes, rootSet, deadlineNs, caller).start(posting);
+        }
+
+        private abstract class Part extends Request {
+            Part(int shard, int capacity) {
+                super(capacity);
+                onlyAt(shard);
+            }
+
+            /** X5: it waits for nothing while it holds locks elsewhere. */
+            @Override
+            protected boolean mayWait() {
+                return !plan.takesLocks();
+            }
+
+            @Override
+            protected void onDeclined(Outcome outcome) {
+                declined(outcome);
+            }
+        }
+
+        private final class FirstRound extends Part {
+            private final int shard;
+
+            FirstRound(int shard) {
+                super(shard, 256);
+                this.shard = shard;
+                plan.writeFirstRound(shard, this, number, patienceGivenMs);
+            }
+
+            @Override
+            protected void onReply(Reader in) {
+                if (plan.isParticipant(shard)) {
+                    if (prepared.isEmpty()) prepared = new ArrayList<>();
+                    prepared.add(shard);
+                    if (abandoned) abort(shard);
+                }
+                if (--unanswered == 0 && decision != null) submit(decision);
+            }
+
+            @Override
+            protected void onFailure(CallFailure failure) {
+                failed(failure);
+            }
+
+            @Override
+            protected void onOverdue(String why) {
+                overdue(why);
+            }
+        }
+
+        private final class Decision extends Part {
+            Decision() {
+                super(plan.home, plan.commitBytes());
+                plan.writeCommit(this, number);
+            }
+
+            @Override
+            protected void onReply(Reader in) {
+                plan.readAllocated(in);
+                for (int name = 0; name < plan.refs.length; name++)
+                    if (!plan.tookBlank(name)) roots.hold(rootSet, plan.refs[name]);
+                if (plan.takesLocks() && 8 * (loop.now() - startNs) < patienceMs * MS)
+                    patienceMs = Math.max(MIN_PATIENCE_MS, patienceMs / 2);
+                caller.done(plan.refs);
+            }
+
+            /** X6: if it may have run, only the home shard can say what the participants are to do. */
+            @Override
+            protected void onFailure(CallFailure failure) {
+                if (failure.mayHaveRun()) caller.failed(failure);
+                else failed(failure);
+            }
+
+            @Override
+            protected void onOverdue(String why) {
+                caller.overdue(why);
+            }
+        }
+    }
+
+    private static final class Abort extends Request {
+        Abort(int shard, long number) {
+            super(9);
+            onlyAt(shard);
+            op(Op.ABORT);
+            ops.i64(number);
+        }
+
+        @Override
+        protected void onReply(Reader in) {}
+
+        @Override
+        protected void onFailure(CallFailure failure) {}
+    }
+}

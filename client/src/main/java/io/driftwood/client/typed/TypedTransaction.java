@@ -1,0 +1,104 @@
+package io.driftwood.client.typed;
+
+import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Transaction;
+import io.driftwood.client.typed.Kind.Row;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Transaction} over records: what the body of {@link TypedScope#transact} reads and writes with. */
+public final class TypedTransaction {
+    private final Schema schema;
+    private final Transaction tx;
+
+    TypedTransaction(Schema schema, Transaction tx) {
+        this.schema = schema;
+        this.tx = tx;
+    }
+
+    /** The same transaction, for untyped objects. */
+    public Transaction raw() {
+        return tx;
+    }
+
+    /** The object, with any changes that this transaction has made to it. */
+    public <T> T get(Handle<T> object) {
+        return read(object, Fetch.alone()).value();
+    }
+
+    /** Several objects, in the time that it takes to get one. */
+    public <T> List<T> getAll(List<Handle<T>> objects) {
+        List<CompletableFuture<Snapshot<T>>> reads = new ArrayList<>();
+        for (Handle<T> object : objects) reads.add(readAsync(object, Fetch.alone()));
+        return reads.stream().map(read -> tx.await(read).value()).toList();
+    }
+
+    /** The object and some that it leads to, in one request for each stretch that lies together on a shard. */
+    public <T> Snapshot<T> read(Handle<T> object, Fetch<T> fetch) {
+        return new Snapshot<>(schema::decode, object, tx.read(object.ref(), fetch.path()));
+    }
+
+    public <T> CompletableFuture<Snapshot<T>> readAsync(Handle<T> object, Fetch<T> fetch) {
+        return tx.readAsync(object.ref(), fetch.path()).thenApply(view -> new Snapshot<>(schema::decode, object, view));
+    }
+
+    /** Makes an object, on the shard of what the transaction changes. Until the commit, its handle works only here. */
+    public <T extends Record> Handle<T> create(T value) {
+        return Handle.of(typeOf(value), tx.create(schema.encode(value)));
+    }
+
+    public <T extends Record> Handle<T> create(T value, Place place) {
+        return Handle.of(typeOf(value), tx.create(place, schema.encode(value)));
+    }
+
+    /** A record's class is final, so it is that of its static type unless that is {@code Record} itself. */
+    private static <T extends Record> Class<T> typeOf(T value) {
+        return (Class<T>) value.getClass();
+    }
+
+    /** A handle on an object that will be {@link #define defined} later, so that new objects can form a ring. */
+    public <T extends Record> Handle<T> declare(Class<T> type) {
+        return Handle.of(type, tx.declare());
+    }
+
+    public <T extends Record> Handle<T> declare(Class<T> type, Place place) {
+        return Handle.of(type, tx.declare(place));
+    }
+
+    public <T extends Record> void define(Handle<T> declared, T value) {
+        tx.define(declared.ref(), schema.encode(value));
+    }
+
+    public <T, V> void set(Handle<T> object, Field<T, V> field, @Nullable V value) {
+        if (field.layout.isImmutable) throw new BadArgumentException(field + " cannot be set: its record is immutable");
+        Ref ref = object.ref();
+        // A handle's type is only its holder's claim.
+        tx.expectType(ref, schema.number(field.layout));
+        if (schema.wasAddedLater(field))
+            tx.grow(ref, field.lengthFor(Row.REFS), field.lengthFor(Row.LONGS), field.lengthFor(Row.BYTES));
+        int slot = field.slot.number();
+        switch (field.slot.kind().row) {
+            case REFS -> tx.setRef(ref, slot, Kind.toRef(value));
+            case LONGS -> tx.setLong(ref, slot, Kind.toLong(value));
+            case BYTES -> tx.setBytes(ref, slot, Kind.toBytes(value));
+        }
+    }
+
+    /** Sends a record through a channel if the transaction commits. Its channels and named roots must be on one shard. */
+    public void send(Ref channel, Record message) {
+        tx.send(channel, schema.encode(message));
+    }
+
+    public <T> @Nullable Handle<T> getRoot(String name, Class<T> type) {
+        return Handle.ofNullable(type, tx.getRoot(name));
+    }
+
+    /** Points a named root at an object, or removes it if the value is null. */
+    public void setRoot(String name, @Nullable Handle<?> value) {
+        tx.setRoot(name, Handle.refOf(value));
+    }
+}

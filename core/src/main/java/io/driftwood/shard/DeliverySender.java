@@ -1,0 +1,169 @@
+package io.driftwood.shard;
+
+import io.driftwood.platform.Alarm;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DeliverAckMessage;
+import io.driftwood.wire.message.DeliverMessage;
+import io.driftwood.wire.message.DeliveryKind;
+import io.driftwood.wire.message.WhoLeadsMessage;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * X2: a leader sends its {@link Outbox} on, with go-back-N for each destination. New objects wait for the last frame's
+ * acknowledgement, and so batch: a reader can take them from the outbox meanwhile (X4). A decision leaves at once,
+ * since others are waiting for its locks.
+ */
+final class DeliverySender implements Outbox.Listener {
+    private static final int FRAME_BYTES = 64 << 10;
+    /** An acknowledgement is not worth an entry of its own, so it waits this long for one to ride in. */
+    private static final long RIDE_NS = 20_000_000;
+
+    private final int shard;
+    private final ProposalBatcher log;
+    private final Routes routes;
+    private final Loop loop;
+    private final Alarm alarm;
+    private final long resendNs;
+    private final Int2ObjectHashMap<Stream> streams = new Int2ObjectHashMap<>();
+    /** Those with anything that the log does not show as delivered. */
+    private final List<Stream> active = new ArrayList<>();
+
+    private final Reader in = new Reader();
+    private final Writer out = new Writer();
+    private boolean hasNews;
+    private long nextCheckNs;
+
+    /** Positions in one queue, each at most the next: logged, acknowledged, sent. */
+    private static final class Stream {
+        final Outbox.Queue queue;
+        long logged;
+        long acknowledged;
+        long sent;
+        long lastDecisionEnd;
+        boolean isActive;
+        int sentToNode;
+        /** When the oldest frame in flight left, or the one before it was acknowledged. */
+        long waitingSinceNs;
+
+        long loggedAtNs;
+        int resends;
+
+        Stream(Outbox.Queue queue) {
+            this.queue = queue;
+            logged = queue.start();
+            acknowledged = logged;
+            sent = logged;
+        }
+    }
+
+    DeliverySender(int shard, Outbox outbox, ProposalBatcher log, ShardContext context) {
+        this.shard = shard;
+        this.log = log;
+        this.routes = context.routes();
+        this.loop = context.loop();
+        this.alarm = new Alarm(loop);
+        this.resendNs = context.settings().resendNs();
+        this.nextCheckNs = loop.nanoTime();
+        for (Outbox.Queue queue : outbox.queues()) added(queue, true);
+    }
+
+    @Override
+    public void added(Outbox.Queue queue, boolean isDecision) {
+        Stream stream = streams.get(queue.destination);
+        if (stream == null) {
+            stream = new Stream(queue);
+            streams.put(queue.destination, stream);
+        }
+        if (isDecision) stream.lastDecisionEnd = queue.end();
+        if (!stream.isActive) active.add(stream);
+        stream.isActive = true;
+        hasNews |= isDecision || stream.sent == stream.acknowledged;
+    }
+
+    void acknowledged(DeliverAckMessage ack) {
+        Stream stream = streams.get(ack.destination());
+        long end = ack.position() + ack.bytes();
+        // X3. One that has overtaken another says nothing of the gap, which may have been lost.
+        if (stream == null || ack.term() != log.term() || ack.position() > stream.acknowledged) return;
+        if (end <= stream.acknowledged || end > stream.queue.end()) return;
+        stream.acknowledged = end;
+        stream.sent = Math.max(stream.sent, end);
+        stream.waitingSinceNs = loop.nanoTime();
+        stream.resends = 0;
+        hasNews = true;
+    }
+
+    /** Before the turn's entry is proposed. */
+    void endTurn() {
+        if (active.isEmpty()) return;
+        long nowNs = loop.nanoTime();
+        boolean isCheckDue = nowNs - nextCheckNs >= 0;
+        if (isCheckDue) nextCheckNs = nowNs + Math.min(RIDE_NS, resendNs / 8);
+        if (hasNews || isCheckDue) {
+            hasNews = false;
+            int kept = 0;
+            for (int i = 0; i < active.size(); i++) {
+                Stream stream = active.get(i);
+                if (isCheckDue) resendIfLate(stream, nowNs);
+                send(stream, nowNs);
+                logAcknowledged(stream, nowNs);
+                stream.isActive = stream.logged < stream.queue.end();
+                if (stream.isActive) active.set(kept++, stream);
+            }
+            while (active.size() > kept) active.removeLast();
+        }
+        alarm.ringWithin(nextCheckNs - nowNs, nowNs);
+    }
+
+    /** A repeat goes into the destination's log, so it is seldom sent. Asking who leads there costs less. */
+    private void resendIfLate(Stream stream, long nowNs) {
+        if (stream.sent == stream.acknowledged) return;
+        int destination = stream.queue.destination;
+        long lateNs = nowNs - stream.waitingSinceNs;
+        if (stream.sentToNode != routes.leader(destination)) {
+            stream.sent = stream.acknowledged;
+        } else if (lateNs >= resendNs << Math.min(stream.resends, 2)) {
+            stream.resends++;
+            stream.sent = stream.acknowledged;
+            routes.sendToOthers(destination, new WhoLeadsMessage().frame(out, destination));
+        } else if (lateNs >= resendNs / 2 && stream.resends < 3) {
+            routes.sendToOthers(destination, new WhoLeadsMessage().frame(out, destination));
+        }
+    }
+
+    private void send(Stream stream, long nowNs) {
+        boolean isIdle = stream.sent == stream.acknowledged;
+        if (stream.sent == stream.queue.end() || !isIdle && stream.sent >= stream.lastDecisionEnd) return;
+        // Until the oldest frame is acknowledged, there is no knowing that a resend has found anybody.
+        if (!isIdle && stream.resends > 0) return;
+        int destination = stream.queue.destination;
+        int from = stream.queue.from(stream.sent, in).position();
+        if (in.remaining() <= FRAME_BYTES) in.skip(in.remaining());
+        else while (in.position() - from < FRAME_BYTES) DeliveryKind.skip(in);
+        new DeliverMessage(shard, log.term(), stream.sent).frame(out, destination);
+        Link link = routes.toLeader(destination);
+        if (link != null) link.send(out.raw(in.array(), from, in.position() - from));
+        stream.sent += in.position() - from;
+        if (!isIdle) return;
+        stream.waitingSinceNs = nowNs;
+        stream.sentToNode = routes.leader(destination);
+    }
+
+    private void logAcknowledged(Stream stream, long nowNs) {
+        if (stream.logged == stream.acknowledged) stream.loggedAtNs = nowNs;
+        if (stream.logged == stream.acknowledged || log.isEmpty() && nowNs - stream.loggedAtNs < RIDE_NS) return;
+        Writer record = log.beginRecord(RecordKind.DELIVERED, 10, Priority.SYSTEM);
+        if (record == null) return;
+        record.u16(stream.queue.destination).i64(stream.acknowledged);
+        log.endRecord();
+        stream.logged = stream.acknowledged;
+        stream.loggedAtNs = nowNs;
+    }
+}

@@ -1,0 +1,136 @@
+package io.driftwood.shard;
+
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.TransactionId;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import org.agrona.collections.Long2LongCounterMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * X5: the transactions that are prepared here and await their decisions, with their shared and exclusive locks. Nobody
+ * queues for a lock ("no-wait" locking), so nothing can deadlock. It is replicated.
+ */
+final class LockTable {
+    private final TreeMap<TransactionId, Prepared> prepared = new TreeMap<>();
+    private final Long2ObjectHashMap<Prepared> writers = new Long2ObjectHashMap<>();
+    private final Long2LongCounterMap readers = new Long2LongCounterMap(0);
+    private int count;
+    /** The transaction whose prepare is running, and which its own locks do not stop. */
+    private @Nullable Prepared running;
+
+    /** @param beforeImage for an exclusive lock, a copy of the object as it was. Null for a shared one */
+    record Lock(long object, long beforeImage) {
+        boolean isExclusive() {
+            return beforeImage != Refs.NULL;
+        }
+    }
+
+    static final class Prepared {
+        final TransactionId id;
+        final int home;
+        final int patienceMs;
+        final List<Lock> locks = new ArrayList<>(2);
+
+        /** Not replicated: the term whose leader has seen it, and when that leader is to ask for its decision. */
+        long seenInTerm = -1;
+
+        long inquireAtNs;
+
+        private Prepared(TransactionId id, int home, int patienceMs) {
+            this.id = id;
+            this.home = home;
+            this.patienceMs = patienceMs;
+        }
+    }
+
+    Collection<Prepared> prepared() {
+        return prepared.values();
+    }
+
+    /** X7. What the object holds is not decided yet. The transaction may be committed, and its program told so. */
+    void checkReadable(long ref) {
+        if (count == 0) return;
+        Prepared writer = writers.get(ref);
+        if (writer != null && writer != running) throw new RequestFailure(Outcome.LOCKED);
+    }
+
+    /** X8. The reader's values must stand until its home has validated its own. Call {@link #checkReadable} too. */
+    void checkUnread(long ref) {
+        if (count > 0 && readers.containsKey(ref)) throw new RequestFailure(Outcome.LOCKED);
+    }
+
+    boolean isLocked(long ref) {
+        return writers.containsKey(ref) || readers.containsKey(ref);
+    }
+
+    /** Until {@link #endRequest}, locks are taken for this transaction. */
+    void begin(TransactionId id, int home, int patienceMs) {
+        if (prepared.containsKey(id)) throw new RequestFailure("that transaction is prepared already");
+        if (prepared.size() == Limit.PREPARED_TRANSACTIONS.max())
+            throw RequestFailure.busy(Limit.PREPARED_TRANSACTIONS);
+        running = new Prepared(id, home, patienceMs);
+        prepared.put(id, running);
+    }
+
+    void add(Lock lock) {
+        if (running == null) throw new IllegalStateException("no prepare is running");
+        if (count == Limit.LOCKS.max()) throw RequestFailure.busy(Limit.LOCKS);
+        add(running, lock);
+    }
+
+    private void add(Prepared owner, Lock lock) {
+        owner.locks.add(lock);
+        if (lock.isExclusive()) writers.put(lock.object(), owner);
+        else readers.incrementAndGet(lock.object());
+        count++;
+    }
+
+    void endRequest() {
+        running = null;
+    }
+
+    /** Lets go of a transaction's locks, and returns them. It has none if it has been decided already. */
+    List<Lock> release(TransactionId id) {
+        Prepared owner = prepared.remove(id);
+        if (owner == null) return List.of();
+        for (Lock lock : owner.locks) {
+            if (lock.isExclusive()) writers.remove(lock.object());
+            else readers.decrementAndGet(lock.object());
+        }
+        count -= owner.locks.size();
+        return owner.locks;
+    }
+
+    /** An abort will put the old references back, and the program that knew of them may be gone. */
+    void forEachPin(LongConsumer pin) {
+        for (Prepared owner : prepared.values()) {
+            for (Lock lock : owner.locks) if (lock.isExclusive()) pin.accept(lock.beforeImage());
+        }
+    }
+
+    void write(Writer out) {
+        out.i32(prepared.size());
+        for (Prepared owner : prepared.values()) {
+            owner.id.write(out);
+            out.u16(owner.home).u16(owner.patienceMs);
+            out.list(owner.locks, (lock, to) -> to.i64(lock.object()).i64(lock.beforeImage()));
+        }
+    }
+
+    void read(Reader in) {
+        for (int left = in.count(TransactionId.BYTES); left > 0; left--) {
+            Prepared owner = new Prepared(TransactionId.read(in), in.u16(), in.u16());
+            prepared.put(owner.id, owner);
+            for (int more = in.count(16); more > 0; more--) add(owner, new Lock(in.i64(), in.i64()));
+        }
+    }
+}

@@ -1,0 +1,241 @@
+package io.driftwood.shard;
+
+import static io.driftwood.wire.Invariants.check;
+
+import io.driftwood.gc.shard.ShardCollector;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.TransactionId;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DeliveryKind;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * X1 to X3, a transactional outbox: what transactions have committed here and other shards have yet to apply. It is
+ * replicated, and {@link DeliverySender} empties it. Each reference in it is a pin, so to the collector an object that
+ * is on its way is at rest here, as in a migration (T4).
+ */
+final class Outbox {
+    private static final int KEPT_BYTES = 64 << 10;
+    private static final int INDEX_BITS = 11;
+
+    private final ShardCollector collector;
+    private final LongConsumer endTransit;
+    private final Int2ObjectHashMap<Queue> byDestination = new Int2ObjectHashMap<>();
+    /** In the order of their first use, which is the same on every member. */
+    private final List<Queue> queues = new ArrayList<>();
+
+    private final Reader in = new Reader();
+    private int bytes;
+    private int decisions;
+    /** Not replicated: the latest objects, as pairs of reference and position, by a hash. A collision only hides one. */
+    private final long[] index = new long[2 << INDEX_BITS];
+    /** Not replicated: told of each queue that has grown. */
+    private @Nullable Listener listener;
+
+    interface Listener {
+        void added(Queue queue, boolean isDecision);
+    }
+
+    /** The deliveries for one shard, back to back. A position counts all the bytes that it has ever had. */
+    static final class Queue {
+        final int destination;
+        private long start;
+        private Writer deliveries = new Writer(0);
+        private final Set<TransactionId> decided = new HashSet<>();
+
+        private Queue(int destination) {
+            this.destination = destination;
+        }
+
+        long start() {
+            return start;
+        }
+
+        long end() {
+            return start + deliveries.length();
+        }
+
+        /** Points the reader at all that follows the position, which must be where a delivery begins. */
+        Reader from(long position, Reader into) {
+            check(position >= start && position <= end(), "a position is in its queue");
+            return into.wrap(deliveries.array(), (int) (position - start), (int) (end() - position));
+        }
+    }
+
+    Outbox(ShardCollector collector) {
+        this.collector = collector;
+        this.endTransit = collector.barrier()::onEndOfTransit;
+    }
+
+    void listen(@Nullable Listener leader) {
+        listener = leader;
+    }
+
+    Collection<Queue> queues() {
+        return queues;
+    }
+
+    int bytes() {
+        return bytes;
+    }
+
+    private Queue queue(int destination) {
+        Queue queue = byDestination.get(destination);
+        if (queue == null) {
+            queue = new Queue(destination);
+            byDestination.put(destination, queue);
+            queues.add(queue);
+        }
+        return queue;
+    }
+
+    /** X3. One destination that is down must leave room for the others. */
+    boolean hasRoomForObject(int destination) {
+        return bytes < Limit.OUTBOX_BYTES.max()
+                && queue(destination).deliveries.length() < Limit.OUTBOX_BYTES_FOR_ONE_SHARD.max();
+    }
+
+    /** Returns what takes it back. The image has no names in it. */
+    Runnable addObject(long blank, byte[] image, int size) {
+        Queue queue = queue(Refs.shard(blank));
+        int at = queue.deliveries.length();
+        index[hash(blank)] = blank;
+        index[hash(blank) + 1] = queue.end();
+        queue.deliveries.code(DeliveryKind.OBJECT).i64(blank).raw(image, 0, size);
+        // L1. The object will point to these from another shard, and its program exports only what is not ours.
+        for (int field = ObjectLayout.refs(Bytes.i64(image, 0)) - 1; field >= 0; field--)
+            collector.export(Bytes.i64(image, ObjectLayout.refOffset(field)));
+        added(queue, at, false);
+        return () -> {
+            index[hash(blank)] = Refs.NULL;
+            truncate(queue, at);
+        };
+    }
+
+    boolean hasRoomForDecision(int destination) {
+        return decisions < Limit.UNDELIVERED_DECISIONS.max()
+                && queue(destination).decided.size() < Limit.PREPARED_TRANSACTIONS.max();
+    }
+
+    /** X7: this is how a commit is remembered until the participant has applied it. */
+    boolean hasDecision(int destination, TransactionId transaction) {
+        return queue(destination).decided.contains(transaction);
+    }
+
+    /** Returns what takes it back. */
+    Runnable addDecision(int destination, TransactionId transaction, DeliveryKind decision) {
+        Queue queue = queue(destination);
+        int at = queue.deliveries.length();
+        check(queue.decided.add(transaction), "X6: a transaction is decided once");
+        decisions++;
+        transaction.write(queue.deliveries.code(decision));
+        added(queue, at, true);
+        return () -> {
+            forget(queue, transaction);
+            truncate(queue, at);
+        };
+    }
+
+    private void added(Queue queue, int at, boolean isDecision) {
+        bytes += queue.deliveries.length() - at;
+        if (listener != null) listener.added(queue, isDecision);
+    }
+
+    private void truncate(Queue queue, int length) {
+        bytes -= queue.deliveries.length() - length;
+        queue.deliveries.truncate(length);
+    }
+
+    private void forget(Queue queue, TransactionId transaction) {
+        if (queue.decided.remove(transaction)) decisions--;
+    }
+
+    /** X3: the destination has applied all that comes before the position. */
+    void drop(int destination, long position) {
+        Queue queue = queue(destination);
+        if (position <= queue.start) return;
+        check(position <= queue.end(), "X3: only what was sent is acknowledged");
+        // Q3: until now the outbox held what the absent shard was told of.
+        if (collector.boundary().lacksShard(destination)) collector.forgetBoundary();
+        int count = (int) (position - queue.start);
+        byte[] array = queue.deliveries.array();
+        for (in.wrap(array, 0, count); in.hasMore(); ) {
+            if (DeliveryKind.read(in) == DeliveryKind.OBJECT) forEachRef(in, endTransit);
+            else forget(queue, TransactionId.read(in));
+        }
+        int left = queue.deliveries.length() - count;
+        // Hundreds of destinations could each keep a buffer that was once large.
+        boolean isWasteful = array.length > Math.max(4 * (left + count), KEPT_BYTES / queues.size());
+        queue.deliveries = (isWasteful ? new Writer(left) : queue.deliveries.truncate(0)).raw(array, count, left);
+        queue.start = position;
+        bytes -= count;
+    }
+
+    /** Moves past an object's delivery, after its kind. */
+    private static void forEachRef(Reader in, LongConsumer ref) {
+        ref.accept(in.i64());
+        int at = in.position();
+        ObjectLayout.skip(in);
+        for (int field = ObjectLayout.refs(Bytes.i64(in.array(), at)) - 1; field >= 0; field--) {
+            long edge = Bytes.i64(in.array(), at + ObjectLayout.refOffset(field));
+            if (edge != Refs.NULL) ref.accept(edge);
+        }
+    }
+
+    void forEachPin(LongConsumer pin) {
+        for (Queue queue : queues) {
+            for (queue.from(queue.start, in); in.hasMore(); ) {
+                if (DeliveryKind.read(in) == DeliveryKind.OBJECT) forEachRef(in, pin);
+                else in.skip(TransactionId.BYTES);
+            }
+        }
+    }
+
+    /**
+     * Points the reader at the image of an object that is on its way, and says whether one was found. Members may differ
+     * in what they find, so no logged request may depend on it.
+     */
+    boolean find(long ref, Reader image) {
+        Queue queue = index[hash(ref)] == ref ? byDestination.get(Refs.shard(ref)) : null;
+        long position = index[hash(ref) + 1];
+        if (queue == null || position < queue.start) return false;
+        queue.from(position, image).skip(1 + Long.BYTES);
+        return true;
+    }
+
+    private static int hash(long ref) {
+        return 2 * (int) (ref * 0x9E3779B97F4A7C15L >>> Long.SIZE - INDEX_BITS);
+    }
+
+    void write(Writer out) {
+        out.list(
+                queues,
+                (queue, to) -> to.u16(queue.destination).i64(queue.start).bytes(queue.deliveries.toArray()));
+    }
+
+    void read(Reader from) {
+        for (int left = from.count(14); left > 0; left--) {
+            Queue queue = queue(from.u16());
+            queue.start = from.i64();
+            byte[] deliveries = from.bytes();
+            queue.deliveries.raw(deliveries, 0, deliveries.length);
+            bytes += deliveries.length;
+            for (queue.from(queue.start, in); in.hasMore(); ) {
+                if (DeliveryKind.read(in) == DeliveryKind.OBJECT) forEachRef(in, _ -> {});
+                else queue.decided.add(TransactionId.read(in));
+            }
+            decisions += queue.decided.size();
+        }
+    }
+}

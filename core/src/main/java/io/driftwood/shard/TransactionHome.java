@@ -1,0 +1,78 @@
+package io.driftwood.shard;
+
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.gc.shard.ShardCollector;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.TransactionId;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DeliveryKind;
+import io.driftwood.wire.message.InquireMessage;
+import java.util.TreeMap;
+
+/**
+ * This shard as the home of transactions: the place where they commit (X1, X6).
+ *
+ * <p>It is the coordinator of a two-phase commit with presumed abort, and differs from the textbook's in three ways. The
+ * program gathers the votes. The home votes last, in the entry that decides. And it is replicated, so nobody stays
+ * blocked when a program dies.
+ */
+final class TransactionHome {
+    private final ShardCollector collector;
+    private final Mutator mutator;
+    private final Outbox outbox;
+    /**
+     * X7: for each program, the number up to which it can commit no more here. That aborts its older attempts along with
+     * the one that was asked about, which have waited longer still, and spares remembering each.
+     */
+    private final TreeMap<Integer, Long> abortedThrough = new TreeMap<>();
+
+    TransactionHome(ShardCollector collector, Mutator mutator, Outbox outbox) {
+        this.collector = collector;
+        this.mutator = mutator;
+        this.outbox = outbox;
+    }
+
+    /** X1: the image is to fill a blank on another shard. */
+    void post(long blank, Writer image) {
+        if (!outbox.hasRoomForObject(Refs.shard(blank))) throw new RequestFailure(Outcome.OUTBOX_FULL);
+        mutator.onRollback(outbox.addObject(blank, image.array(), image.length()));
+    }
+
+    /** X6: if the request succeeds, its entry is the commit point. */
+    void commit(TransactionId id, int participant) {
+        // X7. A participant has been told that it aborted, and has let go of its locks.
+        if (id.number() <= abortedThrough.getOrDefault(id.program(), 0L)) throw new RequestFailure(Outcome.ABORTED);
+        if (outbox.hasDecision(participant, id)) throw new RequestFailure("that transaction has been decided already");
+        if (!outbox.hasRoomForDecision(participant)) throw RequestFailure.busy(Limit.UNDELIVERED_DECISIONS);
+        mutator.onRollback(outbox.addDecision(participant, id, DeliveryKind.COMMIT));
+    }
+
+    /**
+     * X7. A commit is forgotten only when the participant has applied it. So if a late inquiry finds none, the abort that
+     * answers it finds nothing prepared.
+     */
+    void applyInquiry(InquireMessage inquiry) {
+        int participant = inquiry.participant();
+        for (TransactionId id : inquiry.transactions()) {
+            if (outbox.hasDecision(participant, id) || !outbox.hasRoomForDecision(participant)) continue;
+            if (!collector.isFenced(id.program())) abortedThrough.merge(id.program(), id.number(), Math::max);
+            outbox.addDecision(participant, id, DeliveryKind.ABORT);
+        }
+    }
+
+    /** G3: no write of theirs can land any more. */
+    void fenced(ExpiredPrograms fence) {
+        abortedThrough.keySet().removeIf(fence::excludes);
+    }
+
+    void write(Writer out) {
+        out.list(abortedThrough.entrySet(), (last, to) -> to.i32(last.getKey()).i64(last.getValue()));
+    }
+
+    void read(Reader in) {
+        for (int left = in.count(12); left > 0; left--) abortedThrough.put(in.i32(), in.i64());
+    }
+}

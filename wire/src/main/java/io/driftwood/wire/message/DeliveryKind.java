@@ -1,0 +1,43 @@
+package io.driftwood.wire.message;
+
+import io.driftwood.wire.Coded;
+import io.driftwood.wire.Codes;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.TransactionId;
+
+/** What a transaction's home shard has to tell another shard (X2, X6). A delivery is its kind, and then what is shown. */
+public enum DeliveryKind implements Coded {
+    /** {@code blank:i64 image}: a new object. */
+    OBJECT(0),
+    /** {@code program:i32 number:i64} */
+    COMMIT(1),
+    /** {@code program:i32 number:i64} */
+    ABORT(2);
+
+    private static final Codes<DeliveryKind> CODES = Codes.of(DeliveryKind.class);
+    private final int code;
+
+    DeliveryKind(int code) {
+        this.code = code;
+    }
+
+    @Override
+    public int code() {
+        return code;
+    }
+
+    public static DeliveryKind read(Reader in) {
+        return CODES.read(in);
+    }
+
+    /** Checks the delivery at the reader's position, and moves past it. */
+    public static void skip(Reader in) {
+        if (read(in) != OBJECT) {
+            in.skip(TransactionId.BYTES);
+            return;
+        }
+        in.skip(Long.BYTES);
+        ObjectLayout.skip(in);
+    }
+}
