@@ -56,6 +56,17 @@ In the simulator, with production's timers (`DeadPlannerSceneTest`). The room is
 | 1.04 | one | 30 s | full | 75 |
 | 1.64 | one, with a lease of exactly ten minutes | evicted at 200 s | full | 158 |
 
+With three real nodes and `kill -9`, at full time scale and about 400 replans a second (`DeadPlannerTest`, one run of each):
+
+| room | deaths | expired after | the shard peaked at | refused |
+|---|---|---|---|---|
+| 1.64 | one | 94 s | 94.7% | 0 |
+| 4.2 | ten, two minutes apart | five at a time, twice; the oldest after 510 s | 90.4% | 0 |
+
+Each time the shard was back to its live data within two seconds. Both times in the second run, the expiry came just as the latest
+death's 30 s ended, which is the case that the extra room is kept for. The heap was small: the allowance for long cycles has not been
+tried on a large one. At a tenth of the time scale, on the earlier code, the first case fails with a full shard.
+
 ## What it does not solve
 
 - A heap with less room than 30 s of growth refuses allocations until the 30 s are over.
