@@ -56,6 +56,7 @@ found: its symptom, cause and fix.
 | [Object layout](object-layout.md) | A table of slots over pages of equal cells | Objects can move and grow, in under 81 bytes for 64 of fields |
 | [The heap's boundary](heap-boundary.md) | Check every access against the header, undo from before-images, and fuzz against a model | One request ended every node; the checks cost 2 ns an object in a mark, and nothing measurable in a request |
 | [A node's memory](memory.md) | Keep a header in each object, and miss the target | Sharing headers met it, and added an eighth to the latency |
+| [One budget for a node's memory](memory-budget.md) | Fixed shares for all that peers make a node hold; replies count against their shard | 4,500 bytes from a stranger ended a node, and one batch from each of 200 programs ended it at every restart |
 | [The client's layers](client-layers.md) | Five layers, which reach upward only through four small interfaces | One cycle of 23 classes became none of over five, and 2,000 seeds ran exactly as before |
 | [Typed objects](typed-objects.md) | Records copied by method handles; a trie that splits in place | Decoding a plan takes under 2 µs |
 | [Building a plan](building-a-plan.md) | Reserve references ahead | Two rounds in place of three, and a p50 lower by 0.5 to 2 ms |

@@ -438,3 +438,13 @@ block. A fill now needs a blank, the undo log records what it finds, and the hea
 
 Found by a review. A channel's references could be read like any object's, and the take that met a forwarder had no body to hand over. No
 operation but a take can now reach a queued message, or the cell that holds it ([heap-boundary.md](heap-boundary.md#channels), `RequestsTest`).
+
+## One client could run a node out of memory, and again at each restart
+
+Found by a review, with real processes: five ways, one of which needed no credentials. Every queue had a bound, but their sum had none, and refused
+replies kept their arrays. There is now [one budget](memory-budget.md) for a node, and replies count against their shard (`MemoryBudgetTest`, `BudgetTest`, `SocketBudgetTest`).
+
+## Programs that died together filled a shard with their replies
+
+Found by torture (`large-reads`), in the first fix for the above. Honest programs got `HeapFullException` for large results until the dead ones' leases ended.
+Replies now grow by only a quarter of the free room in two seconds (`BudgetTest.aCrowdThatDiesAtOnceRefusesOthersOnlyForAMoment`).
