@@ -16,8 +16,8 @@ public final class Types {
     private static final int FIRST_RESERVED = 0xF000;
 
     /** The first of the others, in order. */
-    private static final List<String> COLLECTIONS =
-            List.of("HeapList", "HeapList branch", "HeapList page", "HeapMap", "HeapMap branch", "HeapMap bucket");
+    private static final List<String> COLLECTIONS = List.of(
+            "HeapList", "HeapList branch", "HeapList page", "HeapMap", "HeapMap branch", "HeapMap bucket", "List");
 
     private final ClusterOptions cluster;
     private @Nullable Map<Integer, Declaration> declared;
@@ -45,7 +45,7 @@ public final class Types {
     }
 
     static boolean isReference(Declaration.Component component) {
-        return component.type() == Handle.class || component.type() == Ref.class;
+        return component.type() == Handle.class || component.type() == Ref.class || component.type() == List.class;
     }
 
     private @Nullable Declaration declaration(int type) {

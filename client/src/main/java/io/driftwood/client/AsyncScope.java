@@ -76,8 +76,7 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<@Nullable View> follow(Ref object, int field, Path path) {
-        if (field < 0) throw new BadArgumentException("fields are numbered from 0, not " + field);
-        return read(object, field, path);
+        return read(object, Path.checkField(field), path);
     }
 
     private CompletableFuture<View> read(Ref object, int field, Path path) {
@@ -228,9 +227,7 @@ public final class AsyncScope {
     public CompletableFuture<Void> send(Ref channel, Draft message) {
         ClientCall call = call();
         program.keepInOrder(call, channel.id());
-        message.writeTo(call.begin(Op.ALLOCATE));
-        call.begin(Op.SEND).target(channel).ops.i64(Refs.name(0));
-        return call.send(call.expect(NOTHING));
+        return new Batch(call, Place.anywhere()).sendMessage(channel, message).commitAsync();
     }
 
     public CompletableFuture<Optional<Message>> receive(Ref channel, Duration timeout) {

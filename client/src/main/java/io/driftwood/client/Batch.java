@@ -60,7 +60,7 @@ public final class Batch {
 
     Result<Ref> create(Ref declared, Draft fields) {
         if (declared.id != Refs.NULL) throw new BadArgumentException("the handle has been allocated already");
-        fields.writeTo(begin(Op.ALLOCATE));
+        withParts(fields).writeTo(begin(Op.ALLOCATE));
         if (created.isEmpty()) created = new ArrayList<>();
         declared.id = Refs.name(created.size());
         created.add(declared);
@@ -72,9 +72,20 @@ public final class Batch {
         });
     }
 
+    private Draft withParts(Draft fields) {
+        return fields.hasParts() ? fields.withParts(this::allocate) : fields;
+    }
+
+    /** The message is a new object that the program never holds. */
+    Batch sendMessage(Ref channel, Draft message) {
+        withParts(message).writeTo(begin(Op.ALLOCATE));
+        call.begin(Op.SEND).target(channel).ops.i64(Refs.name(created.size()));
+        return end();
+    }
+
     /** Gives a {@link Scope#reserve reserved} object its fields. */
     public Batch fill(Ref blank, Draft fields) {
-        fields.writeTo(begin(Op.FILL).target(blank));
+        withParts(fields).writeTo(begin(Op.FILL).target(blank));
         return end();
     }
 

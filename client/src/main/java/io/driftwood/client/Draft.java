@@ -4,6 +4,9 @@ import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,9 @@ public final class Draft {
     private @Nullable Ref[] refs = NO_REFS;
     private long[] longs = NO_LONGS;
     private byte[][] blobs = NO_BLOBS;
+
+    /** By reference field: new objects that are to be made along with this one. */
+    private Map<Integer, Draft> parts = Map.of();
 
     private Draft(int type) {
         this.type = checkType(type);
@@ -66,6 +72,7 @@ public final class Draft {
     /** Replaces the row of references. The draft keeps the array. */
     public Draft refs(@Nullable Ref... values) {
         refs = values;
+        parts = Map.of();
         return this;
     }
 
@@ -83,7 +90,28 @@ public final class Draft {
 
     public Draft setRef(int field, @Nullable Ref value) {
         refs[View.checkField(field, refs.length, "reference")] = value;
+        if (hasParts()) parts.remove(field);
         return this;
+    }
+
+    /** Points a reference field at another new object, which is made with this one and on its shard. */
+    public Draft setPart(int field, Draft part) {
+        setRef(field, null);
+        if (parts.isEmpty()) parts = new TreeMap<>();
+        parts.put(field, part);
+        return this;
+    }
+
+    boolean hasParts() {
+        return !parts.isEmpty();
+    }
+
+    /** Makes its parts, and returns a draft that points to them. */
+    Draft withParts(Function<Draft, Ref> create) {
+        Draft whole = new Draft(type).refs(refs.clone()).longs(longs).bytes(blobs);
+        whole.flags = flags;
+        parts.forEach((field, part) -> whole.refs[field] = create.apply(part));
+        return whole;
     }
 
     public Draft setLong(int field, long value) {

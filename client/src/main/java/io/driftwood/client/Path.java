@@ -1,7 +1,7 @@
 package io.driftwood.client;
 
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.Op;
+import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
 
@@ -9,7 +9,7 @@ import java.util.Arrays;
  * A tree of edges for a read to follow. It never changes, so build it once and keep it.
  *
  * <pre>{@code
- * Path plan = Path.edge(SHIPMENT, Path.edge(HOLD).and(ROUTE, Path.edge(FIRST_LEG).and(LAST_LEG)));
+ * Path plan = Path.edge(SHIPMENT, Path.edge(HOLD).and(LEGS, Path.each(Path.NONE)));
  * View hold = scope.read(order, plan).follow(SHIPMENT).follow(HOLD);
  * }</pre>
  *
@@ -18,30 +18,43 @@ import java.util.Arrays;
  */
 public final class Path {
     /** Follows nothing. */
-    public static final Path NONE = new Path(new int[0], new Path[0]);
+    public static final Path NONE = new Path(new Edge[0], false);
 
-    final int[] fields;
-    final Path[] then;
+    /** The most elements of one object, or links of one chain, that a path follows. */
+    public static final int MAX_REPEATS = Limit.PATH_REPEATS.max();
 
-    /** The FOLLOW operations, depth first, for a request whose visit 0 is the start of the path. */
-    final byte[] ops;
+    final Edge[] edges;
+    final boolean isImmutable;
 
-    /** The same, if the start is visit 1. */
-    final byte[] opsAfterFollow;
+    /** All the tree's edges, as {@link PathLayout} has them. */
+    private final byte[] encoded;
 
-    final int edges;
+    enum Reach {
+        ONE,
+        EACH,
+        CHAIN
+    }
 
-    private Path(int[] fields, Path[] then) {
-        this.fields = fields;
-        this.then = then;
-        edges = fields.length + Arrays.stream(then).mapToInt(path -> path.edges).sum();
-        if (edges > Limit.PATH_EDGES.max()) throw new BadArgumentException(Limit.PATH_EDGES.exceededBy(edges));
+    /** @param times the most objects that it leads to */
+    record Edge(Reach reach, int field, int times, Path then) {
+        /** What to read from a link of this chain, if so many more may follow it. The chain's own edge comes last. */
+        Path fromLink(int linksLeft) {
+            if (linksLeft == 0) return then;
+            Edge[] all = Arrays.copyOf(then.edges, then.edges.length + 1);
+            all[then.edges.length] = new Edge(reach, field, linksLeft, then);
+            return new Path(all, then.isImmutable);
+        }
+    }
+
+    private Path(Edge[] edges, boolean isImmutable) {
+        this.edges = edges;
+        this.isImmutable = isImmutable;
         Writer out = new Writer();
-        encode(out, 0);
-        ops = out.toArray();
-        Writer shifted = new Writer();
-        encode(shifted, 1);
-        opsAfterFollow = shifted.toArray();
+        for (Edge edge : edges) {
+            PathLayout.writeEdge(out, edge.field, edge.times, edge.then.size());
+            out.raw(edge.then.encoded, 0, edge.then.encoded.length);
+        }
+        encoded = out.toArray();
     }
 
     /** Reads what a reference field points to. */
@@ -54,11 +67,24 @@ public final class Path {
         return NONE.and(field, then);
     }
 
-    /** A chain: the first field of the object, the second field of what that points to, and so on. */
+    /** The first field of the object, the second field of what that points to, and so on. */
     public static Path along(int... fields) {
         Path path = NONE;
         for (int i = fields.length - 1; i >= 0; i--) path = edge(fields[i], path);
         return path;
+    }
+
+    /** Reads what each reference field points to, and goes on from each. See {@link View#followEach}. */
+    public static Path each(Path then) {
+        return NONE.andEach(then);
+    }
+
+    /**
+     * Follows a field from object to object, and goes on from each. It stops at null, at an object that it has passed
+     * already, or after so many links. See {@link View#followChain}.
+     */
+    public static Path chain(int field, int maxLinks, Path then) {
+        return NONE.andChain(field, maxLinks, then);
     }
 
     /** This path, and another edge from the same start. */
@@ -67,35 +93,69 @@ public final class Path {
     }
 
     /** This path, and another edge from the same start. If it has that edge already, the two are merged. */
-    public Path and(int field, Path next) {
-        if (field < 0) throw new BadArgumentException("fields are numbered from 0, not " + field);
-        int edge = edgeOf(field);
-        int count = edge < 0 ? fields.length + 1 : fields.length;
-        int[] moreFields = Arrays.copyOf(fields, count);
-        Path[] moreThen = Arrays.copyOf(then, count);
-        if (edge < 0) moreFields[count - 1] = field;
-        moreThen[edge < 0 ? count - 1 : edge] = edge < 0 ? next : then[edge].and(next);
-        return new Path(moreFields, moreThen);
+    public Path and(int field, Path then) {
+        return and(new Edge(Reach.ONE, checkField(field), 1, then));
+    }
+
+    public Path andEach(Path then) {
+        return and(new Edge(Reach.EACH, PathLayout.EACH, MAX_REPEATS, then));
+    }
+
+    public Path andChain(int field, int maxLinks, Path then) {
+        if (maxLinks < 1)
+            throw new BadArgumentException("a chain must be followed for 1 link or more, not " + maxLinks);
+        if (maxLinks > MAX_REPEATS) throw new BadArgumentException(Limit.PATH_REPEATS.exceededBy(maxLinks));
+        return and(new Edge(Reach.CHAIN, checkField(field), maxLinks, then));
     }
 
     /** Every edge of both paths. */
     public Path and(Path other) {
-        Path both = this;
-        for (int edge = 0; edge < other.fields.length; edge++) both = both.and(other.fields[edge], other.then[edge]);
+        Path both = isImmutable && !other.isImmutable ? new Path(edges, false) : this;
+        for (Edge edge : other.edges) both = both.and(edge);
         return both;
     }
 
-    int edgeOf(int field) {
-        for (int edge = 0; edge < fields.length; edge++) if (fields[edge] == field) return edge;
+    private Path and(Edge edge) {
+        int at = indexOf(edge.reach, edge.field);
+        Edge[] more = Arrays.copyOf(edges, at < 0 ? edges.length + 1 : edges.length);
+        if (at < 0) more[edges.length] = edge;
+        else {
+            int times = Math.max(edge.times, edges[at].times);
+            more[at] = new Edge(edge.reach, edge.field, times, edges[at].then.and(edge.then));
+        }
+        Path path = new Path(more, isImmutable && edge.then.isImmutable);
+        if (path.size() > Limit.PATH_EDGES.max())
+            throw new BadArgumentException(Limit.PATH_EDGES.exceededBy(path.size()));
+        return path;
+    }
+
+    /**
+     * The same edges, with the hint that the start and all that they lead to are {@link Draft#immutable immutable}. Those
+     * are read without confirming who leads their shard, which can save a round trip. A wrong hint only costs one.
+     */
+    public Path immutable() {
+        if (isImmutable) return this;
+        Edge[] hinted = new Edge[edges.length];
+        Arrays.setAll(hinted, i -> new Edge(edges[i].reach, edges[i].field, edges[i].times, edges[i].then.immutable()));
+        return new Path(hinted, true);
+    }
+
+    static int checkField(int field) {
+        if (field < 0) throw new BadArgumentException("fields are numbered from 0, not " + field);
+        return field;
+    }
+
+    int indexOf(Reach reach, int field) {
+        for (int i = 0; i < edges.length; i++) if (edges[i].field == field && edges[i].reach == reach) return i;
         return -1;
     }
 
-    private void encode(Writer out, int visit) {
-        int next = visit + 1;
-        for (int edge = 0; edge < fields.length; edge++) {
-            out.code(Op.FOLLOW).u16(visit).i32(fields[edge]);
-            then[edge].encode(out, next);
-            next += 1 + then[edge].edges;
-        }
+    /** How many edges the whole tree has. */
+    int size() {
+        return encoded.length / PathLayout.EDGE_BYTES;
+    }
+
+    void writeEdges(Writer out) {
+        out.raw(encoded, 0, encoded.length);
     }
 }

@@ -3,17 +3,22 @@ package io.driftwood.client;
 import io.driftwood.client.internal.ProgramProtocol;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.rpc.Request;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
+import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A read that follows a {@link Path}: one request for each stretch that lies together on a shard. */
+/** A read that follows a {@link Path}: one request for each stretch that lies together on a shard, all in parallel. */
 final class PathRead implements Runnable {
     /** In place of a field: the path starts at the object itself. */
     static final int ITSELF = -1;
+
+    private static final int MAX_OBJECTS = Limit.PATH_OBJECTS.max();
 
     final CallFuture<View> promise = new CallFuture<>();
     private final HandleOwner owner;
@@ -21,7 +26,10 @@ final class PathRead implements Runnable {
     private final Ref start;
     private final Stretch first;
     private final long deadlineNs;
-    private int unanswered = 1;
+    private int unanswered;
+    /** Those that have been read or asked for, besides the start. */
+    private int objects = -1;
+
     private @Nullable View root;
 
     PathRead(HandleOwner owner, Ref start, int field, Path path, long timeoutNs) {
@@ -29,7 +37,11 @@ final class PathRead implements Runnable {
         this.program = owner.engine.program;
         this.start = start;
         this.deadlineNs = owner.engine.deadline(timeoutNs);
-        first = new Stretch(start.id(), field, path, null, 0);
+        first = field == ITSELF ? new FromObject(start.id(), path, this::setRoot) : new FromField(field, path);
+    }
+
+    private void setRoot(View view) {
+        root = view;
     }
 
     @Override
@@ -39,75 +51,175 @@ final class PathRead implements Runnable {
             return;
         }
         program.hold(owner.rootSet, start.id);
-        program.submit(first, deadlineNs);
+        submit(first);
     }
 
-    private final class Stretch extends Request {
-        private final long id;
-        private final int field;
-        private final Path path;
-        private final @Nullable View parent;
-        private final int edgeOfParent;
+    private void submit(Stretch stretch) {
+        if (!countObject()) return;
+        unanswered++;
+        program.submit(stretch, deadlineNs);
+    }
 
-        Stretch(long id, int field, Path path, @Nullable View parent, int edgeOfParent) {
-            super(16 + path.ops.length);
-            this.field = field;
+    /** False if that is one too many. */
+    private boolean countObject() {
+        if (++objects == MAX_OBJECTS + 1) promise.failed(CallFailure.badArgument(Limit.PATH_OBJECTS.reached()));
+        return objects <= MAX_OBJECTS;
+    }
+
+    /** One request. Its reply is laid out as {@link Op#FOLLOW} says. */
+    private abstract class Stretch extends Request {
+        final long id;
+        private final boolean hasEdges;
+
+        Stretch(long id, int edges, boolean showsTarget) {
+            super(12 + PathLayout.EDGE_BYTES * edges);
             this.id = id;
-            this.path = path;
-            this.parent = parent;
-            this.edgeOfParent = edgeOfParent;
-            op(field == ITSELF ? Op.READ : Op.VISIT);
+            hasEdges = edges > 0;
+            op(hasEdges ? Op.FOLLOW : Op.READ);
             ref(id, Use.TARGET);
-            if (field != ITSELF) ops.code(Op.FOLLOW).u16(0).i32(field);
-            ops.raw(field == ITSELF ? path.ops : path.opsAfterFollow, 0, path.ops.length);
+            if (hasEdges) ops.bool(showsTarget).u16(edges);
+        }
+
+        Stretch(long id, Path path) {
+            this(id, path.size(), true);
+            path.writeEdges(ops);
+            if (path.isImmutable) expectImmutable();
+        }
+
+        abstract void read(Reader in);
+
+        @Override
+        protected final void onReply(Reader in) {
+            // A closed scope holds nothing, so the references in this reply could not safely be followed.
+            if (owner.rootSet.isReleased() && hasEdges) promise.failed(HandleOwner.CLOSED);
+            if (promise.isDone()) return;
+            byte[] reply = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
+            read(in.wrap(reply, 0, reply.length));
+            if (--unanswered == 0 && !promise.isDone()) promise.done(root);
         }
 
         @Override
-        protected void onReply(Reader in) {
-            // A closed scope holds nothing, so the references in this reply could not safely be followed.
-            if (owner.rootSet.isReleased() && (path.edges > 0 || field != ITSELF)) promise.failed(HandleOwner.CLOSED);
-            if (promise.isDone()) return;
-            byte[] reply = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
-            in.wrap(reply, 0, reply.length);
-            View view = field == ITSELF ? visit(id, path, in) : followField(in);
-            if (parent == null) root = view;
-            else parent.followed[edgeOfParent] = view;
-            if (--unanswered == 0) promise.done(root);
+        protected final void onFailure(CallFailure failure) {
+            promise.failed(failure);
         }
 
-        private @Nullable View followField(Reader in) {
-            long target = in.i64();
-            if (target == Refs.NULL) return null;
-            program.hold(owner.rootSet, target);
-            if (in.bool()) return visit(target, path, in);
-            unanswered++;
-            program.submit(new Stretch(target, ITSELF, path, null, 0), deadlineNs);
-            return null;
-        }
-
-        private View visit(long object, Path from, Reader in) {
+        /** Reads an image, and what a path found from it. */
+        final View visit(long object, Path path, Reader in) {
             int at = in.position();
             ObjectLayout.skip(in);
             program.holdEdges(owner.rootSet, in.array(), at);
-            View view = new View(owner, object, object == id ? shardOr(0) : Refs.shard(object), in.array(), at, from);
-            for (int edge = 0; edge < from.fields.length; edge++) {
-                long next = in.i64();
-                Path rest = from.then[edge];
-                if (in.bool()) {
-                    view.followed[edge] = visit(next, rest, in);
-                    continue;
+            View view = new View(owner, object, object == id ? shardOr(0) : Refs.shard(object), in.array(), at, path);
+            for (int index = 0; index < path.edges.length; index++) {
+                Path.Edge edge = path.edges[index];
+                switch (edge.reach()) {
+                    case ONE -> readOne(view, index, edge.then(), in);
+                    case EACH -> readEach(view.beginEach(index), in.u16(), edge.then(), in);
+                    case CHAIN -> readLinks(view.beginChain(index), edge.times(), in);
                 }
-                in.skip(9 * rest.edges);
-                if (next == Refs.NULL) continue;
-                unanswered++;
-                program.submit(new Stretch(next, ITSELF, rest, view, edge), deadlineNs);
             }
             return view;
         }
 
+        private void readOne(View from, int index, Path then, Reader in) {
+            long next = in.i64();
+            if (isPresent(in)) from.found(index, visit(next, then, in));
+            else if (next != Refs.NULL) submit(new FromObject(next, then, view -> from.found(index, view)));
+        }
+
+        private void readEach(Followed<@Nullable View> elements, int count, Path then, Reader in) {
+            for (int i = 0; i < count; i++) {
+                long next = in.i64();
+                boolean isPresent = isPresent(in);
+                elements.found.add(isPresent ? visit(next, then, in) : null);
+                int index = i;
+                if (!isPresent && next != Refs.NULL)
+                    submit(new FromObject(next, then, view -> elements.found.set(index, view)));
+            }
+        }
+
+        /** @param asked how many links this request could have brought */
+        final void readLinks(Chain chain, int asked, Reader in) {
+            for (int left = asked; left > 0; left--) {
+                long next = in.i64();
+                if (!isPresent(in)) break;
+                // A ring that has come back from another shard is new to this one.
+                if (next == chain.next()) chain.add(visit(next, chain.edge.then(), in));
+                else skipObject(chain.edge.then(), in);
+            }
+            long next = chain.next();
+            if (next != Refs.NULL) submit(new FromLink(next, chain));
+        }
+
+        private boolean isPresent(Reader in) {
+            if (!in.bool()) return false;
+            countObject();
+            return true;
+        }
+    }
+
+    private static void skipObject(Path path, Reader in) {
+        ObjectLayout.skip(in);
+        for (Path.Edge edge : path.edges) {
+            boolean isEach = edge.reach() == Path.Reach.EACH;
+            for (int left = isEach ? in.u16() : edge.times(); left > 0; left--) {
+                in.skip(Long.BYTES);
+                if (in.bool()) skipObject(edge.then(), in);
+                else if (!isEach) break;
+            }
+        }
+    }
+
+    private final class FromObject extends Stretch {
+        private final Path path;
+        private final Consumer<View> found;
+
+        FromObject(long id, Path path, Consumer<View> found) {
+            super(id, path);
+            this.path = path;
+            this.found = found;
+        }
+
         @Override
-        protected void onFailure(CallFailure failure) {
-            promise.failed(failure);
+        void read(Reader in) {
+            found.accept(visit(id, path, in));
+        }
+    }
+
+    /** The rest of a chain. */
+    private final class FromLink extends Stretch {
+        private final Chain chain;
+
+        FromLink(long id, Chain chain) {
+            super(id, chain.edge.fromLink(chain.leftAfterNext()));
+            this.chain = chain;
+        }
+
+        @Override
+        void read(Reader in) {
+            int asked = chain.leftAfterNext();
+            chain.add(visit(id, chain.edge.then(), in));
+            readLinks(chain, asked, in);
+        }
+    }
+
+    /** What a field of the start points to, without the start's own image. */
+    private final class FromField extends Stretch {
+        private final Path path;
+
+        FromField(int field, Path path) {
+            super(start.id(), 1 + path.size(), false);
+            this.path = path;
+            PathLayout.writeEdge(ops, field, 1, path.size());
+            path.writeEdges(ops);
+        }
+
+        @Override
+        void read(Reader in) {
+            long target = in.i64();
+            if (target == Refs.NULL) return;
+            program.hold(owner.rootSet, target);
+            if (in.bool()) root = visit(target, path, in);
+            else submit(new FromObject(target, path, PathRead.this::setRoot));
         }
     }
 }

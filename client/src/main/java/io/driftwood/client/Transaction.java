@@ -62,12 +62,15 @@ public final class Transaction {
     /** For reads that should overlap, and for the body of an asynchronous transaction. */
     public synchronized CompletableFuture<View> readAsync(Ref object, Path path) {
         checkRunning();
-        if (isNew(object)) return withChanges(new View(owner, object.id, 0, image(object), 0, Path.NONE), path);
+        if (writes.isEmpty() && !isNew(object)) return readCommitted(object, path);
+        return new OwnChanges(new Changes(), idOf(object), path).read();
+    }
+
+    private CompletableFuture<View> readCommitted(Ref object, Path path) {
         engine.checkOwns(object);
         PathRead read = new PathRead(owner, object, PathRead.ITSELF, path, timeLeftNs());
         engine.start(read, read.promise);
-        if (writes.isEmpty()) return read.promise.thenApply(this::noteReadings);
-        return read.promise.thenCompose(view -> withChanges(noteReadings(view), path));
+        return read.promise.thenApply(this::noteReadings);
     }
 
     private synchronized View noteReadings(View tree) {
@@ -91,24 +94,24 @@ public final class Transaction {
         snapshot = reply;
     }
 
-    /** The tree as this attempt has changed it. Where an edge is new, what it leads to is read too. */
-    private synchronized CompletableFuture<View> withChanges(View read, Path path) {
-        byte[] image = read.image();
-        for (Access write : writesByObject.getOrDefault(read.id(), List.of())) image = Images.after(write, image);
-        View changed = new View(owner, read.id(), read.shard(), image, 0, path);
-        List<CompletableFuture<?>> edges = new ArrayList<>();
-        for (int edge = 0; edge < path.fields.length; edge++) {
-            int field = path.fields[edge];
-            Ref target = field < changed.refCount() ? changed.getRef(field) : null;
-            if (target == null) continue;
-            View old = read.hasFollowed(field) ? read.follow(field) : null;
-            int at = edge;
-            edges.add((old != null && old.id() == target.id
-                            ? withChanges(old, path.then[edge])
-                            : readAsync(stored(target), path.then[edge]))
-                    .thenAccept(next -> changed.followed[at] = next));
+    private final class Changes implements OwnChanges.Source {
+        @Override
+        public CompletableFuture<View> read(long id, Path path) {
+            synchronized (Transaction.this) {
+                return readCommitted(stored(owner.handle(id)), path);
+            }
         }
-        return CompletableFuture.allOf(edges.toArray(CompletableFuture[]::new)).thenApply(all -> changed);
+
+        @Override
+        public @Nullable View changed(long id, @Nullable View read, Path path) {
+            synchronized (Transaction.this) {
+                if (Refs.isName(id)) return new View(owner, id, 0, image(owner.handle(id)), 0, path);
+                if (read == null) return null;
+                byte[] image = read.image();
+                for (Access write : writesByObject.getOrDefault(id, List.of())) image = Images.after(write, image);
+                return new View(owner, id, read.shard(), image, 0, path);
+            }
+        }
     }
 
     /** What was stored may be another scope's, which the attempt does not hold until it commits. */
@@ -140,7 +143,8 @@ public final class Transaction {
         checkRunning();
         if (!isNew(declared) || created.get(Refs.slot(declared.id)).image().length > 0)
             throw new BadArgumentException("the handle was not declared by this attempt, or is defined already");
-        setImage(declared, fields.toImage(this::idOf));
+        Draft whole = fields.hasParts() ? fields.withParts(part -> create(Place.near(declared), part)) : fields;
+        setImage(declared, whole.toImage(this::idOf));
         return declared;
     }
 

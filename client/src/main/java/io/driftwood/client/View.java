@@ -8,6 +8,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +28,11 @@ public final class View {
     private final long header;
     private final Path path;
 
-    /** One for each edge of the path. */
-    final @Nullable View[] followed;
+    /** What each plain edge of the path found, by its index. */
+    private final @Nullable View[] followed;
+
+    private @Nullable Followed<@Nullable View> elements;
+    private Map<Integer, Followed<View>> chains = Map.of();
 
     View(HandleOwner owner, long id, int shard, byte[] bytes, int at, Path path) {
         this.shard = shard;
@@ -37,7 +42,7 @@ public final class View {
         this.at = at;
         this.header = Bytes.i64(bytes, at);
         this.path = path;
-        this.followed = path.fields.length == 0 ? NOTHING : new View[path.fields.length];
+        this.followed = path.edges.length == 0 ? NOTHING : new View[path.edges.length];
     }
 
     /** A handle on the object itself, in the scope that read it. */
@@ -111,20 +116,56 @@ public final class View {
 
     /** What the read's {@link Path} found at the end of an edge. Null if the field is null or the object lacks it. */
     public @Nullable View follow(int field) {
-        int edge = path.edgeOf(field);
+        int edge = path.indexOf(Path.Reach.ONE, field);
         if (edge < 0) throw new BadArgumentException("the read's path did not follow field " + field);
         return followed[edge];
     }
 
-    /** Whether the read's {@link Path} had an edge for this field. */
+    /** Whether the read's {@link Path} had a plain edge for this field. */
     public boolean hasFollowed(int field) {
-        return path.edgeOf(field) >= 0;
+        return path.indexOf(Path.Reach.ONE, field) >= 0;
     }
 
-    /** This view and all that its path found. */
-    void forEach(Consumer<View> action) {
+    /** What {@link Path#each} found: for each reference field, what it points to, or null. */
+    public Followed<@Nullable View> followEach() {
+        if (elements == null) throw new BadArgumentException("the read's path did not follow each element");
+        return elements;
+    }
+
+    /** What {@link Path#chain} found, after this object. */
+    public Followed<View> followChain(int field) {
+        Followed<View> links = chains.get(field);
+        if (links == null) throw new BadArgumentException("the read's path did not follow a chain by field " + field);
+        return links;
+    }
+
+    /** Visits this view and all that its path found. */
+    public void forEach(Consumer<View> action) {
         action.accept(this);
         for (View next : followed) if (next != null) next.forEach(action);
+        if (elements != null) for (View next : elements.found) if (next != null) next.forEach(action);
+        if (!chains.isEmpty())
+            for (Followed<View> links : chains.values()) for (View next : links) next.forEach(action);
+    }
+
+    // The read fills these in, by the index of the path's edge, before anybody else sees the view.
+
+    void found(int edge, @Nullable View target) {
+        followed[edge] = target;
+    }
+
+    Followed<@Nullable View> beginEach(int edge) {
+        int bound = path.edges[edge].times();
+        elements = new Followed<>(Math.min(refCount(), bound));
+        elements.reachedBound = refCount() > bound;
+        return elements;
+    }
+
+    Chain beginChain(int edge) {
+        Chain chain = new Chain(this, path.edges[edge]);
+        if (chains.isEmpty()) chains = new TreeMap<>();
+        chains.put(chain.edge.field(), chain.links);
+        return chain;
     }
 
     byte[] image() {

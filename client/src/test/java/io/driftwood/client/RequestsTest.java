@@ -191,7 +191,7 @@ class RequestsTest {
         Writer root = image(id(2, 2), id(1, 2), id(3, 2), 0);
         stage.reply(
                 stage.one(MessageType.READ),
-                ok(root, absent(id(2, 2)), absent(0), found(id(1, 2), image()), absent(id(3, 2)), absent(0)));
+                ok(root, absent(id(2, 2)), found(id(1, 2), image()), absent(id(3, 2)), absent(0)));
         List<Sent> next = stage.take(MessageType.READ);
         stage.reply(next.get(1), ok(image()));
         assertFalse(read.isDone());
@@ -202,6 +202,40 @@ class RequestsTest {
                 requireNonNull(requireNonNull(view.follow(0)).follow(0)).id());
         assertEquals(id(3, 2), requireNonNull(view.follow(2)).id());
         assertNull(view.follow(3));
+    }
+
+    @Test
+    void everyRemoteElementIsAskedForInTheSecondRound() {
+        var read = async.read(a, Path.each(Path.NONE.immutable()));
+        Writer list = image(id(2, 2), id(3, 2), id(1, 2), id(2, 3), 0);
+        Writer count = new Writer().u16(5);
+        Sent first = stage.one(MessageType.READ);
+        stage.take(MessageType.TERM_CHECK);
+        stage.reply(
+                first,
+                ok(
+                        list,
+                        count,
+                        absent(id(2, 2)),
+                        absent(id(3, 2)),
+                        found(id(1, 2), image()),
+                        absent(id(2, 3)),
+                        absent(0)));
+        List<Sent> next = stage.take(MessageType.IMMUTABLE_READ);
+        stage.none(MessageType.TERM_CHECK);
+        stage.reply(next.get(0), ok(image()), ok(image()));
+        stage.reply(next.get(1), ok(image()));
+        assertEquals(
+                List.of(id(2, 2), id(3, 2), id(1, 2), id(2, 3), 0L),
+                result(read).followEach().map(view -> view == null ? 0 : view.id()));
+    }
+
+    @Test
+    void aWrongHintCostsOneMoreRequest() {
+        var read = async.read(a, Path.NONE.immutable());
+        stage.reply(stage.one(MessageType.IMMUTABLE_READ), outcome(Outcome.UNCONFIRMED));
+        stage.reply(stage.one(MessageType.READ), ok(image()));
+        assertEquals(a.id(), result(read).id());
     }
 
     @Test

@@ -73,7 +73,7 @@ final class FrameProxy {
         try {
             MessageType type = MessageType.read(frame);
             switch (type) {
-                case READ, WRITE, MARK, RENEW, REPORTED, LEAVE, DETOUR -> {}
+                case READ, IMMUTABLE_READ, WRITE, MARK, RENEW, REPORTED, LEAVE, DETOUR -> {}
                 default -> throw new MalformedException(type + " takes no detour");
             }
             handler.handle(type, frame.u16(), new ReturnLink(program, carrier), frame);

@@ -3,7 +3,6 @@ package io.driftwood.shard;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.HeapAccessException;
-import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
@@ -32,23 +31,17 @@ final class Interpreter {
 
     private static final int MAX_RESERVE = Limit.RESERVED_OBJECTS.max();
     private static final int MAX_LISTED_ROOTS = Limit.LISTED_ROOTS.max();
-    private static final int MAX_KEPT_VISITS = 1 << 14;
-    private static final int ABSENT = -1;
 
     private final ShardState state;
     private final Heap heap;
     private final Mutator mutator;
     private final Operands operands;
     private final Results results;
+    private final PathWalker walker;
     private final Reader in = new Reader();
 
-    private final Reader undelivered = new Reader();
     private int program;
-    private boolean mayWrite;
-    /** For each object that this request has visited: its slot; or ABSENT, less its offset in the reply if it is from the outbox. */
-    private int[] visits = new int[16];
-
-    private int visitCount;
+    private FrameKind kind = FrameKind.READ;
     private boolean hasLoggedBug;
 
     /** The channels that have been sent to since the owner last cleared this. */
@@ -60,6 +53,7 @@ final class Interpreter {
         this.mutator = state.mutator;
         this.operands = new Operands(heap, mutator);
         this.results = new Results(heap);
+        this.walker = new PathWalker(state, results);
     }
 
     /** Checks that a frame divides into requests. What is wrong inside one fails only that request. */
@@ -81,14 +75,14 @@ final class Interpreter {
     int run(
             Reader frame,
             int program,
-            boolean mayWrite,
+            FrameKind kind,
             Writer reply,
             long number,
             @Nullable ClientRootSet clientRoots,
             int roomBytes,
             @Nullable RequestFailure ifNoRoom) {
         this.program = program;
-        this.mayWrite = mayWrite;
+        this.kind = kind;
         results.beginFrame(reply, number, clientRoots, roomBytes, ifNoRoom);
         int budgetEnd = reply.length() + FRAME_BUDGET_BYTES;
         int count = 0;
@@ -129,23 +123,25 @@ final class Interpreter {
 
     private int fail(RequestFailure failure) {
         mutator.rollBack();
-        return results.fail(failure);
+        // I2: a deposed leader has not seen what was created, moved or delivered since. BUSY says nothing of the heap.
+        boolean mayBeStale = kind == FrameKind.IMMUTABLE_READ && failure.outcome != Outcome.BUSY;
+        return results.fail(mayBeStale ? new RequestFailure(Outcome.UNCONFIRMED) : failure);
     }
 
     /** Returns the request's work, in bytes. A node has many shards, so none keeps the buffers of its largest request. */
     private int finish() {
         operands.reset();
         state.locks.endRequest();
-        visitCount = 0;
-        if (visits.length > MAX_KEPT_VISITS) visits = new int[16];
         return mutator.finish();
     }
 
     private void runRequest() {
         for (boolean first = true; in.hasMore(); first = false) {
             Op op = Op.read(in);
+            if (kind == FrameKind.IMMUTABLE_READ && op != Op.READ && op != Op.FOLLOW)
+                throw new RequestFailure(Outcome.UNCONFIRMED);
             if (!op.writes()) read(op);
-            else if (mayWrite) write(op, first);
+            else if (kind == FrameKind.WRITE) write(op, first);
             else throw new RequestFailure(op + " was sent as a read");
             results.checkSize();
         }
@@ -154,9 +150,9 @@ final class Interpreter {
 
     private void read(Op op) {
         switch (op) {
-            case READ -> image(visit(readable()));
-            case VISIT -> visit(readable());
-            case FOLLOW -> follow();
+            case READ -> walker.image(readable());
+            case VISIT -> readable();
+            case FOLLOW -> follow(readable());
             case GET_REF -> results.ref(nextRef(readable()));
             case GET_LONG -> results.plain().i64(nextLong(readable()));
             case GET_BYTES -> {
@@ -202,7 +198,7 @@ final class Interpreter {
                 state.channels.send(channel, operands.own(in));
                 sentTo.addLong(channel);
             }
-            case TAKE -> readIfHere(state.channels.take(operands.target(in)));
+            case TAKE -> take(operands.target(in));
             case ISSUE_TICKET -> issueTicket(operands.target(in));
             case REDEEM_TICKET -> redeemTicket(in.i64());
             case MIGRATE -> migrate(first, movable());
@@ -215,7 +211,11 @@ final class Interpreter {
     }
 
     private int readable() {
-        return mutator.readable(operands.target(in));
+        int slot = mutator.readable(operands.target(in));
+        // I2: a later leader may have changed it.
+        if (kind == FrameKind.IMMUTABLE_READ && !ObjectLayout.isImmutable(heap.header(slot)))
+            throw new RequestFailure(Outcome.UNCONFIRMED);
+        return slot;
     }
 
     private int writable() {
@@ -240,18 +240,7 @@ final class Interpreter {
     }
 
     private int refField(int slot) {
-        return field(slot, visibleRefs(slot), "reference");
-    }
-
-    /** T2: the references in the runtime's own objects are not for programs. */
-    private int visibleRefs(int slot) {
-        long header = heap.header(slot);
-        return ObjectLayout.type(header) > ObjectLayout.MAX_USER_TYPE ? 0 : ObjectLayout.refs(header);
-    }
-
-    private void image(int slot) {
-        if (heap.type(slot) == ObjectLayout.CHANNEL) state.channels.writePublicImage(slot, results.plain());
-        else results.image(slot);
+        return field(slot, walker.refCount(slot), "reference");
     }
 
     private int longField(int slot) {
@@ -288,58 +277,16 @@ final class Interpreter {
                 "expected type " + expected + ", but " + Refs.format(heap.refAt(slot)) + " is of type " + type);
     }
 
-    private int visit(int slot) {
-        if (visitCount == visits.length) visits = Arrays.copyOf(visits, 2 * visitCount);
-        visits[visitCount++] = slot;
-        return slot;
+    private void follow(int slot) {
+        if (in.bool()) walker.image(slot);
+        walker.walk(slot, in, kind);
     }
 
-    private void follow() {
-        int visit = in.u16();
-        int field = in.i32();
-        if (visit >= visitCount)
-            throw new RequestFailure("the request follows an edge from visit " + visit + ", which it has not made");
-        int from = visits[visit];
-        if (from >= 0) readIfHere(field >= 0 && field < visibleRefs(from) ? heap.getRef(from, field) : Refs.NULL);
-        else readIfHere(from == ABSENT ? Refs.NULL : refInReply(ABSENT - from, field));
-    }
-
-    private long refInReply(int imageAt, int field) {
-        byte[] reply = results.plain().array();
-        boolean hasField = field >= 0 && field < ObjectLayout.refs(Bytes.i64(reply, imageAt));
-        return hasField ? Bytes.i64(reply, imageAt + ObjectLayout.refOffset(field)) : Refs.NULL;
-    }
-
-    private void readIfHere(long ref) {
-        results.ref(ref);
-        if (!heap.contains(ref)) {
-            visit(mayWrite ? absent() : readFromOutbox(ref));
-            return;
-        }
-        int slot = Refs.slot(ref);
-        // The whole request waits. Were this object left out, it would be read at another instant than the rest.
-        mutator.checkSettled(ref, heap.type(slot));
-        if (!Mutator.isReadable(heap.type(slot))) {
-            visit(absent());
-            return;
-        }
-        results.plain().bool(true);
-        image(visit(slot));
-    }
-
-    private int absent() {
-        results.plain().bool(false);
-        return ABSENT;
-    }
-
-    /** X4: only an immutable object. A mutable one may have been delivered already, and changed since. */
-    private int readFromOutbox(long ref) {
-        if (!state.outbox.find(ref, undelivered)) return absent();
-        int at = undelivered.position();
-        if (!ObjectLayout.isImmutable(Bytes.i64(undelivered.array(), at))) return absent();
-        int replyAt = results.plain().bool(true).length();
-        results.plain().raw(undelivered.array(), at, ObjectLayout.skip(undelivered));
-        return ABSENT - replyAt;
+    private void take(long channel) {
+        long message = state.channels.take(channel);
+        results.ref(message);
+        results.plain().bool(message != Refs.NULL);
+        if (message != Refs.NULL) results.image(Refs.slot(message));
     }
 
     private void locate(long ref) {

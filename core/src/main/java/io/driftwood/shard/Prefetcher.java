@@ -5,6 +5,7 @@ import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
+import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 
@@ -15,25 +16,22 @@ import io.driftwood.wire.Refs;
  */
 final class Prefetcher {
     private static final int MAX_OBJECTS = 2048;
-    private static final int MAX_DEPTH = 8;
+    private static final int MAX_ELEMENTS = 64;
+    private static final byte[] NO_BYTES = {};
 
     private final Heap heap;
     private final Reader in = new Reader();
 
-    /** The objects that will be visited. One that is reached by an edge has no reference until its parent is read. */
+    /** The objects that will be visited, breadth first, and for each the range of a path that goes on from it. */
     private final long[] refs = new long[MAX_OBJECTS];
 
-    private final short[] parents = new short[MAX_OBJECTS];
-    private final int[] fields = new int[MAX_OBJECTS];
-    private final byte[] depths = new byte[MAX_OBJECTS];
-
-    /** Those of each depth are linked, from {@link #firstAtDepth}. Number 0 is not used, and ends a list. */
-    private final short[] nextAtDepth = new short[MAX_OBJECTS];
-
-    private final short[] firstAtDepth = new short[MAX_DEPTH];
-    private int count = 1;
-    private final short[] visits = new short[64];
+    private final int[] pathStarts = new int[MAX_OBJECTS];
+    private final int[] pathEnds = new int[MAX_OBJECTS];
     private final long[] step = new long[MAX_OBJECTS];
+    private int count;
+
+    /** What the paths lie in. All the frames that are fetched together share it. */
+    private byte[] paths = NO_BYTES;
 
     Prefetcher(Heap heap) {
         this.heap = heap;
@@ -51,15 +49,10 @@ final class Prefetcher {
     }
 
     private void addRequest(Reader request) {
-        for (int visited = 0; request.hasMore() && visited < visits.length; ) {
-            Op op = Op.read(request);
-            switch (op) {
-                case READ, VISIT -> visits[visited++] = note(request.i64());
-                case FOLLOW -> {
-                    int from = request.u16();
-                    if (from >= visited) return;
-                    visits[visited++] = note(visits[from], request.i32());
-                }
+        while (request.hasMore()) {
+            switch (Op.read(request)) {
+                case READ, VISIT -> note(request.i64());
+                case FOLLOW -> addPath(request);
                 case ALLOCATE -> addImage(request);
                 case FILL, POST -> {
                     note(request.i64());
@@ -93,43 +86,47 @@ final class Prefetcher {
             note(Bytes.i64(request.array(), at + ObjectLayout.refOffset(field)));
     }
 
-    private short note(long ref) {
-        if (!heap.isLocal(ref) || count == MAX_OBJECTS) return 0;
-        refs[count] = ref;
-        return link(0);
+    private void addPath(Reader request) {
+        long target = request.i64();
+        request.skip(1);
+        int first = PathLayout.skip(request);
+        if (paths == NO_BYTES) paths = request.array();
+        if (paths == request.array()) note(target, first, request.position());
     }
 
-    private short note(short parent, int field) {
-        if (parent == 0 || depths[parent] == MAX_DEPTH - 1 || field < 0 || count == MAX_OBJECTS) return 0;
-        parents[count] = parent;
-        fields[count] = field;
-        return link(depths[parent] + 1);
+    private void note(long ref) {
+        note(ref, 0, 0);
     }
 
-    private short link(int depth) {
-        depths[count] = (byte) depth;
-        nextAtDepth[count] = firstAtDepth[depth];
-        firstAtDepth[depth] = (short) count;
-        return (short) count++;
+    private void note(long ref, int pathStart, int pathEnd) {
+        if (!heap.isLocal(ref) || count == MAX_OBJECTS) return;
+        pathStarts[count] = pathStart;
+        pathEnds[count] = pathEnd;
+        refs[count++] = ref;
     }
 
     /** Fetches all that has been noted, and forgets it. */
     void fetch() {
-        for (int depth = 0; depth < MAX_DEPTH && firstAtDepth[depth] != 0; depth++) {
-            int width = 0;
-            for (int each = firstAtDepth[depth]; each != 0; each = nextAtDepth[each]) {
-                if (depth > 0) refs[each] = edge(refs[parents[each]], fields[each]);
-                step[width++] = refs[each];
-            }
-            firstAtDepth[depth] = 0;
-            heap.fetch(step, width);
+        for (int next = 0; next < count; ) {
+            int depthEnd = count;
+            System.arraycopy(refs, next, step, 0, depthEnd - next);
+            heap.fetch(step, depthEnd - next);
+            for (; next < depthEnd; next++) if (pathStarts[next] < pathEnds[next]) noteEdges(next);
         }
-        count = 1;
+        count = 0;
+        paths = NO_BYTES;
     }
 
-    private long edge(long parent, int field) {
-        if (!heap.contains(parent)) return Refs.NULL;
-        int slot = Refs.slot(parent);
-        return field < ObjectLayout.refs(heap.header(slot)) ? heap.getRef(slot, field) : Refs.NULL;
+    /** Of a chain, only the first link. */
+    private void noteEdges(int object) {
+        if (!heap.contains(refs[object])) return;
+        int slot = Refs.slot(refs[object]);
+        int fields = ObjectLayout.refs(heap.header(slot));
+        for (int edge = pathStarts[object]; edge < pathEnds[object]; edge = PathLayout.end(paths, edge)) {
+            int field = PathLayout.field(paths, edge);
+            int last = Math.min(fields - 1, field == PathLayout.EACH ? MAX_ELEMENTS - 1 : field);
+            for (int each = Math.max(0, field); each <= last && count < MAX_OBJECTS; each++)
+                note(heap.getRef(slot, each), edge + PathLayout.EDGE_BYTES, PathLayout.end(paths, edge));
+        }
     }
 }

@@ -96,13 +96,14 @@ final class RequestHandler {
     void receive(MessageType type, int program, Link from, Reader body) {
         if (refuseIfFenced(program, from)) return;
         switch (type) {
-            case READ, PROVISIONAL_READ -> {
+            case READ, PROVISIONAL_READ, IMMUTABLE_READ -> {
                 readMessage.read(peekAt(body));
                 Interpreter.checkFraming(peek);
                 ClientConnection client = client(program, from);
-                boolean isProvisional = type == MessageType.PROVISIONAL_READ && group.quorumPeers().length > 0;
+                boolean nobodyCanConfirm = type == MessageType.PROVISIONAL_READ && group.quorumPeers().length == 0;
+                MessageType servedAs = nobodyCanConfirm ? MessageType.READ : type;
                 if (client.readsWaiting < MessageType.MAX_WRITES_IN_FLIGHT
-                        && reads.add(program, from, body, isProvisional, priority(client.readsWaiting, body)))
+                        && reads.add(program, from, body, servedAs, priority(client.readsWaiting, body)))
                     client.readsWaiting++;
             }
             case WRITE -> write(program, from, body);
@@ -129,37 +130,38 @@ final class RequestHandler {
         return true;
     }
 
-    /** Unless the frame is provisional, the leader has been confirmed since it came. */
-    private void due(int program, Link from, Reader body, boolean isProvisional) {
+    /** If the frame is a plain READ, the leader has been confirmed since it came. */
+    private void due(int program, Link from, Reader body, MessageType type) {
         ClientConnection client = clients.get(program);
         if (client != null) client.readsWaiting--;
-        read(program, from, body, isProvisional);
+        read(program, from, body, type);
     }
 
-    private void read(int program, Link from, Reader body, boolean isProvisional) {
+    private void read(int program, Link from, Reader body, MessageType type) {
         if (refuseIfFenced(program, from)) return;
         if (state.collector.boundary().lacksProgram(program)) {
             // Q3: the reply may show a new object to an absent program, so the log must forget the outage boundary
             // first.
-            if (collector.proposeToForgetBoundary()) readAfterApply(program, from, body, isProvisional);
+            if (collector.proposeToForgetBoundary()) readAfterApply(program, from, body, type);
             return;
         }
         long number = readMessage.read(body).number();
-        if (isProvisional)
+        if (type == MessageType.PROVISIONAL_READ)
             provisionalReply.set(group.term(), group.quorumPeers(), number).frame(out, shard);
         else reply.set(number).frame(out, shard);
+        FrameKind kind = type == MessageType.IMMUTABLE_READ ? FrameKind.IMMUTABLE_READ : FrameKind.READ;
         requests += interpreter.run(
-                body, program, false, out, number, collector.clientRoots(program), Integer.MAX_VALUE, null);
+                body, program, kind, out, number, collector.clientRoots(program), Integer.MAX_VALUE, null);
         from.send(out);
         out.reset(MAX_IDLE_BYTES);
     }
 
-    private void readAfterApply(int program, Link from, Reader body, boolean isProvisional) {
+    private void readAfterApply(int program, Link from, Reader body, MessageType type) {
         if (!readAccount.tryTake(body.remaining(), Priority.BULK)) return;
         byte[] frame = Arrays.copyOfRange(body.array(), body.position(), body.position() + body.remaining());
         log.afterApply(() -> {
             readAccount.giveBack(frame.length);
-            read(program, from, Reader.of(frame), isProvisional);
+            read(program, from, Reader.of(frame), type);
         });
     }
 

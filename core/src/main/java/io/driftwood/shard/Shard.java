@@ -141,7 +141,7 @@ public final class Shard implements StateMachine {
         int count = interpreter.run(
                 frame,
                 program,
-                true,
+                FrameKind.WRITE,
                 reply,
                 number,
                 clientRoots,

@@ -63,7 +63,7 @@ final class FuzzRun implements ShardObserver {
     /** The frame that the model has yet to run. It does so when the shard has, to keep its place among the frees. */
     private List<byte[]> unanswered = List.of();
 
-    private boolean mayWrite;
+    private FrameKind kind = FrameKind.READ;
     private long cycle;
     private long verdictTerm;
     private long arrivals;
@@ -109,14 +109,16 @@ final class FuzzRun implements ShardObserver {
     }
 
     private void sendFrame() {
-        mayWrite = random.nextInt(6) > 0;
+        kind = random.nextInt(5) > 0
+                ? FrameKind.WRITE
+                : random.nextBoolean() ? FrameKind.READ : FrameKind.IMMUTABLE_READ;
         List<byte[]> frame = new ArrayList<>();
         for (int left = random.nextBoolean() ? 1 : random.nextInt(1, 5); left > 0; left--)
-            frame.add(requests.next(mayWrite));
+            frame.add(requests.next(kind));
         unanswered = frame;
         // So the collector decides on one state, and its records are applied just before the frame or just after it.
         slices();
-        rig.submit(mayWrite ? MessageType.WRITE : MessageType.READ, frame);
+        rig.submit(MessageType.valueOf(kind.name()), frame);
         slices();
     }
 
@@ -133,7 +135,7 @@ final class FuzzRun implements ShardObserver {
             byte[] body = reply.bytes();
             count(outcome);
             if (outcome == Outcome.BUSY && model.workBytes > 128 << 10) continue;
-            ShardModel.Reply expected = model.run(request, mayWrite);
+            ShardModel.Reply expected = model.run(request, kind);
             String words = IN_WORDS.contains(outcome) && body.length > 0
                     ? Reader.of(body).string()
                     : "";
@@ -146,7 +148,7 @@ final class FuzzRun implements ShardObserver {
                 assertArrayEquals(
                         expected.body().toArray(), body, () -> HexFormat.of().formatHex(request));
             for (Op op : model.completed) counts.merge((outcome == Outcome.OK ? "" : "undone ") + op, 1L, Long::sum);
-            if (outcome == Outcome.OK && mayWrite) noteGarbage();
+            if (outcome == Outcome.OK && kind == FrameKind.WRITE) noteGarbage();
         }
         assertFalse(reply.hasMore());
         unanswered = List.of();

@@ -55,13 +55,15 @@ final class HostileRequests {
         for (int weight = mix.size() / 5; weight >= 0; weight--) mix.add(Op.ALLOCATE);
     }
 
-    byte[] next(boolean mayWrite) {
+    byte[] next(FrameKind kind) {
+        boolean mayWrite = kind == FrameKind.WRITE;
         out = new Writer();
         allocated = 0;
         named = 0;
         if (mayWrite && mix.contains(Op.PREPARE) && random.nextInt(6) == 0) add(Op.PREPARE);
         for (int left = 1 + random.nextInt(1 << random.nextInt(5)); left > 0; left--) {
             Op op = mix.get(random.nextInt(mix.size()));
+            if (kind == FrameKind.IMMUTABLE_READ && !isWild()) op = random.nextBoolean() ? Op.READ : Op.FOLLOW;
             if (mayWrite && !isWild()) prepareFor(op);
             if (mayWrite || !op.writes() || isWild()) add(op);
             if ((op == Op.MIGRATE || op == Op.ABORT) && !isWild()) break;
@@ -83,7 +85,6 @@ final class HostileRequests {
             out.code(Op.SWAP_ROOT).string("channel").i64(Refs.name(allocated - 1));
         }
         if (op == Op.SEND) add(Op.ALLOCATE);
-        if (op == Op.FOLLOW) add(Op.VISIT);
     }
 
     private void add(Op op) {
@@ -95,7 +96,7 @@ final class HostileRequests {
         return switch (op) {
             case READ, VISIT, LOCATE -> () -> target(_ -> true);
             case EXPECT_TYPE -> () -> target(_ -> true).u16(number(2));
-            case FOLLOW -> () -> out.u16(number(2)).i32(number(3));
+            case FOLLOW -> this::follow;
             case GET_REF, GET_LONG, GET_BYTES -> this::field;
             case EXPECT_REF, SET_REF, SWAP_REF -> () -> field().i64(value());
             case EXPECT_LONG, SET_LONG, SWAP_LONG, ADD -> () -> field().i64(number(3));
@@ -129,6 +130,21 @@ final class HostileRequests {
 
     private int peer() {
         return isWild() ? number(4) : Rig.OTHER_SHARD;
+    }
+
+    private void follow() {
+        int edges = random.nextInt(5);
+        target(_ -> true).bool(random.nextBoolean()).u16(edges);
+        edges(edges);
+    }
+
+    private void edges(int count) {
+        while (count > 0) {
+            int below = random.nextInt(count);
+            out.i32(number(4) - 1).u16(random.nextBoolean() ? 1 : 1 + number(6)).u16(isWild() ? number(4) : below);
+            edges(below);
+            count -= 1 + below;
+        }
     }
 
     private void expectImage() {

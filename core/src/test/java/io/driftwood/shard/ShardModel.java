@@ -38,7 +38,7 @@ final class ShardModel {
     /** The locks that it has taken. */
     private List<LockTable.Lock> own = new ArrayList<>();
 
-    private final List<Long> visits = new ArrayList<>();
+    private FrameKind kind = FrameKind.READ;
 
     /** @param body the results, or what follows another outcome, unless that is words */
     record Reply(Outcome outcome, Writer body) {}
@@ -47,20 +47,21 @@ final class ShardModel {
         state = new ModelState(limitBytes);
     }
 
-    Reply run(byte[] request, boolean mayWrite) {
+    Reply run(byte[] request, FrameKind kind) {
         ModelState before = state;
         state = before.copy();
         in = Reader.of(request);
         out = new Writer();
         completed.clear();
         named.clear();
-        visits.clear();
+        this.kind = kind;
         allocated = 0;
         own = new ArrayList<>();
         try {
             for (boolean first = true; in.hasMore(); first = false) {
                 Op op = Op.read(in);
-                require(mayWrite || !op.writes());
+                require(kind == FrameKind.WRITE || !op.writes());
+                require(kind != FrameKind.IMMUTABLE_READ || op == Op.READ || op == Op.FOLLOW);
                 step(op, first);
                 completed.add(op);
             }
@@ -69,6 +70,7 @@ final class ShardModel {
         } catch (RequestFailure | MalformedException e) {
             state = before;
             Writer detail = new Writer();
+            if (kind == FrameKind.IMMUTABLE_READ) return new Reply(Outcome.UNCONFIRMED, detail);
             if (!(e instanceof RequestFailure failure)) return new Reply(Outcome.BAD_ARGUMENT, detail);
             return new Reply(failure.outcome, detail.raw(failure.detail, 0, failure.detail.length));
         } finally {
@@ -79,9 +81,9 @@ final class ShardModel {
     /** A new operation does not compile until it has a meaning here, and operands in {@link HostileRequests}. */
     private Object step(Op op, boolean first) {
         return switch (op) {
-            case READ -> state.get(visit(readable(target()))).publicImage().write(out);
-            case VISIT -> visit(readable(target()));
-            case FOLLOW -> follow(in.u16(), in.i32());
+            case READ -> read(readable(target()));
+            case VISIT -> readable(target());
+            case FOLLOW -> follow(readable(target()), in.bool());
             case GET_REF -> out.i64(refField());
             case GET_LONG -> out.i64(longField());
             case GET_BYTES -> out.bytes(pick(visible().blobs()));
@@ -216,26 +218,60 @@ final class ShardModel {
         return field;
     }
 
-    private long visit(long ref) {
-        visits.add(ref);
-        return ref;
+    private record Edge(int field, int times, List<Edge> below) {}
+
+    private Writer read(long ref) {
+        require(kind != FrameKind.IMMUTABLE_READ || state.get(ref).isImmutable());
+        return state.get(ref).publicImage().write(out);
     }
 
-    private long follow(int visit, int field) {
-        require(visit < visits.size());
-        long from = visits.get(visit);
-        boolean hasRefs = from != Refs.NULL && state.get(from).type() <= ObjectLayout.MAX_USER_TYPE;
-        List<Long> refs = hasRefs ? state.get(from).refs() : List.of();
-        return show(field >= 0 && field < refs.size() ? refs.get(field) : Refs.NULL);
+    private Writer follow(long ref, boolean isShown) {
+        require(kind != FrameKind.IMMUTABLE_READ || state.get(ref).isImmutable());
+        if (isShown) read(ref);
+        for (Edge edge : edges(in.u16())) follow(ref, edge);
+        return out;
     }
 
-    private long show(long ref) {
-        ModelObject object = state.objects.get(ref);
+    private List<Edge> edges(int count) {
+        List<Edge> edges = new ArrayList<>();
+        while (count > 0) {
+            int field = in.i32();
+            int times = in.u16();
+            int below = in.u16();
+            require(field >= -1 && times >= 1 && times <= 4096 && below < count && below < 1024);
+            edges.add(new Edge(field, times, edges(below)));
+            count -= 1 + below;
+        }
+        return edges;
+    }
+
+    private void follow(long from, Edge edge) {
+        if (edge.field == -1) {
+            List<Long> refs = state.get(from).publicImage().refs();
+            int count = Math.min(refs.size(), edge.times);
+            out.u16(count);
+            for (long ref : refs.subList(0, count)) show(ref, true, edge.below);
+            return;
+        }
+        List<Long> passed = new ArrayList<>(List.of(from));
+        while (passed.size() <= edge.times) {
+            List<Long> refs = state.get(passed.getLast()).publicImage().refs();
+            long next = edge.field < refs.size() ? refs.get(edge.field) : Refs.NULL;
+            if (!show(next, edge.times == 1 || !passed.contains(next), edge.below)) return;
+            passed.add(next);
+        }
+    }
+
+    /** Returns whether it was present. */
+    private boolean show(long ref, boolean isWanted, List<Edge> below) {
+        ModelObject object = isWanted ? state.objects.get(ref) : null;
+        if (object != null && kind == FrameKind.IMMUTABLE_READ && !object.isImmutable()) object = null;
         if (object != null) checkSettled(ref);
         out.i64(ref).bool(object != null && object.isReadable());
-        if (object == null || !object.isReadable()) return visit(Refs.NULL);
+        if (object == null || !object.isReadable()) return false;
         object.publicImage().write(out);
-        return visit(ref);
+        for (Edge edge : below) follow(ref, edge);
+        return true;
     }
 
     private Writer locate(long ref) {
@@ -356,14 +392,14 @@ final class ShardModel {
     }
 
     /** What comes out is what went in, whatever has been tried on it since. */
-    private long take(long channel) {
+    private boolean take(long channel) {
         var queue = new ArrayList<>(state.queue(channel));
-        if (queue.isEmpty()) return show(Refs.NULL);
+        if (queue.isEmpty()) return show(Refs.NULL, true, List.of());
         ModelState.Queued first = queue.removeFirst();
         existing(first.cell());
         state.put(existing(first.message()), first.body());
         state.setQueue(channel, queue);
-        return show(first.message());
+        return show(first.message(), true, List.of());
     }
 
     private Writer issueTicket(long ref, long number, long lifeMs) {

@@ -77,6 +77,12 @@ class LimitsTest extends SmallCluster {
                 for (int field = 0; field < n; field++) path = path.and(field);
                 scope.read(large, path);
             });
+            atLimit(Limit.PATH_REPEATS, n -> scope.read(large, Path.chain(0, n, Path.NONE)));
+            Ref[] row = new Ref[256];
+            Arrays.fill(row, scope.allocate(Draft.of()));
+            Arrays.fill(row, scope.allocate(Draft.of().refs(row)));
+            Ref table = scope.allocate(Draft.of().refs(row));
+            names(Limit.PATH_OBJECTS, () -> scope.read(table, Path.each(Path.each(Path.NONE))));
         }
     }
 

@@ -23,6 +23,8 @@ public enum Limit {
     RESERVED_OBJECTS(4096, "objects reserved by an operation"),
     UNCLAIMED_REPLY_BYTES(16 << 20, "bytes of a program's unclaimed replies on a shard"),
     PATH_EDGES(1024, "edges in a path"),
+    PATH_REPEATS(4096, "elements of a list, or links of a chain, followed by a path"),
+    PATH_OBJECTS(1 << 16, "objects found by a path"),
     FRAME_BYTES(MessageType.MAX_REQUEST_BYTES, "bytes of requests in a frame"),
     FRAME_REQUESTS(MessageType.MAX_REQUESTS, "requests in a frame"),
 

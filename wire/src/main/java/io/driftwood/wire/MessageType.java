@@ -10,6 +10,7 @@ public enum MessageType implements Coded {
     // A program and a shard
     READ(0, Sender.PROGRAM),
     PROVISIONAL_READ(34, Sender.PROGRAM),
+    IMMUTABLE_READ(41, Sender.PROGRAM),
     WRITE(1, Sender.PROGRAM),
     REPLY(2, Sender.NODE),
     PROVISIONAL_REPLY(35, Sender.NODE),

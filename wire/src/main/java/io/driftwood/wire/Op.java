@@ -6,14 +6,16 @@ package io.driftwood.wire;
  * Refs#name names}, and {@code field} is an {@code i32}.
  */
 public enum Op implements Coded {
-    /** {@code target -> image}. It is also a visit. */
+    /** {@code target -> image} */
     READ(0, Access.READS),
-    /** {@code target ->}. Gives FOLLOW somewhere to start. A request's visits are numbered from 0. */
+    /** {@code target ->}. It only requires the object to be here, and so ties the request to its shard. */
     VISIT(1, Access.READS),
     /**
-     * {@code visit:u16 field -> ref present:bool [image]}. Reads what a visited object points to, and is a visit to
-     * it. The image is absent if that is null, on another shard or has moved. The ref is null, too, if the earlier
-     * visit was absent or its object has no such field.
+     * {@code target shown:bool path -> [image] found...}. Reads the target, if it is to be shown, and what a {@link
+     * PathLayout path} leads to from it. For each object the result is {@code ref present:bool}, and if it is present, its
+     * image and the results of the edges below. An edge of one field has these until one is absent or it has had its
+     * {@code times}; an edge of each field has a {@code count:u16} of them. An object is absent if it is null, is on another
+     * shard, has moved, or has been passed by the same chain already. A field that an object lacks is null.
      */
     FOLLOW(2, Access.READS),
     /** {@code target field -> ref} */
@@ -81,7 +83,7 @@ public enum Op implements Coded {
      * can read it, change it or move it.
      */
     SEND(28, Access.WRITES),
-    /** {@code target -> ref present:bool [image]}. The ref is null if the channel is empty. It is also a visit. */
+    /** {@code target -> ref present:bool [image]}. The ref is null if the channel is empty. */
     TAKE(29, Access.WRITES),
     /** {@code ref ticket:i64 lifeMs:i64 ->}. Pins an object of this shard under a number that the program made up. */
     ISSUE_TICKET(30, Access.WRITES),

@@ -34,7 +34,9 @@ public enum Outcome implements Coded {
     /** There is no room for a POST (X3). FILL the blank at its own shard instead. */
     OUTBOX_FULL(13),
     /** The COMMIT came too late: a participant has been told that the transaction aborted (X7). */
-    ABORTED(14);
+    ABORTED(14),
+    /** The request was in an IMMUTABLE_READ, and its answer might be stale (I2). Ask again in a READ. */
+    UNCONFIRMED(15);
 
     private static final Codes<Outcome> CODES = Codes.of(Outcome.class);
 

@@ -129,8 +129,9 @@ public final class HeapList<T> implements AutoCloseable {
         if (page == null) return CompletableFuture.completedFuture(null);
         return scope.raw()
                 .async()
-                .follow(page, offset(index), fetch.path())
-                .thenApply(view -> view == null ? null : scope.snapshot(view, type));
+                .follow(page, offset(index), fetch.path(type))
+                .thenCompose(view ->
+                        view == null ? CompletableFuture.completedFuture(null) : scope.snapshotAsync(view, type));
     }
 
     /** Setting null needs no room. */

@@ -1,26 +1,53 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects to read along with a {@code T}: a typed {@link Path}. Keep it in a constant.
  *
  * <pre>{@code
- * Fetch<Order> plan = Fetch.of(Order.SHIPMENT, Fetch.of(Shipment.HOLD).and(Shipment.ROUTE));
+ * Fetch<Order> plan = Fetch.of(Order.SHIPMENT, Fetch.of(Shipment.HOLD).and(Shipment.ROUTE, Fetch.each(Route.LEGS)));
  * }</pre>
+ *
+ * It knows which records are {@link Immutable}, and so which parts of a read need no confirmation.
  */
 public final class Fetch<T> {
-    private final Path path;
+    /** What every read of a type follows: its lists, which are objects of their own. */
+    private static final ClassValue<Path> OWN_PATH = new ClassValue<>() {
+        @Override
+        protected Path computeValue(Class<?> type) {
+            Path path = isImmutable(type) ? Path.NONE.immutable() : Path.NONE;
+            if (!type.isRecord()) return path;
+            for (int field : RecordLayout.of(type).listFields) path = path.and(field, Lists.ALONE);
+            return path;
+        }
+    };
 
-    private Fetch(Path path) {
+    /** Null for {@link #alone}, which does not know its type. */
+    private final @Nullable Path path;
+
+    /** Whether it leads to a handle that may be of several types, whose lists it therefore cannot name. */
+    private final boolean meetsOpenType;
+
+    private Fetch(@Nullable Path path, boolean meetsOpenType) {
         this.path = path;
+        this.meetsOpenType = meetsOpenType;
+    }
+
+    private static boolean isImmutable(Class<?> type) {
+        if (type.isSealed()) return Arrays.stream(type.getPermittedSubclasses()).allMatch(Fetch::isImmutable);
+        return type.isRecord() && RecordLayout.of(type).isImmutable;
     }
 
     /** Only the object itself. */
     public static <T> Fetch<T> alone() {
-        return new Fetch<>(Path.NONE);
+        return new Fetch<>(null, false);
     }
 
+    /** What a field points to. See {@link Snapshot#follow}. */
     public static <T, U> Fetch<T> of(Field<T, Handle<U>> field) {
         return of(field, alone());
     }
@@ -29,15 +56,70 @@ public final class Fetch<T> {
         return Fetch.<T>alone().and(field, then);
     }
 
+    /** The elements of a list, up to {@link Path#MAX_REPEATS}. See {@link Snapshot#followEach}. */
+    public static <T, U> Fetch<T> each(Field<T, List<Handle<U>>> list) {
+        return each(list, alone());
+    }
+
+    public static <T, U> Fetch<T> each(Field<T, List<Handle<U>>> list, Fetch<U> then) {
+        return Fetch.<T>alone().andEach(list, then);
+    }
+
+    /**
+     * What a link leads to, and that object's link, and so on: to null, once around a ring, or for {@link
+     * Path#MAX_REPEATS} links. See {@link Snapshot#followChain}.
+     */
+    public static <T> Fetch<T> chain(Field<T, Handle<T>> link) {
+        return chain(link, Path.MAX_REPEATS, alone());
+    }
+
+    /** @param then what to read along with each object that a link leads to */
+    public static <T> Fetch<T> chain(Field<T, Handle<T>> link, int maxLinks, Fetch<T> then) {
+        return Fetch.<T>alone().andChain(link, maxLinks, then);
+    }
+
     public <U> Fetch<T> and(Field<T, Handle<U>> field) {
         return and(field, alone());
     }
 
     public <U> Fetch<T> and(Field<T, Handle<U>> field, Fetch<U> then) {
-        return new Fetch<>(path.and(field.slot.number(), then.path));
+        return with(pathAt(field).and(field.slot.number(), then.pathBeyond(field)), field, then);
     }
 
-    public Path path() {
-        return path;
+    public <U> Fetch<T> andEach(Field<T, List<Handle<U>>> list) {
+        return andEach(list, alone());
+    }
+
+    public <U> Fetch<T> andEach(Field<T, List<Handle<U>>> list, Fetch<U> then) {
+        return with(pathAt(list).and(list.slot.number(), Lists.ALONE.andEach(then.pathBeyond(list))), list, then);
+    }
+
+    public Fetch<T> andChain(Field<T, Handle<T>> link) {
+        return andChain(link, Path.MAX_REPEATS, alone());
+    }
+
+    public Fetch<T> andChain(Field<T, Handle<T>> link, int maxLinks, Fetch<T> then) {
+        return with(pathAt(link).andChain(link.slot.number(), maxLinks, then.pathBeyond(link)), link, then);
+    }
+
+    private Fetch<T> with(Path longer, Field<T, ?> field, Fetch<?> then) {
+        return new Fetch<>(longer, meetsOpenType || then.mayMissLists(field.slot.target()));
+    }
+
+    private Path pathAt(Field<?, ?> field) {
+        return path(field.layout.type);
+    }
+
+    private Path pathBeyond(Field<?, ?> field) {
+        return path(field.slot.target());
+    }
+
+    /** The same for an untyped read, of an object of this type. */
+    public Path path(Class<?> type) {
+        return path != null ? path : OWN_PATH.get(type);
+    }
+
+    boolean mayMissLists(Class<?> type) {
+        return meetsOpenType || type.isInterface() || type == Object.class || type == Record.class;
     }
 }

@@ -1,5 +1,6 @@
 package io.driftwood.client.typed;
 
+import io.driftwood.client.BadArgumentException;
 import java.io.Serializable;
 import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.Method;
@@ -58,6 +59,14 @@ public final class Field<T, V> {
     @Override
     public String toString() {
         return layout.type.getSimpleName() + "." + slot.name();
+    }
+
+    boolean isList() {
+        return slot.kind() == Kind.LIST;
+    }
+
+    void checkMutable() {
+        if (layout.isImmutable) throw new BadArgumentException(this + " cannot be set: its record is immutable");
     }
 
     /** How many fields of a row an object needs, to have this one. */

@@ -47,6 +47,8 @@ public final class Graph {
         TypedBatch batch = batchOf.get(declared.ref());
         if (batch == null) throw new BadArgumentException(declared + " was not declared in this graph");
         RecordLayout layout = RecordLayout.of(value.getClass());
+        if (layout.isImmutable || layout.listFields.length > 0)
+            throw new BadArgumentException(declared + " is immutable or has a list, so make it in a transaction");
         RecordLayout.Rows rows = layout.encode(value);
         for (int field = 0; field < rows.refs().length; field++) {
             Ref to = rows.refs()[field];

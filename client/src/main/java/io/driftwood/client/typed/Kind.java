@@ -7,6 +7,7 @@ import io.driftwood.wire.Utf8;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 enum Kind {
     HANDLE(Handle.class, Row.REFS),
     REF(Ref.class, Row.REFS),
+    LIST(List.class, Row.REFS),
     LONG(long.class, Row.LONGS),
     INT(int.class, Row.LONGS),
     BOOLEAN(boolean.class, Row.LONGS),
@@ -62,11 +64,15 @@ enum Kind {
         throw new DeclarationException("this client does not know the type of '" + declaration + "'");
     }
 
-    /** {@code (View) -> javaType} */
+    /** {@code (View, Lists) -> javaType} */
     MethodHandle reader(int slot, Class<?> target) throws ReflectiveOperationException {
         MethodType type = MethodType.methodType(javaType, View.class, int.class);
-        if (this != HANDLE) return MethodHandles.insertArguments(find("read", type), 1, slot);
-        return MethodHandles.insertArguments(find("read", type.appendParameterTypes(Class.class)), 1, slot, target);
+        if (this == HANDLE || this == LIST) type = type.appendParameterTypes(Class.class);
+        if (this == LIST)
+            return MethodHandles.insertArguments(find("read", type.appendParameterTypes(Lists.class)), 1, slot, target);
+        MethodHandle read = MethodHandles.insertArguments(find("read", type), 1, slot);
+        if (this == HANDLE) read = MethodHandles.insertArguments(read, 1, target);
+        return MethodHandles.dropArguments(read, 1, Lists.class);
     }
 
     /** {@code (javaType) -> row.holds} */
@@ -82,6 +88,10 @@ enum Kind {
 
     static @Nullable Handle<?> readHandle(View view, int slot, Class<?> target) {
         return Handle.ofNullable(target, readRef(view, slot));
+    }
+
+    static List<Handle<?>> readList(View view, int slot, Class<?> target, Lists lists) {
+        return lists.decode(view, slot, target);
     }
 
     static @Nullable Ref readRef(View view, int slot) {
@@ -114,6 +124,11 @@ enum Kind {
 
     static @Nullable Ref storeHandle(@Nullable Handle<?> value) {
         return Handle.refOf(value);
+    }
+
+    /** The list has yet to be made: see {@link RecordLayout#draft}. */
+    static @Nullable Ref storeList(List<?> value) {
+        return null;
     }
 
     static long storeInt(int value) {

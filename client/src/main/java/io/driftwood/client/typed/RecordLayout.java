@@ -13,7 +13,9 @@ import java.lang.reflect.InaccessibleObjectException;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -43,18 +45,26 @@ final class RecordLayout {
     final Class<?> type;
     final boolean isImmutable;
     final List<Slot> slots = new ArrayList<>();
+    /** The reference fields that hold lists. */
+    final int[] listFields;
+
+    private final List<MethodHandle> listGetters = new ArrayList<>();
     private final int[] rowLengths = new int[Row.values().length];
     private final MethodHandle decoder;
     private final MethodHandle encoder;
 
     /**
      * @param number in its row
-     * @param target what a handle points to, or else {@code Object}
+     * @param target what a handle or a list's handles point to, or else {@code Object}
      */
     record Slot(String name, Kind kind, int number, Class<?> target) {
         String declaration() {
-            return (kind == Kind.HANDLE ? "Handle<" + nameOf(target) + ">" : kind.javaType.getSimpleName()) + " "
-                    + name;
+            String type = switch (kind) {
+                case HANDLE -> "Handle<" + nameOf(target) + ">";
+                case LIST -> "List<Handle<" + nameOf(target) + ">>";
+                default -> kind.javaType.getSimpleName();
+            };
+            return type + " " + name;
         }
     }
 
@@ -75,6 +85,13 @@ final class RecordLayout {
         this.type = type;
         isImmutable = type.isAnnotationPresent(Immutable.class);
         for (RecordComponent component : type.getRecordComponents()) slots.add(slot(component));
+        listFields = slots.stream()
+                .filter(slot -> slot.kind == Kind.LIST)
+                .mapToInt(Slot::number)
+                .toArray();
+        for (Slot slot : slots)
+            if (slot.kind == Kind.LIST)
+                listGetters.add(getter(slot).asType(MethodType.methodType(Object.class, Object.class)));
         decoder = buildDecoder();
         encoder = buildEncoder();
     }
@@ -85,18 +102,26 @@ final class RecordLayout {
         if (kind == null)
             throw new DeclarationException(
                     where + " is a " + component.getType().getSimpleName()
-                            + ", but a field must be a Handle, Ref, long, int, boolean, double, String or byte[]");
-        Class<?> target = Object.class;
-        if (kind == Kind.HANDLE) {
-            if (!(component.getGenericType() instanceof ParameterizedType handle
-                    && handle.getActualTypeArguments()[0] instanceof Class<?> argument))
-                throw new DeclarationException(where + " must name what it points to, as Handle<Order> does");
-            target = argument;
-        }
-        return new Slot(component.getName(), kind, rowLengths[kind.row.ordinal()]++, target);
+                            + ", but a field must be a Handle, a List of handles, a Ref, long, int, boolean, double, String or byte[]");
+        Type target = switch (kind) {
+            case HANDLE -> argument(component.getGenericType(), Handle.class);
+            case LIST -> argument(argument(component.getGenericType(), List.class), Handle.class);
+            default -> Object.class;
+        };
+        if (target instanceof Class<?> named)
+            return new Slot(component.getName(), kind, rowLengths[kind.row.ordinal()]++, named);
+        String example = kind == Kind.LIST ? "List<Handle<Order>>" : "Handle<Order>";
+        throw new DeclarationException(where + " must name what it points to, as " + example + " does");
     }
 
-    /** {@code view -> new T(read(view, 0), read(view, 1)...)} */
+    /** The {@code T} of {@code Raw<T>}, or null for any other type. */
+    private static @Nullable Type argument(@Nullable Type type, Class<?> raw) {
+        return type instanceof ParameterizedType generic && generic.getRawType() == raw
+                ? generic.getActualTypeArguments()[0]
+                : null;
+    }
+
+    /** {@code (view, lists) -> new T(read(view, 0), read(view, 1)...)} */
     private MethodHandle buildDecoder() throws ReflectiveOperationException {
         Constructor<?> canonical = type.getDeclaredConstructor(
                 slots.stream().map(slot -> slot.kind.javaType).toArray(Class<?>[]::new));
@@ -107,7 +132,24 @@ final class RecordLayout {
             readers[i] = slot.kind.reader(slot.number, slot.target);
         }
         MethodHandle create = MethodHandles.lookup().unreflectConstructor(canonical);
-        return combine(create, View.class, readers).asType(MethodType.methodType(Object.class, View.class));
+        for (int i = readers.length - 1; i >= 0; i--)
+            create = share(MethodHandles.collectArguments(create, i, readers[i]), i);
+        if (readers.length == 0) create = MethodHandles.dropArguments(create, 0, View.class, Lists.class);
+        return create.asType(MethodType.methodType(Object.class, View.class, Lists.class));
+    }
+
+    /** {@code (a..., view, lists, view, lists)} becomes {@code (a..., view, lists)}, where there are so many of {@code a}. */
+    private static MethodHandle share(MethodHandle target, int before) {
+        int[] order = new int[target.type().parameterCount()];
+        Arrays.setAll(order, i -> i < before + 2 ? i : i - 2);
+        return MethodHandles.permuteArguments(
+                target, target.type().dropParameterTypes(before + 2, order.length), order);
+    }
+
+    private MethodHandle getter(Slot slot) throws ReflectiveOperationException {
+        Method accessor = type.getDeclaredMethod(slot.name);
+        accessor.setAccessible(true);
+        return MethodHandles.lookup().unreflect(accessor);
     }
 
     /** {@code value -> new Rows(new Ref[] {store(value.a())...}, new long[] {...}, new byte[][] {...})} */
@@ -117,10 +159,7 @@ final class RecordLayout {
             MethodHandle[] getters = new MethodHandle[length(row)];
             for (Slot slot : slots) {
                 if (slot.kind.row != row) continue;
-                Method accessor = type.getDeclaredMethod(slot.name);
-                accessor.setAccessible(true);
-                getters[slot.number] =
-                        MethodHandles.filterReturnValue(MethodHandles.lookup().unreflect(accessor), slot.kind.storer());
+                getters[slot.number] = MethodHandles.filterReturnValue(getter(slot), slot.kind.storer());
             }
             Class<?> array = row.holds.arrayType();
             MethodHandle collect = getters.length == 0
@@ -146,9 +185,27 @@ final class RecordLayout {
         return rowLengths[row.ordinal()];
     }
 
-    Object decode(View view) {
+    Object decode(View view, Lists lists) {
         try {
-            return decoder.invokeExact(view);
+            return decoder.invokeExact(view, lists);
+        } catch (Throwable e) {
+            throw unchecked(e);
+        }
+    }
+
+    /** The record as a new object of this type number, with its lists as parts. */
+    Draft draft(Object value, int number) {
+        Draft draft = encode(value).draft(number);
+        for (int i = 0; i < listFields.length; i++) {
+            Draft list = Lists.encode(get(listGetters.get(i), value));
+            if (list != null) draft.setPart(listFields[i], list);
+        }
+        return isImmutable ? draft.immutable() : draft;
+    }
+
+    private static Object get(MethodHandle getter, Object value) {
+        try {
+            return getter.invokeExact(value);
         } catch (Throwable e) {
             throw unchecked(e);
         }

@@ -3,6 +3,8 @@ package io.driftwood.client.typed;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.Path;
+import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
@@ -10,6 +12,8 @@ import io.driftwood.client.WrongTypeException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * them, and older programs don't see them. Any other change is a {@link DeclarationException}.
  */
 public final class Schema {
+    private static final int[] NO_FIELDS = {};
+
     private final Driftwood heap;
     private final List<TypeRegistry.Entry> entries;
 
@@ -94,18 +100,47 @@ public final class Schema {
     /** A record as the untyped calls take it. */
     public Draft encode(Object value) {
         RecordLayout layout = RecordLayout.of(value.getClass());
-        Draft draft = layout.encode(value).draft(number(layout));
-        return layout.isImmutable ? draft.immutable() : draft;
+        return layout.draft(value, number(layout));
     }
 
-    /** A record from what an untyped call read. */
+    /** A record from what an untyped call read. If it has lists, the call must have followed them. */
     public <T> T decode(View view, Class<T> expected) {
+        return decode(view, Lists.NONE, expected);
+    }
+
+    <T> T decode(View view, Lists lists, Class<T> expected) {
         int line = view.type() - TypeRegistry.FIRST_NUMBER;
         RecordLayout layout = line >= 0 && line < layouts.length ? layouts[line] : null;
-        if (layout != null && expected.isAssignableFrom(layout.type)) return expected.cast(layout.decode(view));
+        if (layout != null && expected.isAssignableFrom(layout.type)) return expected.cast(layout.decode(view, lists));
         String found =
                 line >= 0 && line < layouts.length ? "a " + entries.get(line).name() : "of an undeclared type";
         throw new WrongTypeException("expected a " + RecordLayout.nameOf(expected) + ", but " + view + " is " + found);
+    }
+
+    <T> Snapshot<T> snapshot(Handle<T> object, View view, Lists missed) {
+        Snapshot.Decoder decoder = new Snapshot.Decoder() {
+            @Override
+            public <V> V decode(View found, Class<V> expected) {
+                return Schema.this.decode(found, missed, expected);
+            }
+        };
+        return new Snapshot<>(decoder, object, view);
+    }
+
+    /** None, for an object of a type that is not declared here. */
+    int[] listFields(View view) {
+        int line = view.type() - TypeRegistry.FIRST_NUMBER;
+        RecordLayout layout = line >= 0 && line < layouts.length ? layouts[line] : null;
+        return layout == null ? NO_FIELDS : layout.listFields;
+    }
+
+    /** Reads an object, what the fetch leads to, and the lists of them all. */
+    <T> CompletableFuture<Snapshot<T>> read(
+            Handle<T> object, Fetch<T> fetch, BiFunction<Ref, Path, CompletableFuture<View>> read) {
+        CompletableFuture<View> tree = read.apply(object.ref(), fetch.path(object.type()));
+        if (!fetch.mayMissLists(object.type())) return tree.thenApply(view -> snapshot(object, view, Lists.NONE));
+        return tree.thenCompose(view ->
+                Lists.missingFrom(view, this::listFields, read).thenApply(lists -> snapshot(object, view, lists)));
     }
 
     int number(RecordLayout layout) {

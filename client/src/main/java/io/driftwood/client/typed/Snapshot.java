@@ -1,6 +1,10 @@
 package io.driftwood.client.typed;
 
+import static java.util.Objects.requireNonNull;
+
+import io.driftwood.client.Followed;
 import io.driftwood.client.View;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An object as it was read, with those that a {@link Fetch} read along with it. Nothing here asks the cluster. */
@@ -39,6 +43,22 @@ public final class Snapshot<T> {
         View next = view.follow(field.slot.number());
         Handle<U> target = field.accessor.get(value);
         return next == null || target == null ? null : new Snapshot<>(decoder, target, next);
+    }
+
+    /** The elements of a fetched list. */
+    public <U> Followed<Snapshot<U>> followEach(Field<T, List<Handle<U>>> field) {
+        View list = view.follow(field.slot.number());
+        if (list == null) return Followed.none();
+        return list.followEach().map(element -> of((Class<U>) field.slot.target(), requireNonNull(element)));
+    }
+
+    /** The objects of a fetched chain that come after this one. */
+    public Followed<Snapshot<T>> followChain(Field<T, Handle<T>> link) {
+        return view.followChain(link.slot.number()).map(next -> of(handle.type(), next));
+    }
+
+    private <U> Snapshot<U> of(Class<U> type, View found) {
+        return new Snapshot<>(decoder, Handle.of(type, found.ref()), found);
     }
 
     @Override

@@ -28,20 +28,30 @@ final class TypeRegistry {
      * @param original how many fields its first declaration had, which every object of the type therefore has
      * @param fields those of its longest declaration
      */
-    record Entry(String name, int original, List<String> fields) {
+    record Entry(String name, boolean isImmutable, int original, List<String> fields) {
+        private static final String IMMUTABLE = "immutable ";
+
         static Entry parse(String line) {
             List<String> parts = List.of(line.split(";", -1));
-            return new Entry(parts.get(0), Integer.parseInt(parts.get(1)), parts.subList(2, parts.size()));
+            boolean isImmutable = line.startsWith(IMMUTABLE);
+            String name = parts.get(0).substring(isImmutable ? IMMUTABLE.length() : 0);
+            return new Entry(name, isImmutable, Integer.parseInt(parts.get(1)), parts.subList(2, parts.size()));
         }
 
         byte[] toBytes() {
-            List<String> parts = new ArrayList<>(List.of(name, Integer.toString(original)));
+            List<String> parts =
+                    new ArrayList<>(List.of(isImmutable ? IMMUTABLE + name : name, Integer.toString(original)));
             parts.addAll(fields);
             return Utf8.encode(String.join(";", parts), DeclarationException::new);
         }
 
         /** One of the two must be the other with fields added at its end. */
-        Entry reconcile(List<String> declared) {
+        Entry reconcile(boolean declaredImmutable, List<String> declared) {
+            if (declaredImmutable != isImmutable)
+                throw conflict(
+                        isImmutable
+                                ? "it is @Immutable in the heap, but not here"
+                                : "it is @Immutable here, but not in the heap");
             for (int i = 0; i < Math.min(fields.size(), declared.size()); i++) {
                 if (!fields.get(i).equals(declared.get(i)))
                     throw conflict("its field " + (i + 1) + " is '" + fields.get(i) + "' in the heap, but '"
@@ -49,7 +59,7 @@ final class TypeRegistry {
             }
             if (declared.size() < original)
                 throw conflict("its field '" + fields.get(declared.size()) + "' is missing");
-            return declared.size() > fields.size() ? new Entry(name, original, declared) : this;
+            return declared.size() > fields.size() ? new Entry(name, isImmutable, original, declared) : this;
         }
 
         private DeclarationException conflict(String how) {
@@ -90,8 +100,9 @@ final class TypeRegistry {
         List<String> fields =
                 layout.slots.stream().map(RecordLayout.Slot::declaration).toList();
         int index = indexOf(entries, layout);
-        if (index < 0) entries.add(new Entry(RecordLayout.nameOf(layout.type), fields.size(), fields));
-        else entries.set(index, entries.get(index).reconcile(fields));
+        if (index < 0)
+            entries.add(new Entry(RecordLayout.nameOf(layout.type), layout.isImmutable, fields.size(), fields));
+        else entries.set(index, entries.get(index).reconcile(layout.isImmutable, fields));
     }
 
     private static List<Entry> parse(View registry) {

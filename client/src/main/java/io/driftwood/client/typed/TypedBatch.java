@@ -1,6 +1,7 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.Batch;
+import io.driftwood.client.Draft;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Result;
@@ -51,19 +52,31 @@ public final class TypedBatch {
     }
 
     public <T, V> TypedBatch set(Handle<T> object, Field<T, V> field, @Nullable V value) {
+        field.checkMutable();
         Ref ref = having(object, field);
         int slot = field.slot.number();
         switch (field.slot.kind().row) {
-            case REFS -> batch.setRef(ref, slot, Kind.toRef(value));
+            case REFS -> batch.setRef(ref, slot, field.isList() ? allocateList(value) : Kind.toRef(value));
             case LONGS -> batch.setLong(ref, slot, Kind.toLong(value));
             case BYTES -> batch.setBytes(ref, slot, Kind.toBytes(value));
         }
         return this;
     }
 
+    private @Nullable Ref allocateList(@Nullable Object value) {
+        Draft list = Lists.encode(value);
+        return list == null ? null : batch.allocate(list);
+    }
+
+    private static void checkComparable(Field<?, ?> field) {
+        if (field.isList()) throw new DeclarationException(field + " is a list, which only a transaction can compare");
+    }
+
     /** The batch goes on whether or not it matched. To stop it, use {@link #expect}. */
     public <T, V> Result<Boolean> compareAndSet(
             Handle<T> object, Field<T, V> field, @Nullable V expected, @Nullable V value) {
+        field.checkMutable();
+        checkComparable(field);
         Ref ref = having(object, field);
         int slot = field.slot.number();
         return switch (field.slot.kind().row) {
@@ -75,6 +88,7 @@ public final class TypedBatch {
 
     /** Unless a reference or a number has this value, the batch does nothing and fails with a conflict. */
     public <T, V> TypedBatch expect(Handle<T> object, Field<T, V> field, @Nullable V value) {
+        checkComparable(field);
         int slot = field.slot.number();
         switch (field.slot.kind().row) {
             case REFS -> batch.expectRef(having(object, field), slot, Kind.toRef(value));
@@ -85,6 +99,7 @@ public final class TypedBatch {
     }
 
     public <T> Result<Long> getAndAdd(Handle<T> object, Field<T, Long> field, long delta) {
+        field.checkMutable();
         return batch.getAndAdd(having(object, field), field.slot.number(), delta);
     }
 

@@ -4,6 +4,7 @@ import io.driftwood.client.Message;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.Result;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
@@ -11,12 +12,17 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Scope} over records. See there for how long handles last, and for the ways in which a call can end. */
 public final class TypedScope implements AutoCloseable {
+    /** A refusal may come at once, if the client is overloaded. */
+    private static final Executor RETRIES = CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS);
+
     private final Schema schema;
     private final Scope scope;
 
@@ -75,23 +81,38 @@ public final class TypedScope implements AutoCloseable {
 
     /** The object as it is now. */
     public <T> T get(Handle<T> object) {
-        return schema.decode(scope.read(object.ref()), object.type());
+        return read(object, Fetch.alone()).value();
     }
 
     /** The object and some that it leads to, in one request for each stretch that lies together on a shard. */
     public <T> Snapshot<T> read(Handle<T> object, Fetch<T> fetch) {
-        return new Snapshot<>(schema::decode, object, scope.read(object.ref(), fetch.path()));
+        View view = scope.read(object.ref(), fetch.path(object.type()));
+        Lists missed = fetch.mayMissLists(object.type()) ? await(listsOf(view)) : Lists.NONE;
+        return schema.snapshot(object, view, missed);
     }
 
     public <T> CompletableFuture<Snapshot<T>> readAsync(Handle<T> object, Fetch<T> fetch) {
-        return scope.async()
-                .read(object.ref(), fetch.path())
-                .thenApply(view -> new Snapshot<>(schema::decode, object, view));
+        return schema.read(object, fetch, scope.async()::read);
     }
 
-    /** What an untyped read found. */
+    /** What an untyped read found. If it missed lists of these records, they are read now. */
     public <T> Snapshot<T> snapshot(View view, Class<T> type) {
-        return new Snapshot<>(schema::decode, Handle.of(type, view.ref()), view);
+        return schema.snapshot(Handle.of(type, view.ref()), view, await(listsOf(view)));
+    }
+
+    public <T> CompletableFuture<Snapshot<T>> snapshotAsync(View view, Class<T> type) {
+        return listsOf(view).thenApply(lists -> schema.snapshot(Handle.of(type, view.ref()), view, lists));
+    }
+
+    private CompletableFuture<Lists> listsOf(View view) {
+        return Lists.missingFrom(view, schema::listFields, scope.async()::read);
+    }
+
+    /** One that is done does not block, so the client's loop may call this too. */
+    private Lists await(CompletableFuture<Lists> lists) {
+        return lists.isDone() && !lists.isCompletedExceptionally()
+                ? lists.join()
+                : schema.heap().await(lists);
     }
 
     public <T, V> void set(Handle<T> object, Field<T, V> field, @Nullable V value) {
@@ -155,15 +176,44 @@ public final class TypedScope implements AutoCloseable {
 
     /** Takes the next message, or gives nothing if none comes in time. A sealed interface makes a good type. */
     public <T> Optional<T> receive(Ref channel, Class<T> type, Duration timeout) throws InterruptedException {
+        Optional<Message> taken;
         try {
-            return decode(scope.receive(channel, timeout), type);
+            taken = scope.receive(channel, timeout);
         } catch (OutcomeUnknownException e) {
-            throw e.map(taken -> decode((Optional<?>) taken, type));
+            throw new OutcomeUnknownException(
+                    String.valueOf(e.getMessage()),
+                    e.outcome().thenCompose(late -> decodeAtLast((Optional<?>) late, type)));
+        }
+        if (taken.isEmpty()) return Optional.empty();
+        View message = taken.get().view();
+        try {
+            return Optional.of(schema.decode(message, await(listsOf(message)), type));
+        } catch (RefusedException e) {
+            // A refusal would say that the message was still in the channel.
+            throw new OutcomeUnknownException(
+                    "a message was taken, but its lists have yet to be read: " + e.getMessage(),
+                    decodeAtLast(taken, type));
         }
     }
 
-    private <T> Optional<T> decode(Optional<?> taken, Class<T> type) {
-        return taken.map(message -> schema.decode(((Message) message).view(), type));
+    /** The message has left its channel, so this tries to read its lists for as long as the scope is open. */
+    private <T> CompletableFuture<Optional<T>> decodeAtLast(Optional<?> taken, Class<T> type) {
+        CompletableFuture<Optional<T>> decoded = new CompletableFuture<>();
+        if (taken.isEmpty()) decoded.complete(Optional.empty());
+        else keepReading(((Message) taken.get()).view(), type, decoded);
+        return decoded;
+    }
+
+    private <T> void keepReading(View message, Class<T> type, CompletableFuture<Optional<T>> decoded) {
+        var unused = CompletableFuture.completedFuture(message)
+                .thenCompose(this::listsOf)
+                .thenApply(lists -> Optional.of(schema.decode(message, lists, type)))
+                .whenComplete((value, failure) -> {
+                    if (failure == null) decoded.complete(value);
+                    else if (failure.getCause() instanceof RefusedException)
+                        RETRIES.execute(() -> keepReading(message, type, decoded));
+                    else decoded.completeExceptionally(failure);
+                });
     }
 
     @Override

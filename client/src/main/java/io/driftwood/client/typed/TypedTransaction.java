@@ -1,6 +1,6 @@
 package io.driftwood.client.typed;
 
-import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.Draft;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
@@ -39,11 +39,12 @@ public final class TypedTransaction {
 
     /** The object and some that it leads to, in one request for each stretch that lies together on a shard. */
     public <T> Snapshot<T> read(Handle<T> object, Fetch<T> fetch) {
-        return new Snapshot<>(schema::decode, object, tx.read(object.ref(), fetch.path()));
+        if (fetch.mayMissLists(object.type())) return tx.await(readAsync(object, fetch));
+        return schema.snapshot(object, tx.read(object.ref(), fetch.path(object.type())), Lists.NONE);
     }
 
     public <T> CompletableFuture<Snapshot<T>> readAsync(Handle<T> object, Fetch<T> fetch) {
-        return tx.readAsync(object.ref(), fetch.path()).thenApply(view -> new Snapshot<>(schema::decode, object, view));
+        return schema.read(object, fetch, tx::readAsync);
     }
 
     /** Makes an object, on the shard of what the transaction changes. Until the commit, its handle works only here. */
@@ -74,7 +75,7 @@ public final class TypedTransaction {
     }
 
     public <T, V> void set(Handle<T> object, Field<T, V> field, @Nullable V value) {
-        if (field.layout.isImmutable) throw new BadArgumentException(field + " cannot be set: its record is immutable");
+        field.checkMutable();
         Ref ref = object.ref();
         // A handle's type is only its holder's claim.
         tx.expectType(ref, schema.number(field.layout));
@@ -82,10 +83,15 @@ public final class TypedTransaction {
             tx.grow(ref, field.lengthFor(Row.REFS), field.lengthFor(Row.LONGS), field.lengthFor(Row.BYTES));
         int slot = field.slot.number();
         switch (field.slot.kind().row) {
-            case REFS -> tx.setRef(ref, slot, Kind.toRef(value));
+            case REFS -> tx.setRef(ref, slot, field.isList() ? createList(ref, value) : Kind.toRef(value));
             case LONGS -> tx.setLong(ref, slot, Kind.toLong(value));
             case BYTES -> tx.setBytes(ref, slot, Kind.toBytes(value));
         }
+    }
+
+    private @Nullable Ref createList(Ref holder, @Nullable Object value) {
+        Draft list = Lists.encode(value);
+        return list == null ? null : tx.create(Place.near(holder), list);
     }
 
     /** Sends a record through a channel if the transaction commits. Its channels and named roots must be on one shard. */

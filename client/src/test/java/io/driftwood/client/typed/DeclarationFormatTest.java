@@ -31,11 +31,28 @@ class DeclarationFormatTest {
     void aDeclarationIsALineOfText() {
         List<String> fields =
                 layout.slots.stream().map(RecordLayout.Slot::declaration).toList();
-        var entry = new TypeRegistry.Entry(RecordLayout.nameOf(Port.class), 8, fields);
+        var entry = new TypeRegistry.Entry(RecordLayout.nameOf(Port.class), false, 8, fields);
         assertEquals(DECLARATION, new String(entry.toBytes(), UTF_8));
         assertEquals(entry, TypeRegistry.Entry.parse(DECLARATION));
         assertEquals("driftwood/types", TypeRegistry.ROOT);
         assertEquals(0xF010, TypeRegistry.FIRST_NUMBER);
+    }
+
+    @Immutable
+    @HeapName("Tour")
+    record Tour(List<Handle<Port>> calls) {}
+
+    @Test
+    void soIsThatOfAnImmutableRecordWithAList() {
+        String line = "immutable Tour;1;List<Handle<Port>> calls";
+        var entry = new TypeRegistry.Entry(
+                "Tour",
+                true,
+                1,
+                List.of(RecordLayout.of(Tour.class).slots.get(0).declaration()));
+        assertEquals(line, new String(entry.toBytes(), UTF_8));
+        assertEquals(entry, TypeRegistry.Entry.parse(line));
+        assertEquals(0xF006, Lists.TYPE);
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
+import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -94,7 +95,7 @@ final class HostileProgram implements Actor {
             case 0 -> fields(signed(MessageType.ROOT_UPDATE, shard), "nnz[[", random, shard);
             case 1 -> fields(signed(MessageType.MARK, shard), "nn[", random, shard);
             case 2 -> fields(signed(MessageType.WATCH, shard), "r", random, shard);
-            case 3 -> request(MessageType.READ, shard, random);
+            case 3 -> request(random.nextBoolean() ? MessageType.READ : MessageType.IMMUTABLE_READ, shard, random);
             default -> request(MessageType.WRITE, shard, random);
         };
         byte[] frame = out.toArray();
@@ -131,7 +132,7 @@ final class HostileProgram implements Actor {
     private static String signature(Op op) {
         return switch (op) {
             case READ, VISIT, LOCATE, TAKE -> "r";
-            case FOLLOW -> "hi";
+            case FOLLOW -> "rp";
             case GET_REF, GET_LONG, GET_BYTES -> "ri";
             case EXPECT_REF, SET_REF, SWAP_REF -> "rir";
             case EXPECT_LONG, SET_LONG, SWAP_LONG, ADD -> "rin";
@@ -164,6 +165,9 @@ final class HostileProgram implements Actor {
             switch (signature.charAt(i)) {
                 case 'z' -> out.bool(random.nextInt(8) == 0);
                 case '1' -> out.i32(1);
+                case 'p' ->
+                    PathLayout.writeEdge(
+                            out.bool(random.nextBoolean()).u16(1), (int) number(random) - 1, random.nextInt(4), 0);
                 case 'h' -> out.u16((int) number(random));
                 case 'i' -> out.i32((int) number(random));
                 case 'n' -> out.i64(number(random));

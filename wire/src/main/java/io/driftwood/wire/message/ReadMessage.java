@@ -4,25 +4,25 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
-/** Requests that only read, which follow it as a {@link RequestList}: a READ or a PROVISIONAL_READ. A flyweight. */
+/** A READ, PROVISIONAL_READ or IMMUTABLE_READ: requests that only read, which follow as a {@link RequestList}. A flyweight. */
 public final class ReadMessage implements MessageBody {
     /** What comes before the requests. */
     public static final int HEAD_BYTES = 16;
 
     private long number;
     private long resolved;
-    private boolean isProvisional;
+    private MessageType type = MessageType.READ;
 
     public ReadMessage set(long number, long resolved) {
         this.number = number;
         this.resolved = resolved;
-        isProvisional = false;
+        type = MessageType.READ;
         return this;
     }
 
-    /** Lets the leader answer before it has been confirmed. It may still choose not to (R2). */
-    public ReadMessage provisionalIf(boolean isProvisional) {
-        this.isProvisional = isProvisional;
+    /** Either of the other two lets the leader answer before it has been confirmed (R2, I2). */
+    public ReadMessage as(MessageType type) {
+        this.type = type;
         return this;
     }
 
@@ -32,7 +32,7 @@ public final class ReadMessage implements MessageBody {
 
     @Override
     public MessageType type() {
-        return isProvisional ? MessageType.PROVISIONAL_READ : MessageType.READ;
+        return type;
     }
 
     @Override

@@ -209,6 +209,10 @@ public final class Dispatcher implements OutcomeHandler {
                     redirect(request, shard);
                 }
             }
+            case UNCONFIRMED -> {
+                request.expectsImmutable = false;
+                redirect(request, shard);
+            }
             case FROZEN -> awaitObject(request, shard, outcome, "the object is being migrated");
             case LOCKED -> awaitObject(request, shard, outcome, "the object is locked by a transaction");
             case UNDELIVERED ->

@@ -38,6 +38,9 @@ public abstract class Request {
     int onlyAt;
 
     boolean writes;
+    /** I2: it goes unconfirmed, until a shard says that it can't. */
+    boolean expectsImmutable;
+
     long startNs;
     long deadlineNs;
     int retries;
@@ -110,6 +113,11 @@ public abstract class Request {
     public final void onlyAt(int shard) {
         onlyAt = shard;
         where = Where.shard(shard);
+    }
+
+    /** I2: a hint that it reads nothing but immutable objects, with READ and FOLLOW. */
+    public final void expectImmutable() {
+        expectsImmutable = true;
     }
 
     public final void op(Op op) {

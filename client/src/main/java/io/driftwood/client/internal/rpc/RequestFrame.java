@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public final class RequestFrame {
     final long number;
     final boolean writes;
+    /** I2: an IMMUTABLE_READ, whose reply needs no confirmation. */
+    final boolean readsImmutable;
+
     final long previous;
     final List<Request> requests;
 
@@ -32,9 +35,10 @@ public final class RequestFrame {
     /** It was outstanding when the current report of roots began, and that waits for it (G2). */
     public boolean inReport;
 
-    RequestFrame(long number, boolean writes, long previous, int capacity) {
+    RequestFrame(long number, boolean writes, boolean readsImmutable, long previous, int capacity) {
         this.number = number;
         this.writes = writes;
+        this.readsImmutable = readsImmutable;
         this.previous = previous;
         this.requests = new ArrayList<>(capacity);
     }

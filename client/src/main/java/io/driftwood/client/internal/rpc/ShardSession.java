@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * The program's traffic with one shard: a client session (Raft thesis 6.3; rule R5), with a sliding window of numbered
  * frames and a cumulative acknowledgement. Sessions share nothing that can fill up, so a stuck shard delays no other.
  *
- * <p>Requests queue here until the turn ends, and then leave together in one READ and one WRITE frame.
+ * <p>Requests queue here until the turn ends, and then leave together in one frame of each kind: READ, IMMUTABLE_READ and
+ * WRITE.
  */
 public final class ShardSession implements LeaderLocator.Pinger {
     private static final int FRAME_BYTES = 64 << 10;
@@ -64,6 +65,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private final ReadMessage read = new ReadMessage();
     private final WriteMessage write = new WriteMessage();
     private final ArrayDeque<Request> reads = new ArrayDeque<>();
+    private final ArrayDeque<Request> immutableReads = new ArrayDeque<>();
     private final ArrayDeque<Request> writes = new ArrayDeque<>();
     private long queuedBytes;
 
@@ -118,7 +120,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
         if (queued() + parked >= MAX_QUEUED) return Limit.QUEUED_REQUESTS;
         if (queuedBytes > MAX_QUEUED_BYTES) return Limit.QUEUED_REQUEST_BYTES;
         if (!hasRequests() || request.deadlineNs - nextDeadlineNs < 0) nextDeadlineNs = request.deadlineNs;
-        (request.writes ? writes : reads).add(request);
+        (request.writes ? writes : request.expectsImmutable ? immutableReads : reads).add(request);
         queuedBytes += request.ops.length();
         wake();
         return null;
@@ -142,7 +144,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     }
 
     private int queued() {
-        return reads.size() + writes.size();
+        return reads.size() + immutableReads.size() + writes.size();
     }
 
     private boolean hasRequests() {
@@ -159,8 +161,11 @@ public final class ShardSession implements LeaderLocator.Pinger {
         }
         for (SessionListener listener : listeners) listener.flush(leader);
         long before = lastNumber;
-        while (isDue(reads, false, before) && frames.size() - writesInFlight < READ_WINDOW && hasRoom(leader))
-            send(pack(reads, false), leader);
+        while ((isDue(reads, false, before) || isDue(immutableReads, false, before)) && hasRoomToRead(leader)) {
+            // Both kinds leave together, and so in one packet.
+            if (!reads.isEmpty()) send(pack(reads, false), leader);
+            if (!immutableReads.isEmpty() && hasRoom(leader)) send(pack(immutableReads, false), leader);
+        }
         // R6: once a write has gone, it can no longer be refused. So it waits for a connection.
         if (!writes.isEmpty() && !leader.isConnected()) locator.check();
         else
@@ -184,6 +189,10 @@ public final class ShardSession implements LeaderLocator.Pinger {
         return true;
     }
 
+    private boolean hasRoomToRead(Link leader) {
+        return frames.size() - writesInFlight < READ_WINDOW && hasRoom(leader);
+    }
+
     /** The shard keeps results until they are resolved, so one lost frame must not let others run far ahead. */
     private boolean hasRoom(Link leader) {
         boolean tooFarAhead = !frames.isEmpty()
@@ -192,7 +201,8 @@ public final class ShardSession implements LeaderLocator.Pinger {
     }
 
     private RequestFrame pack(ArrayDeque<Request> queue, boolean writing) {
-        RequestFrame frame = new RequestFrame(++lastNumber, writing, lastWrite, Math.min(queue.size(), FRAME_REQUESTS));
+        int capacity = Math.min(queue.size(), FRAME_REQUESTS);
+        RequestFrame frame = new RequestFrame(++lastNumber, writing, queue == immutableReads, lastWrite, capacity);
         int bytes = 0;
         do {
             Request request = queue.remove();
@@ -214,10 +224,9 @@ public final class ShardSession implements LeaderLocator.Pinger {
     }
 
     private void send(RequestFrame frame, Link to) {
-        boolean isProvisional = !frame.writes && frame.sendings == 0 && readQuorum.ask(frame.number, to);
         MessageBody head = frame.writes
                 ? write.set(frame.number, resolved(), frame.previous)
-                : read.set(frame.number, resolved()).provisionalIf(isProvisional);
+                : read.set(frame.number, resolved()).as(readType(frame, to));
         Writer out = encoder.frame(shard, head);
         for (int i = 0; i < frame.requests.size(); i++) RequestList.add(out, frame.requests.get(i).ops);
         to.send(out);
@@ -225,6 +234,12 @@ public final class ShardSession implements LeaderLocator.Pinger {
         frame.sentNs = loop.now();
         frame.sendings++;
         locator.expect();
+    }
+
+    private MessageType readType(RequestFrame frame, Link to) {
+        if (frame.readsImmutable) return MessageType.IMMUTABLE_READ;
+        boolean isProvisional = frame.sendings == 0 && readQuorum.ask(frame.number, to);
+        return isProvisional ? MessageType.PROVISIONAL_READ : MessageType.READ;
     }
 
     @Override
@@ -470,7 +485,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
 
     private List<Request> takeQueued(Predicate<Request> which) {
         List<Request> taken = new ArrayList<>();
-        for (var queue : List.of(reads, writes)) {
+        for (var queue : List.of(reads, immutableReads, writes)) {
             for (int left = queue.size(); left > 0; left--) {
                 Request request = queue.remove();
                 (which.test(request) ? taken : queue).add(request);

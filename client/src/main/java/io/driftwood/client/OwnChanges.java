@@ -1,0 +1,105 @@
+package io.driftwood.client;
+
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Refs;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction's read of a path, which must show the transaction's own changes. It follows the path here, through the
+ * objects as they will be. Where it comes to some that have not been read, it reads them all at once and starts again.
+ */
+final class OwnChanges {
+    private final Source source;
+    private final long start;
+    private final Path path;
+    private final Map<Long, View> known = new HashMap<>();
+    private final Set<Long> asked = new HashSet<>();
+    private final List<CompletableFuture<View>> reads = new ArrayList<>();
+    private int objects;
+
+    interface Source {
+        /** Reads from the cluster. */
+        CompletableFuture<View> read(long id, Path path);
+
+        /** The object as the transaction will leave it, given how it was read. Null if it is neither read nor new. */
+        @Nullable
+        View changed(long id, @Nullable View read, Path path);
+    }
+
+    OwnChanges(Source source, long start, Path path) {
+        this.source = source;
+        this.start = start;
+        this.path = path;
+    }
+
+    CompletableFuture<View> read() {
+        CompletableFuture<View> result = new CompletableFuture<>();
+        walk(result);
+        return result;
+    }
+
+    private void walk(CompletableFuture<View> result) {
+        try {
+            for (CompletableFuture<View> read : reads) read.join().forEach(view -> known.put(view.id(), view));
+            reads.clear();
+            objects = 0;
+            View root = visit(start, path);
+            if (reads.isEmpty()) result.complete(root);
+        } catch (RuntimeException failure) {
+            result.completeExceptionally(failure);
+        }
+        if (result.isDone()) return;
+        var unused = CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
+                .whenComplete((all, failure) -> walk(result));
+    }
+
+    private @Nullable View visit(long id, Path then) {
+        View view = find(id, then);
+        if (view == null) ask(id, then);
+        return view;
+    }
+
+    private void ask(long id, Path then) {
+        if (id != Refs.NULL && asked.add(id)) reads.add(source.read(id, then));
+    }
+
+    private @Nullable View find(long id, Path then) {
+        if (id == Refs.NULL) return null;
+        if (objects++ > Limit.PATH_OBJECTS.max()) throw new BadArgumentException(Limit.PATH_OBJECTS.reached());
+        View view = source.changed(id, known.get(id), then);
+        if (view == null) return null;
+        for (int index = 0; index < then.edges.length; index++) {
+            Path.Edge edge = then.edges[index];
+            switch (edge.reach()) {
+                case ONE -> {
+                    if (edge.field() < view.refCount()) view.found(index, visit(view.getId(edge.field()), edge.then()));
+                }
+                case EACH -> {
+                    List<@Nullable View> elements = view.beginEach(index).found;
+                    for (int field = 0; field < Math.min(view.refCount(), edge.times()); field++)
+                        elements.add(visit(view.getId(field), edge.then()));
+                }
+                case CHAIN -> follow(view.beginChain(index));
+            }
+        }
+        return view;
+    }
+
+    private void follow(Chain chain) {
+        for (long next = chain.next(); next != Refs.NULL; next = chain.next()) {
+            View link = find(next, chain.edge.then());
+            if (link == null) {
+                ask(next, chain.edge.fromLink(chain.leftAfterNext()));
+                return;
+            }
+            chain.add(link);
+        }
+    }
+}

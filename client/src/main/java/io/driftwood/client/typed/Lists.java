@@ -1,0 +1,82 @@
+package io.driftwood.client.typed;
+
+import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Path;
+import io.driftwood.client.Ref;
+import io.driftwood.client.View;
+import io.driftwood.client.WrongTypeException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record's list is an immutable object of its own, made beside the record's, with a reference field for each element.
+ * An empty list is null. A {@link Fetch} normally reads it along with its holder.
+ *
+ * <p>An instance has the lists that a read missed, because it could not know its objects' types. Since a list never
+ * changes, reading it afterwards gives the same answer.
+ */
+final class Lists {
+    static final int TYPE = 0xF006;
+    static final Path ALONE = Path.NONE.immutable();
+    static final Lists NONE = new Lists(Map.of());
+
+    private final Map<Long, CompletableFuture<View>> reads;
+
+    private Lists(Map<Long, CompletableFuture<View>> reads) {
+        this.reads = reads;
+    }
+
+    /** Null for an empty list. */
+    static @Nullable Draft encode(@Nullable Object list) {
+        if (list == null) throw new NullPointerException("a list cannot be null, only empty");
+        List<?> handles = (List<?>) list;
+        if (handles.isEmpty()) return null;
+        Ref[] elements = new Ref[handles.size()];
+        int count = 0;
+        for (Object handle : handles)
+            elements[count++] = ((Handle<?>) Objects.requireNonNull(handle, "a list cannot hold null")).ref();
+        return Draft.of(TYPE).refs(elements).immutable();
+    }
+
+    /** Reads, all at once, the lists that are missing from a view and from what its path found. */
+    static CompletableFuture<Lists> missingFrom(
+            View tree, Function<View, int[]> listFields, BiFunction<Ref, Path, CompletableFuture<View>> read) {
+        Map<Long, CompletableFuture<View>> reads = new HashMap<>();
+        tree.forEach(view -> {
+            for (int field : listFields.apply(view)) {
+                Ref list = view.hasFollowed(field) || field >= view.refCount() ? null : view.getRef(field);
+                if (list != null) reads.computeIfAbsent(view.getId(field), id -> read.apply(list, ALONE));
+            }
+        });
+        return CompletableFuture.allOf(reads.values().toArray(CompletableFuture[]::new))
+                .thenApply(all -> new Lists(reads));
+    }
+
+    List<Handle<?>> decode(View holder, int field, Class<?> target) {
+        if (field >= holder.refCount() || holder.getId(field) == 0) return List.of();
+        View list = find(holder, field);
+        if (list.type() != TYPE) throw new WrongTypeException("expected a list, but found " + list);
+        Handle<?>[] handles = new Handle<?>[list.refCount()];
+        for (int i = 0; i < handles.length; i++) {
+            Ref element = list.getRef(i);
+            if (element == null) throw new WrongTypeException(list + " holds null, which no list does");
+            handles[i] = Handle.of(target, element);
+        }
+        return List.of(handles);
+    }
+
+    private View find(View holder, int field) {
+        View followed = holder.hasFollowed(field) ? holder.follow(field) : null;
+        if (followed != null) return followed;
+        CompletableFuture<View> read = reads.get(holder.getId(field));
+        if (read != null) return read.join();
+        throw new BadArgumentException(holder + " was read without its lists; TypedScope.snapshot reads them");
+    }
+}

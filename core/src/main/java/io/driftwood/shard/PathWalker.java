@@ -1,0 +1,140 @@
+package io.driftwood.shard;
+
+import io.driftwood.heap.Heap;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.PathLayout;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * Runs {@link Op#FOLLOW}: writes out all that a path leads to without leaving the shard.
+ *
+ * <p>An object that has been found is known by a <i>place</i>: its slot, or, if it came from the outbox, the complement of
+ * its image's offset in the reply.
+ */
+final class PathWalker {
+    private static final int ABSENT = Integer.MIN_VALUE;
+    private static final int MAX_OBJECTS = Limit.PATH_OBJECTS.max();
+    private static final byte[] NO_PATH = {};
+
+    private final ShardState state;
+    private final Heap heap;
+    private final Results results;
+    private final Reader undelivered = new Reader();
+    private byte[] path = NO_PATH;
+    private FrameKind frame = FrameKind.READ;
+    private int objects;
+
+    PathWalker(ShardState state, Results results) {
+        this.state = state;
+        this.heap = state.heap;
+        this.results = results;
+    }
+
+    /** @param in at the path */
+    void walk(int slot, Reader in, FrameKind frame) {
+        int first = PathLayout.skip(in);
+        this.frame = frame;
+        objects = 0;
+        path = in.array();
+        try {
+            followEdges(slot, first, in.position());
+        } finally {
+            path = NO_PATH;
+        }
+    }
+
+    private void followEdges(int from, int first, int end) {
+        for (int edge = first; edge < end; edge = PathLayout.end(path, edge)) {
+            int field = PathLayout.field(path, edge);
+            if (field == PathLayout.EACH) followEach(from, edge);
+            else if (PathLayout.times(path, edge) == 1) step(ref(from, field), edge);
+            else followChain(from, field, edge);
+        }
+    }
+
+    private void followEach(int from, int edge) {
+        int count = Math.min(refCount(from), PathLayout.times(path, edge));
+        results.plain().u16(count);
+        for (int field = 0; field < count; field++) step(ref(from, field), edge);
+    }
+
+    private void followChain(int start, int field, int edge) {
+        LongHashSet links = new LongHashSet();
+        if (start >= 0) links.add(heap.refAt(start));
+        int link = start;
+        for (int left = PathLayout.times(path, edge); left > 0 && link != ABSENT; left--) {
+            long next = ref(link, field);
+            if (links.add(next)) {
+                link = step(next, edge);
+            } else {
+                results.ref(next);
+                link = absent();
+            }
+        }
+    }
+
+    /** Writes out one object and what the edge's subtree leads to from it. Returns its place. */
+    private int step(long ref, int edge) {
+        results.checkSize();
+        results.ref(ref);
+        int place = heap.contains(ref) ? show(ref) : showFromOutbox(ref);
+        if (place == ABSENT) return ABSENT;
+        if (++objects > MAX_OBJECTS) throw new RequestFailure(Limit.PATH_OBJECTS.reached());
+        followEdges(place, edge + PathLayout.EDGE_BYTES, PathLayout.end(path, edge));
+        return place;
+    }
+
+    private int show(long ref) {
+        int slot = Refs.slot(ref);
+        long header = heap.header(slot);
+        // I2: a later leader may have changed anything else.
+        if (frame == FrameKind.IMMUTABLE_READ && !ObjectLayout.isImmutable(header)) return absent();
+        // The whole request waits. Were this object left out, it would be read at another instant than the rest.
+        state.mutator.checkSettled(ref, ObjectLayout.type(header));
+        if (!Mutator.isReadable(ObjectLayout.type(header))) return absent();
+        results.plain().bool(true);
+        image(slot);
+        return slot;
+    }
+
+    /** What a program may see of an object. */
+    void image(int slot) {
+        if (heap.type(slot) == ObjectLayout.CHANNEL) state.channels.writePublicImage(slot, results.plain());
+        else results.image(slot);
+    }
+
+    /** X4: only an immutable object. A mutable one may have been delivered already, and changed since. */
+    private int showFromOutbox(long ref) {
+        if (frame == FrameKind.WRITE || ref == Refs.NULL || !state.outbox.find(ref, undelivered)) return absent();
+        int at = undelivered.position();
+        if (!ObjectLayout.isImmutable(Bytes.i64(undelivered.array(), at))) return absent();
+        int replyAt = results.plain().bool(true).length();
+        results.plain().raw(undelivered.array(), at, ObjectLayout.skip(undelivered));
+        return ~replyAt;
+    }
+
+    private int absent() {
+        results.plain().bool(false);
+        return ABSENT;
+    }
+
+    /** T2: the references in the runtime's own objects are not for programs. */
+    int refCount(int place) {
+        long header = place >= 0 ? heap.header(place) : Bytes.i64(reply(), ~place);
+        return ObjectLayout.type(header) > ObjectLayout.MAX_USER_TYPE ? 0 : ObjectLayout.refs(header);
+    }
+
+    private long ref(int place, int field) {
+        if (field >= refCount(place)) return Refs.NULL;
+        return place >= 0 ? heap.getRef(place, field) : Bytes.i64(reply(), ~place + ObjectLayout.refOffset(field));
+    }
+
+    private byte[] reply() {
+        return results.plain().array();
+    }
+}
