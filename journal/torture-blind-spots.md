@@ -40,6 +40,15 @@ Torture's module was copied onto 1c855ed, and each fault was run alone, with
 The errors show as a cluster that never recovers, and not as a counter that went back, since torture forces a recovery only
 where it has destroyed a node.
 
+## On the mended code
+
+They found one thing more. With replies counted against a shard's limit, 83 of them, left by programs whose sockets had closed, filled the shard, and an honest
+program's large call was refused as "full" 14 times of 14. Replies may now grow by only a part of the free room in a period (`ReplyQuota`), and the same attack
+left 36. It lasts 12 s; a longer one, or one whose programs never expire, was not tried.
+
+Otherwise no fault has shown a violation, in single rounds of each and in the longer runs in [results/torture.csv](../results/torture.csv). The dead program
+expired after 54 s, with its shard 94% full. No run of an hour has had these faults yet.
+
 ## Getting the faults right
 
 - **Read errors** come from strace's injection. A preloaded library would need a C compiler, and a device-mapper error table
@@ -74,7 +83,7 @@ read, which waits for no disk. It probed no writes, and the test suite subtracte
 | `--busy-machine`, with a test that is reported as skipped | a test that subtracts violations | The suite shares its machine. The option turns broken into inconclusive unless the control was steady, as the old test did, and never into kept |
 
 `PauseCheckTest` has made-up records for each. The first real spell under the new rule was kept: 7,500 probes, with a median of 0.5 ms for reads
-and 1.6 for writes, and 2.8 ms unexplained at most. The next 23 runs, on busier cores, were all inconclusive.
+and 1.6 for writes, and 2.8 ms unexplained at most. The next 23 runs, on busier cores, were all inconclusive, and a later one on quieter cores was kept.
 The planted spin of 8 ms needs idle cores, and has not been run against the new rule.
 
 ## The processor time of a slice
