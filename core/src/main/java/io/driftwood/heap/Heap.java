@@ -310,7 +310,7 @@ public final class Heap {
 
     /** What the shard takes. It is the same on every member, so a limit on it refuses the same requests on each. */
     public long bytes() {
-        long blanks = slots.liveCount() - pages.usedCells();
+        long blanks = (long) slots.liveCount() - pages.usedCells();
         return pages.usedBytes()
                 + (long) Slots.BYTES * slots.liveCount()
                 + ObjectLayout.BLANK_BYTES * blanks

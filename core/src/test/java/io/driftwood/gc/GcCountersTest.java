@@ -1,11 +1,10 @@
-package io.driftwood.collector;
+package io.driftwood.gc;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.driftwood.gc.GcCounters;
 import org.junit.jupiter.api.Test;
 
-class CountersTest {
+class GcCountersTest {
     @Test
     void aSliceThatWaitedForACoreShowsHowLittleItUsed() {
         GcCounters counters = new GcCounters();
