@@ -448,3 +448,23 @@ replies kept their arrays. There is now [one budget](memory-budget.md) for a nod
 
 Found by torture (`large-reads`), in the first fix for the above. Honest programs got `HeapFullException` for large results until the dead ones' leases ended.
 Replies now grow by only a quarter of the free room in two seconds (`BudgetTest.aCrowdThatDiesAtOnceRefusesOthersOnlyForAMoment`).
+
+## Programs that came and went filled the Java heap
+
+Found by [a review](review-of-the-bounds.md). A shard forgot a program only at a cycle's TRACE, which one program that renews its lease and never
+reports can put off for ever. Millions of programs then joined, wrote once and left, and a node died of `OutOfMemoryError`. The limit of 10,000 had
+counted only the live ones. The coordinator now sends the fence whenever 1,024 more have expired, and a leader admits no more than 20,000
+(`ProgramsTest`, `BudgetTest`).
+
+## A burst of small frames froze every node
+
+Found by the same review. A turn was bounded in bytes, and a frame of 100 bytes can rewrite an object of 2 MB. 6,400 of them stopped the leader for
+10 s or more, and then each successor in turn, with the directory and every other shard. As many reads took 2.9 s, and 8,000 requests for the list
+of programs left the coordinator silent for the rest of the run. Each stage now stops after a share of the turn (M4), and an entry may be applied over
+several (`ShortTurnsTest`, `ReplicationTest`, `StatusServiceTest`, `SocketBudgetTest`).
+
+## Migrating large objects caused elections
+
+Found by the same review. All the images were sent at once, and again every 200 ms, on the links that Raft uses. 128 objects of 2 MB took 12.8 s, every
+call missed its deadline, and every group changed its leader. A leader now has 1 MiB and one image on their way to each shard, and the same run takes
+2.1 s with no election (`ShortTurnsTest`).

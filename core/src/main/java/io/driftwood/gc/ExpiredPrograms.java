@@ -17,6 +17,11 @@ public record ExpiredPrograms(int highest, int[] live) {
         return program <= highest && Arrays.binarySearch(live, program) < 0;
     }
 
+    /** How many it excludes. */
+    public int count() {
+        return highest - live.length;
+    }
+
     /** Excludes whoever either does, so that a late fence never lets a program back in. */
     public ExpiredPrograms and(ExpiredPrograms other) {
         // Whoever neither excludes is on the list of the one that has seen more.

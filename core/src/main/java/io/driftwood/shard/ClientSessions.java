@@ -46,6 +46,10 @@ final class ClientSessions {
         return byProgram.get(program);
     }
 
+    int count() {
+        return byProgram.size();
+    }
+
     ClientSession open(int program) {
         return byProgram.computeIfAbsent(program, _ -> new ClientSession());
     }

@@ -1,6 +1,7 @@
 package io.driftwood.shard;
 
 import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.raft.Group;
@@ -15,6 +16,9 @@ import java.util.List;
 /**
  * R2: READ frames wait here until a majority has confirmed the leader, once for all that came in a turn. Provisional
  * ones, and those for immutable objects (I2), wait only for the end of the turn, so that their cache misses overlap.
+ *
+ * <p>M4. A frame of a few bytes can take a millisecond, so a turn serves only so many. To serve one later is safe: this
+ * member's state only goes forward, and holds nothing that is not committed.
  */
 final class Reads {
     /** What a waiting frame takes besides its body. */
@@ -23,15 +27,19 @@ final class Reads {
     private static final int MAX_SPARE_ROUNDS = 8;
 
     private static final int MAX_IDLE_BYTES = 256 << 10;
+    private static final long MAX_TURN_NS = 5_000_000;
 
     private final Group group;
+    private final Loop loop;
     private final Account account;
     private final Prefetcher prefetcher;
     private final Server server;
     private final ArrayDeque<Round> spare = new ArrayDeque<>();
     private final Reader frame = new Reader();
-    private final Round unconfirmed = new Round();
-    private Round next = new Round();
+    private final ArrayDeque<Round> due = new ArrayDeque<>();
+    private Round unconfirmed = newRound();
+    private Round confirming = newRound();
+    private long spentNs;
 
     interface Server {
         void read(int program, Link from, Reader body, MessageType type);
@@ -44,11 +52,11 @@ final class Reads {
         final List<Link> links = new ArrayList<>();
         final Reader in = new Reader();
         long chargedBytes;
+        int served;
 
+        /** Its frames may be served. */
         @Override
         public void run() {
-            account.giveBack(chargedBytes);
-            chargedBytes = 0;
             in.wrap(frames.array(), 0, frames.length());
             while (in.hasMore()) {
                 in.skip(5);
@@ -56,21 +64,31 @@ final class Reads {
             }
             prefetcher.fetch();
             in.wrap(frames.array(), 0, frames.length());
-            for (int i = 0; i < links.size(); i++) {
-                int program = in.i32();
-                MessageType type = MessageType.read(in);
-                server.read(program, links.get(i), frame.slice(in, in.i32()), type);
-            }
+            due.add(this);
+            serve();
+        }
+
+        void serveNext() {
+            int program = in.i32();
+            MessageType type = MessageType.read(in);
+            server.read(program, links.get(served++), frame.slice(in, in.i32()), type);
+        }
+
+        void recycle() {
+            account.giveBack(chargedBytes);
+            chargedBytes = 0;
+            served = 0;
             links.clear();
             frames.reset(MAX_IDLE_BYTES);
             in.wrap(frames.array(), 0, 0);
-            if (this != unconfirmed && spare.size() < MAX_SPARE_ROUNDS) spare.add(this);
+            if (spare.size() < MAX_SPARE_ROUNDS) spare.push(this);
         }
     }
 
-    Reads(Group group, Account account, Prefetcher prefetcher, Server server) {
+    Reads(Group group, Loop loop, Account account, Prefetcher prefetcher, Server server) {
         this.prefetcher = prefetcher;
         this.group = group;
+        this.loop = loop;
         this.account = account;
         this.server = server;
     }
@@ -79,16 +97,41 @@ final class Reads {
     boolean add(int program, Link from, Reader body, MessageType type, Priority priority) {
         int bytes = OVERHEAD_BYTES + body.remaining();
         if (!account.tryTake(bytes, priority)) return false;
-        Round round = type == MessageType.READ ? next : unconfirmed;
+        Round round = type == MessageType.READ ? confirming : unconfirmed;
         round.chargedBytes += bytes;
         round.frames.i32(program).code(type).i32(body.remaining()).raw(body.array(), body.position(), body.remaining());
         return round.links.add(from);
     }
 
+    /** Ends a turn. */
     void flush() {
-        if (!unconfirmed.links.isEmpty()) unconfirmed.run();
-        if (next.links.isEmpty()) return;
-        group.confirm(next);
-        next = spare.isEmpty() ? new Round() : spare.remove();
+        if (!unconfirmed.links.isEmpty()) {
+            unconfirmed.run();
+            unconfirmed = newRound();
+        }
+        serve();
+        spentNs = 0;
+        if (confirming.links.isEmpty()) return;
+        group.confirm(confirming);
+        confirming = newRound();
+    }
+
+    boolean isBehind() {
+        return !due.isEmpty();
+    }
+
+    private void serve() {
+        if (due.isEmpty()) return;
+        long startNs = loop.nanoTime() - spentNs;
+        while (!due.isEmpty() && spentNs < MAX_TURN_NS) {
+            Round round = due.getFirst();
+            round.serveNext();
+            if (round.served == round.links.size()) due.remove().recycle();
+            spentNs = loop.nanoTime() - startNs;
+        }
+    }
+
+    private Round newRound() {
+        return spare.isEmpty() ? new Round() : spare.pop();
     }
 }

@@ -8,6 +8,7 @@ import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.raft.Group;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
@@ -36,6 +37,9 @@ final class RequestHandler {
 
     private static final int MAX_IDLE_BYTES = 1 << 20;
 
+    /** M2: all that can be live, and as many again that have expired and are not fenced here yet. */
+    static final int MAX_PROGRAMS = 2 * Limit.PROGRAMS.max();
+
     private final Group group;
     private final int shard;
     private final ShardState state;
@@ -55,6 +59,7 @@ final class RequestHandler {
     private final ProvisionalReplyMessage provisionalReply = new ProvisionalReplyMessage();
     private ClusterMap loggedMap = ClusterMap.EMPTY;
     private int clientsAfterTidying;
+    private int fencedAtTidying;
     final Referrers referrers;
     long requests;
 
@@ -88,25 +93,27 @@ final class RequestHandler {
         this.log = log;
         this.collector = collector;
         this.readAccount = context.budget().open(Use.READS);
-        this.reads = new Reads(group, readAccount, state.prefetcher, this::due);
+        this.reads = new Reads(group, context.loop(), readAccount, state.prefetcher, this::due);
         this.referrers = new Referrers(state);
         this.watches = new Watches(shard, state.channels, context.budget().open(Use.WATCHES));
     }
 
     void receive(MessageType type, int program, Link from, Reader body) {
         if (refuseIfFenced(program, from)) return;
+        ClientConnection client = admit(program, from);
+        if (client == null) return; // It sends again, and by then a fence may have made room.
         switch (type) {
             case READ, PROVISIONAL_READ, IMMUTABLE_READ -> {
                 readMessage.read(peekAt(body));
                 Interpreter.checkFraming(peek);
-                ClientConnection client = client(program, from);
+                client.link = from;
                 boolean nobodyCanConfirm = type == MessageType.PROVISIONAL_READ && group.quorumPeers().length == 0;
                 MessageType servedAs = nobodyCanConfirm ? MessageType.READ : type;
                 if (client.readsWaiting < MessageType.MAX_WRITES_IN_FLIGHT
                         && reads.add(program, from, body, servedAs, priority(client.readsWaiting, body)))
                     client.readsWaiting++;
             }
-            case WRITE -> write(program, from, body);
+            case WRITE -> write(program, client, from, body);
             case ROOT_UPDATE -> updateRoots(program, from, RootUpdateMessage.read(body));
             case MARK -> mark(program, from, MarkMessage.read(body));
             case WATCH -> watches.watch(WatchMessage.read(body).channel(), from);
@@ -165,11 +172,11 @@ final class RequestHandler {
         });
     }
 
-    private void write(int program, Link from, Reader body) {
+    private void write(int program, ClientConnection client, Link from, Reader body) {
         WriteMessage write = writeMessage.read(peekAt(body));
         long number = write.number();
         Interpreter.checkFraming(peek);
-        ClientConnection client = client(program, from);
+        client.link = from;
         ClientSession session = state.sessions.get(program);
         if (session != null && number <= session.lastWrite) {
             // Q3 again. Applying a repeat forgets the outage boundary, and then answers it.
@@ -212,14 +219,17 @@ final class RequestHandler {
         loggedMap = map;
     }
 
-    private ClientConnection client(int program, Link from) {
+    /** Null if there is no room for another program. Whatever is kept for each program is bounded by this. */
+    private @Nullable ClientConnection admit(int program, Link from) {
         ClientConnection client = clients.get(program);
-        if (client == null) {
-            if (clients.size() > 2 * clientsAfterTidying + 16) forgetExpiredClients();
-            client = new ClientConnection(from);
-            clients.put(program, client);
-        }
-        client.link = from;
+        if (client != null) return client;
+        boolean isCrowded = clients.size() >= Math.min(MAX_PROGRAMS, 2 * clientsAfterTidying + 16);
+        if (isCrowded && fencedAtTidying != state.collector.fencedCount()) forgetExpiredClients();
+        // Sessions outlast the term, so they are counted too.
+        boolean hasSessionRoom = state.sessions.count() < MAX_PROGRAMS || state.sessions.get(program) != null;
+        if (clients.size() >= MAX_PROGRAMS || !hasSessionRoom) return null;
+        client = new ClientConnection(from);
+        clients.put(program, client);
         return client;
     }
 
@@ -227,6 +237,7 @@ final class RequestHandler {
         for (int program : List.copyOf(clients.keySet()))
             if (state.collector.isFenced(program)) clients.remove(program);
         clientsAfterTidying = clients.size();
+        fencedAtTidying = state.collector.fencedCount();
     }
 
     /** One of the program's WRITE frames is about to be applied. Returns where its reply should go. */
@@ -277,6 +288,11 @@ final class RequestHandler {
 
     void endTurn() {
         reads.flush();
+    }
+
+    /** Whether reads are left over for the next turn. */
+    boolean isBehind() {
+        return reads.isBehind();
     }
 
     void close() {

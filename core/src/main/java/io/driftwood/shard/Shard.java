@@ -1,5 +1,7 @@
 package io.driftwood.shard;
 
+import static io.driftwood.wire.Invariants.check;
+
 import io.driftwood.gc.GcCommandHandler;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Bitmap;
@@ -35,6 +37,9 @@ public final class Shard implements StateMachine {
     private final WriteMessage write = new WriteMessage();
     private @Nullable ShardLeader leader;
     private long requestsOfEarlierTerms;
+
+    /** What is left of an entry that has been begun, or 0. */
+    private int unappliedBytes;
 
     public Shard(Group group, ShardContext context) {
         this.group = group;
@@ -86,29 +91,57 @@ public final class Shard implements StateMachine {
 
     @Override
     public void apply(Reader entry) {
+        for (beginOrResume(entry); entry.hasMore(); ) applyRecord(entry);
+        endEntry();
+    }
+
+    /** M4. To stop between two records shows nothing that two entries would not have. */
+    @Override
+    public boolean applyUntil(Reader entry, long deadlineNs) {
+        for (beginOrResume(entry); entry.hasMore(); ) {
+            if (context.loop().nanoTime() - deadlineNs > 0 && entry.remaining() != unappliedBytes) {
+                unappliedBytes = entry.remaining();
+                return false;
+            }
+            applyRecord(entry);
+        }
+        endEntry();
+        return true;
+    }
+
+    private void beginOrResume(Reader entry) {
+        if (unappliedBytes > 0) {
+            entry.skip(entry.remaining() - unappliedBytes);
+            return;
+        }
         state.applyHeader(entry);
         lookAhead(ahead.wrap(entry.array(), entry.position(), entry.remaining()));
-        while (entry.hasMore()) {
-            RecordKind kind = RecordKind.read(entry);
-            record.slice(entry, entry.i32());
-            switch (kind) {
-                case WRITE -> applyWrite(record.i32(), record);
-                case MOVE -> state.incoming.applyQuestion(MoveMessage.read(record), record);
-                case MOVE_ACK -> state.outgoing.applyAnswer(MoveAckMessage.read(record));
-                case DELIVER -> state.participant.applyDeliveries(record);
-                case DELIVERED -> state.outbox.drop(record.u16(), record.i64());
-                case INQUIRE -> state.home.applyInquiry(InquireMessage.read(record));
-                case COLLECTOR -> state.collector.apply(record);
-                case PEERS -> {
-                    while (record.hasMore()) state.peers.set(record.u16());
-                }
-                case RESOLVED -> {
-                    ClientSession session = state.sessions.get(record.i32());
-                    if (session != null) state.sessions.forget(session, record.i64());
-                }
+    }
+
+    private void endEntry() {
+        unappliedBytes = 0;
+        if (leader != null) leader.log.applied();
+    }
+
+    private void applyRecord(Reader entry) {
+        RecordKind kind = RecordKind.read(entry);
+        record.slice(entry, entry.i32());
+        switch (kind) {
+            case WRITE -> applyWrite(record.i32(), record);
+            case MOVE -> state.incoming.applyQuestion(MoveMessage.read(record), record);
+            case MOVE_ACK -> state.outgoing.applyAnswer(MoveAckMessage.read(record));
+            case DELIVER -> state.participant.applyDeliveries(record);
+            case DELIVERED -> state.outbox.drop(record.u16(), record.i64());
+            case INQUIRE -> state.home.applyInquiry(InquireMessage.read(record));
+            case COLLECTOR -> state.collector.apply(record);
+            case PEERS -> {
+                while (record.hasMore()) state.peers.set(record.u16());
+            }
+            case RESOLVED -> {
+                ClientSession session = state.sessions.get(record.i32());
+                if (session != null) state.sessions.forget(session, record.i64());
             }
         }
-        if (leader != null) leader.log.applied();
     }
 
     private void lookAhead(Reader records) {
@@ -179,6 +212,7 @@ public final class Shard implements StateMachine {
 
     @Override
     public Checkpoint beginCheckpoint() {
+        check(unappliedBytes == 0, "M4: a checkpoint is of whole entries");
         return new ShardCheckpoint(state);
     }
 

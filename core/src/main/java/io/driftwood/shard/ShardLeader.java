@@ -11,6 +11,7 @@ import io.driftwood.raft.Group;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.DeliverAckMessage;
@@ -20,6 +21,7 @@ import io.driftwood.wire.message.InquireMessage;
 import io.driftwood.wire.message.ShardMarkAckMessage;
 import io.driftwood.wire.message.ShardMarkMessage;
 import io.driftwood.wire.message.WhoLeadsMessage;
+import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntHashSet;
 
 /** What a member does only while it leads. A new term starts with a new one, so nothing stale can linger. */
@@ -28,6 +30,9 @@ final class ShardLeader {
     private static final long CLOCK_PERIOD_MS = 5_000;
 
     private static final int MAX_IDLE_BYTES = 64 << 10;
+
+    /** Of objects that are on their way to one shard. They share a link with Raft, and are repeated while they wait. */
+    private static final int MOVE_WINDOW_BYTES = 1 << 20;
 
     private final ShardState state;
     private final Loop loop;
@@ -42,6 +47,7 @@ final class ShardLeader {
     private final Reader peek = new Reader();
     private final ShardMarkMessage marks = new ShardMarkMessage();
     private final Writer out = new Writer();
+    private final Int2IntHashMap movingBytes = new Int2IntHashMap(-1);
     private long nextMoveCheckNs;
     private long nextSearchNs;
 
@@ -139,7 +145,7 @@ final class ShardLeader {
 
     boolean slice() {
         boolean worked = collector.slice();
-        return handler.referrers.slice() || worked;
+        return handler.referrers.slice() || worked || handler.isBehind();
     }
 
     /**
@@ -151,13 +157,24 @@ final class ShardLeader {
         if (state.outgoing.hasNews || nowNs - nextMoveCheckNs >= 0) {
             state.outgoing.hasNews = false;
             nextMoveCheckNs = nowNs + checkNs;
+            movingBytes.clear();
             for (Move move : state.outgoing.all()) {
+                if (!isInWindow(move)) continue;
                 boolean isStale = nowNs - move.askedAtNs >= resendNs || move.askedNode != routes.leader(move.peer());
                 if (!move.asked || isStale) ask(move, nowNs);
             }
             if (nowNs - nextSearchNs >= 0) searchForLeaders(nowNs, checkNs);
         }
         alarm.ringWithin(nextMoveCheckNs - nowNs, nowNs);
+    }
+
+    /** Called for each move, oldest first. */
+    private boolean isInWindow(Move move) {
+        if (move.stage != Move.Stage.SAVE) return true;
+        int aheadBytes = movingBytes.getOrDefault(move.peer(), 0);
+        if (aheadBytes >= MOVE_WINDOW_BYTES) return false;
+        movingBytes.put(move.peer(), aheadBytes + state.heap.cellBytes(Refs.slot(move.object)));
+        return true;
     }
 
     private void ask(Move move, long nowNs) {
@@ -176,6 +193,7 @@ final class ShardLeader {
         IntHashSet searched = new IntHashSet();
         long gapNs = resendNs;
         for (Move move : state.outgoing.all()) {
+            if (!move.asked) continue;
             long lateNs = nowNs - move.firstAskedAtNs;
             gapNs = Math.min(gapNs, lateNs / 32);
             if (lateNs < 2 * checkNs || !searched.add(move.peer())) continue;

@@ -71,6 +71,35 @@ class ProgramsTest {
     }
 
     @Test
+    void programsThatHaveLeftAreFencedEvenWhileACycleIsStuck() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            Joined neverReports = join(cluster, -1, 0);
+            Joined first = join(cluster, 0, 0);
+            for (int second = 0; second < 10; second++) renewForASecond(cluster, neverReports, first);
+            assertEquals("ROOTS", cluster.status().cycle().phase());
+            expect(cluster, first.frame(MessageType.LEAVE), MessageType.EXPIRED);
+            for (int nonce = 1; nonce <= 1200; nonce++) {
+                Writer brief = new Writer().begin(MessageType.JOIN, 0).i64(nonce);
+                cluster.send(
+                        cluster.coordinator(),
+                        Role.PROGRAM,
+                        brief.string("brief").i64(1));
+                if (nonce % 400 == 0) renewForASecond(cluster, neverReports);
+            }
+            assertEquals("ROOTS", cluster.status().cycle().phase());
+            Writer read = new Writer().begin(MessageType.READ, 1).i32(first.id).i64(first.key);
+            String leader =
+                    cluster.addressOf(cluster.status().shards().getFirst().leader());
+            cluster.call(leader, Role.PROGRAM, read.i64(1).i64(0), MessageType.EXPIRED);
+        }
+    }
+
+    private static void renewForASecond(TestCluster cluster, Joined... programs) {
+        for (Joined program : programs) expect(cluster, program.frame(MessageType.RENEW), MessageType.RENEWED);
+        cluster.run(1000 * MS);
+    }
+
+    @Test
     void nobodyExpiresForTheClustersOwnPause() {
         try (TestCluster cluster = TestCluster.of(3)) {
             Joined program = join(cluster, 1, 3000);

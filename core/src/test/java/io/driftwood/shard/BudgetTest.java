@@ -14,6 +14,7 @@ import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -118,6 +119,7 @@ class BudgetTest {
         rig.collects = false;
         rig.barrierOn(1);
         int slots = 16 << 20;
+        rig.setLimit(LIMIT_BYTES + (long) slots * ObjectLayout.BLANK_BYTES);
         for (int made = 0; made < slots; made += 4096)
             rig.results(new Writer().code(Op.RESERVE).u16(4096));
         rig.trace(1);
@@ -176,6 +178,39 @@ class BudgetTest {
         assertTrue(javaHeapBytes() - before < 30 * MIB);
         assertEquals(digest, copy.digest());
         copy.close();
+    }
+
+    @Test
+    void programsThatComeAndGoAreBoundedUntilTheyAreFenced() {
+        int served = 0;
+        for (int program = 1; program <= RequestHandler.MAX_PROGRAMS + 1000; program++) {
+            if (program % 7000 == 0) rig.failOver();
+            write(program, 1, List.of());
+            rig.settle();
+            if (rig.program.frames.poll() != null) served++;
+        }
+        assertEquals(RequestHandler.MAX_PROGRAMS, served);
+        rig.command(new GcCommand.Open(new ExpiredPrograms(served, new int[0])), 0);
+        write(served + 1, 1, List.of());
+        rig.settle();
+        rig.nextReply();
+    }
+
+    @Test
+    void programsThatOnlyReadAreBoundedToo() {
+        for (int program = 1; program <= RequestHandler.MAX_PROGRAMS + 1000; program++) {
+            send(MessageType.READ, program, new Writer().i64(1).i64(0));
+            rig.settle();
+        }
+        assertEquals(RequestHandler.MAX_PROGRAMS, rig.program.frames.size());
+        rig.program.frames.clear();
+        rig.command(new GcCommand.Open(new ExpiredPrograms(1, new int[0])), 0);
+        send(
+                MessageType.READ,
+                2 * RequestHandler.MAX_PROGRAMS,
+                new Writer().i64(1).i64(0));
+        rig.settle();
+        rig.nextReply();
     }
 
     @Test
@@ -266,7 +301,8 @@ class BudgetTest {
     /** An object of nearly 2 MiB. */
     private long large() {
         long object = rig.allocate();
-        rig.results(new Writer().code(Op.GROW).i64(object).i32(0).i32(250_000).i32(0));
+        rig.results(
+                new Writer().code(Op.GROW).i64(object).i32(125_000).i32(125_000).i32(0));
         return object;
     }
 

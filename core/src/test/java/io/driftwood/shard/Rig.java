@@ -39,6 +39,9 @@ final class Rig implements AutoCloseable {
     private final ArrayDeque<Runnable> pending = new ArrayDeque<>();
     private final SplittableRandom random = new SplittableRandom(1);
     long nowNs;
+    /** How much later each look at the clock is than the last. */
+    long clockStepNs;
+
     long term = 1;
     boolean collects = true;
     boolean isLogStuck;
@@ -85,6 +88,14 @@ final class Rig implements AutoCloseable {
             shards.add(new ClusterMap.ShardEntry(id, nodes, true, routes.limitBytes(SHARD)));
         routes.update(new ClusterMap(1, map.version() + 1, map.nodes(), nodes, shards, SHARD));
         failOver();
+    }
+
+    void setLimit(long bytes) {
+        ClusterMap map = routes.map();
+        List<ClusterMap.ShardEntry> shards = map.shards().stream()
+                .map(shard -> new ClusterMap.ShardEntry(shard.id(), shard.nodes(), true, bytes))
+                .toList();
+        routes.update(new ClusterMap(1, map.version() + 1, map.nodes(), map.directory(), shards, SHARD));
     }
 
     Shard newMember() {
@@ -262,6 +273,7 @@ final class Rig implements AutoCloseable {
     private final class Clock implements Loop {
         @Override
         public long nanoTime() {
+            nowNs += clockStepNs;
             return nowNs;
         }
 

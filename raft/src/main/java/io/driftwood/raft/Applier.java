@@ -9,7 +9,7 @@ import io.driftwood.raft.log.RaftLog;
 import io.driftwood.storage.CheckpointReader;
 import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.Reader;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class Applier {
     private static final int SLICE_BYTES = 128 << 10;
     private static final int SLICE_ENTRIES = 256;
+    /** M4. An entry's size says little of its cost, and the loop has other groups to serve. */
+    private static final long SLICE_NS = 5_000_000;
 
     private final RaftContext context;
     private final RaftLog log;
@@ -29,6 +31,7 @@ final class Applier {
     private long appliedIndex;
     private long offloadedNs;
     private boolean awaitsDisk;
+    private boolean isMidEntry;
 
     Applier(RaftContext context, RaftLog log, Supplier<StateMachine> machines) {
         this.context = context;
@@ -81,6 +84,11 @@ final class Applier {
         return async != null && async.isApplying();
     }
 
+    /** Whether the machine's state is just that of {@link #appliedIndex}, as a checkpoint needs. */
+    boolean isBetweenEntries() {
+        return !isMidEntry && !isApplying();
+    }
+
     /** Does a slice of a checkpoint and of the machine's own housekeeping, and says whether there was any. */
     boolean tidy() {
         StateMachine loaded = machine();
@@ -122,7 +130,13 @@ final class Applier {
     }
 
     private boolean apply(StateMachine target) {
-        appliedIndex = takeSlice(target::apply);
+        if (appliedIndex == log.commitIndex()) return false;
+        long deadlineNs = context.loop().nanoTime() + SLICE_NS;
+        // A slice that finishes an entry ends there. Or under load none might end between two, and no checkpoint begin.
+        appliedIndex = takeSlice(isMidEntry ? 1 : SLICE_ENTRIES, entry -> {
+            isMidEntry = !target.applyUntil(entry, deadlineNs);
+            return !isMidEntry;
+        });
         return appliedIndex < log.commitIndex() && !awaitsDisk;
     }
 
@@ -132,30 +146,35 @@ final class Applier {
         boolean isEnough = log.bytes(appliedIndex, log.commitIndex()) >= SLICE_BYTES / 4;
         if (!isEnough
                 && !context.clock().reached(offloadedNs + context.settings().lazyNs())) return;
-        long endIndex = takeSlice(offload::add);
+        long endIndex = takeSlice(SLICE_ENTRIES, entry -> {
+            offload.add(entry);
+            return true;
+        });
         if (endIndex == appliedIndex) return;
+        isMidEntry = false;
         offloadedNs = context.nowNs();
         offload.start(target::apply, () -> {
             if (async == offload) appliedIndex = endIndex;
         });
     }
 
-    /** Hands over the next committed entries, and returns the index of the last. */
-    private long takeSlice(Consumer<Reader> taker) {
+    /** Hands over the next committed entries, and returns the index of the last that was taken whole. */
+    private long takeSlice(int maxEntries, Predicate<Reader> taker) {
         check(
                 appliedIndex >= log.baseIndex() && appliedIndex <= log.commitIndex(),
                 "R1: entries are applied once committed, and kept until then");
         long index = appliedIndex;
         awaitsDisk = false;
         for (; index < log.commitIndex(); index++) {
-            if (index - appliedIndex >= SLICE_ENTRIES || log.bytes(appliedIndex, index) >= SLICE_BYTES) break;
+            if (index - appliedIndex >= maxEntries || log.bytes(appliedIndex, index) >= SLICE_BYTES) break;
             if (EntryTag.kind(log.tagAt(index + 1)) != EntryTag.COMMAND) continue;
             Reader entry = cursor.get(index + 1, log.commitIndex());
             awaitsDisk = entry == null;
             if (entry == null) break;
             context.cache().lend(log.cachePosition(index + 1));
-            taker.accept(entry);
+            boolean isTaken = taker.test(entry);
             context.cache().lend(EntryCache.NOWHERE);
+            if (!isTaken) break;
         }
         return index;
     }
@@ -170,6 +189,7 @@ final class Applier {
         loading = null;
         machine = null;
         appliedIndex = 0;
+        isMidEntry = false;
         cursor = context.newCursor(log);
     }
 }

@@ -259,15 +259,15 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         // A copy that a later epoch has overtaken may be set aside on joining, and is not worth loading before then.
         boolean overtaken = isRecovering() && epoch() < Terms.epoch(log.term());
         // These come first, since the machine may be on the other thread again afterwards.
-        if (deferredReview != null && !applier.isApplying()) deferredReview.run();
+        if (deferredReview != null && applier.isBetweenEntries()) deferredReview.run();
         boolean tidied = applier.tidy();
         return (!isElected() && !overtaken && applier.advance(false)) || tidied;
     }
 
     void reviewLog(int maxEntries, boolean nodeLogIsLong) {
         StateMachine machine = applier.machine();
-        deferredReview = applier.isApplying() ? () -> reviewLog(maxEntries, nodeLogIsLong) : null;
-        if (machine == null || applier.isApplying()) return;
+        deferredReview = !applier.isBetweenEntries() ? () -> reviewLog(maxEntries, nodeLogIsLong) : null;
+        if (machine == null || !applier.isBetweenEntries()) return;
         long wantedIndex = role instanceof Leader leader ? leader.wantedIndex() : Long.MAX_VALUE;
         boolean squeezed = nodeLogIsLong && log.holdsUpTrimming();
         applier.checkpointer().review(machine, applier.appliedIndex(), maxEntries, squeezed, wantedIndex);

@@ -9,6 +9,15 @@ public interface StateMachine {
     void apply(Reader entry);
 
     /**
+     * As {@link #apply}, but it may stop at any point after the deadline, and then returns false. It is given the same
+     * entry next, by either method, and goes on from there. No checkpoint begins in between.
+     */
+    default boolean applyUntil(Reader entry, long deadlineNs) {
+        apply(entry);
+        return true;
+    }
+
+    /**
      * Whether a follower may load a checkpoint and apply entries late, and on another thread. Meanwhile the loop calls only {@link #sizeBytes}.
      */
     default boolean allowsOffload() {

@@ -23,6 +23,12 @@ final class History {
     int restores;
     int openMachines;
 
+    /** A machine stops in the middle of any entry that is longer. */
+    int sliceBytes = Integer.MAX_VALUE;
+
+    int interruptions;
+    int checkpoints;
+
     /** After a forced recovery, what came later may be lost. */
     void rewindTo(long count) {
         kept = count;
@@ -36,6 +42,7 @@ final class History {
         private long digest;
         private int restored;
         private boolean leading;
+        private int begunBytes;
         long count;
 
         Machine(Group group) {
@@ -52,7 +59,18 @@ final class History {
         }
 
         @Override
+        public boolean applyUntil(Reader entry, long deadlineNs) {
+            if (entry.remaining() - begunBytes <= sliceBytes) return StateMachine.super.applyUntil(entry, deadlineNs);
+            entry.skip(begunBytes);
+            for (int i = 0; i < sliceBytes; i++, begunBytes++) digest = 31 * digest + entry.u8();
+            interruptions++;
+            return false;
+        }
+
+        @Override
         public void apply(Reader entry) {
+            entry.skip(begunBytes);
+            begunBytes = 0;
             assertTrue(restored == 0 || restored == CHUNKS, "nothing is applied to half a checkpoint");
             while (entry.hasMore()) digest = 31 * digest + entry.u8();
             // By the term, since a new member may apply what an epoch kept before it has that epoch's configuration.
@@ -83,6 +101,8 @@ final class History {
 
         @Override
         public Checkpoint beginCheckpoint() {
+            assertEquals(0, begunBytes, "M4: a checkpoint is of whole entries");
+            checkpoints++;
             long[] state = {count, digest};
             return new Checkpoint() {
                 private int written;

@@ -44,6 +44,17 @@ class ReplicationTest {
     }
 
     @Test
+    void entriesThatTakeManyTurnsAreAppliedOnceAndStillCheckpointed() {
+        cluster.history.sliceBytes = 1;
+        for (int round = 0; round < 12; round++) {
+            cluster.run(2000);
+            cluster.node(1 + round % 3).restartWith(cluster.node(1 + round % 3).copyOfDisk());
+        }
+        cluster.awaitWrite();
+        assertTrue(cluster.history.interruptions > 100_000 && cluster.history.checkpoints > 20);
+    }
+
+    @Test
     void aGroupWithNoMajorityDoesNotKeepTheNodesLogFromBeingTrimmed() {
         cluster.run(1000);
         cluster.isolate(1);

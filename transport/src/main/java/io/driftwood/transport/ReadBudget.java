@@ -12,6 +12,9 @@ import java.util.function.Supplier;
  * Bounds the input of a turn: one read from each socket, and only small ones once the turn has had its fill. A crowd of
  * programs still makes turns long. So nodes may then read as much as the programs do, or replication would get one read
  * in each long turn, and nothing that the programs sent would be committed.
+ *
+ * <p>M4. Bytes are no bound on time, since a small frame can ask for much. So the clients' frames are timed too, and once
+ * they have had their share of a turn, a client whose frames are slow loses the rest of its read, and must send it again.
  */
 final class ReadBudget {
     /** An array of this size, with its header, still fits in one of ZGC's small pages. */
@@ -20,6 +23,10 @@ final class ReadBudget {
     private static final int LATE_READ_BYTES = 16 << 10;
     private static final int MIN_READ_BYTES = 4 << 10;
     private static final int TURN_BYTES = 512 << 10;
+    private static final long TURN_NS = 50_000_000;
+    private static final long LATE_READ_NS = 500_000;
+    /** No frame counts for more, so that honest ones are not dropped because the process was paused. */
+    private static final long MAX_FRAME_NS = 2_000_000;
 
     /** What a connection's next bytes are. */
     enum Source {
@@ -37,17 +44,32 @@ final class ReadBudget {
     private long nodesBytes;
     private long clientsBytes;
     private long lastClientsBytes;
+    private long clientsNs;
+    private long readNs;
 
     ReadBudget(ByteBufAllocator allocator) {
         shared = Unpooled.unreleasableBuffer(allocator.directBuffer(READ_BYTES));
     }
 
+    /** At the start of each read. */
     void spend(Source source, int bytes) {
+        readNs = 0;
         if (source == Source.NODE) nodesBytes += bytes;
         else clientsBytes += bytes;
     }
 
+    boolean hasTimeForClientFrame() {
+        return clientsNs < TURN_NS || readNs < LATE_READ_NS;
+    }
+
+    void clientFrameTook(long ns) {
+        long countedNs = Math.min(ns, MAX_FRAME_NS);
+        clientsNs += countedNs;
+        readNs += countedNs;
+    }
+
     void newTurn() {
+        clientsNs = 0;
         lastClientsBytes = clientsBytes;
         nodesBytes = 0;
         clientsBytes = 0;

@@ -128,12 +128,24 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         Reader frame = context.reader.wrap(bytes, offset, length);
         if (link != null) {
             sawFrame = true;
-            context.loop.receive(link, frame);
+            if (link.role() == Link.Role.NODE) context.loop.receive(link, frame);
+            else fromClient(link, frame);
         } else if (dialer != null) {
             answered(dialer, frame);
         } else {
             greeted(Hello.read(frame));
         }
+    }
+
+    private void fromClient(SocketLink client, Reader frame) {
+        if (!context.reads.hasTimeForClientFrame()) {
+            context.counters.framesDropped++;
+            context.complain("dropped a frame from " + client + ": its frames are taking too long");
+            return;
+        }
+        long startNs = System.nanoTime();
+        context.loop.receive(client, frame);
+        context.reads.clientFrameTook(System.nanoTime() - startNs);
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SocketBudgetTest {
     private static final int MIB = 1 << 20;
+    private static final int SLOW_ANSWER_BYTES = 77;
 
     private final List<Socket> sockets = new ArrayList<>();
     private final AtomicReference<String> overrun = new AtomicReference<>("");
@@ -40,7 +42,9 @@ class SocketBudgetTest {
     private static final class Responder implements Actor {
         @Override
         public void receive(Link from, Reader frame) {
-            byte[] answer = new byte[frame.i32()];
+            int bytes = frame.i32();
+            if (bytes == SLOW_ANSWER_BYTES) LockSupport.parkNanos(2_000_000);
+            byte[] answer = new byte[bytes];
             from.send(answer, 0, answer.length);
         }
 
@@ -128,6 +132,18 @@ class SocketBudgetTest {
         assertEquals("busy: the limit of 30 connections to a node has been reached", greet(connect(), Role.PROGRAM));
         assertEquals(1, ask(greeted(Role.NODE), 1, 4));
         assertEquals(1, ask(greeted(Role.OPERATOR), 1, 4));
+    }
+
+    @Test
+    void framesThatAreSlowToHandleCannotTakeOverATurn() throws Exception {
+        start(1, 1000);
+        Writer burst = new Writer();
+        for (int i = 0; i < 1000; i++) burst.raw(frame(SLOW_ANSWER_BYTES, 4), 0, 8);
+        Socket greedy = greeted(Role.PROGRAM);
+        greedy.getOutputStream().write(burst.toArray());
+        assertEquals(SLOW_ANSWER_BYTES, read(greedy).length);
+        assertEquals(1, ask(greeted(Role.PROGRAM), 1, 4));
+        assertTrue(node.traffic().framesDropped() > 800);
     }
 
     private Socket connect() throws IOException {

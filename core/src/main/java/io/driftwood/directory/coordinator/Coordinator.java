@@ -19,7 +19,6 @@ import io.driftwood.platform.Link;
 import io.driftwood.raft.Group;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
-import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
@@ -162,8 +161,7 @@ public final class Coordinator {
 
     public void handle(AdminRequest request) {
         switch (request.command()) {
-            case STATUS, NODE_STATUS -> statusService.handle(request);
-            case PROGRAMS -> request.answer(out -> out.list(leases.list(), ClusterStatus.Program::write));
+            case STATUS, NODE_STATUS, PROGRAMS -> statusService.handle(request);
             case COLLECT -> {
                 gc().hurry();
                 request.answerText("A cycle will start soon. The latest to begin was number "

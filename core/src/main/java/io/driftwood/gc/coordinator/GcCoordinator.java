@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
 public final class GcCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(GcCoordinator.class);
 
+    private static final int MAX_UNFENCED_PROGRAMS = 1024;
+
     private final DirectoryView directory;
     private final Loop loop;
     private final CollectorSettings settings;
@@ -43,6 +45,8 @@ public final class GcCoordinator {
     private boolean isPreparing;
 
     private boolean isStopped;
+    private @Nullable PollRound fencing;
+    private int fencedCount;
 
     public GcCoordinator(DirectoryView directory, BroadcastTree tree, Loop loop, CollectorSettings settings) {
         this.directory = directory;
@@ -61,6 +65,7 @@ public final class GcCoordinator {
         int[] open = directory.openShards();
         long periodNs = pacer.pollPeriodNs(tracker.latest(open));
         loop.schedule(Math.min(periodNs, settings.resendNs() / 4), this::tick);
+        fenceIfManyExpired(open);
         if (cycle == null) {
             tracker.tick(open, periodNs);
             rest();
@@ -78,6 +83,20 @@ public final class GcCoordinator {
             failed("a shard has left the cycle");
         } else {
             cycle.tick();
+        }
+    }
+
+    /**
+     * M2. A shard forgets a program when it is fenced, which a cycle does at TRACE. But programs can come and go far
+     * faster than cycles, and one that renews its lease and never reports keeps any cycle from getting that far.
+     */
+    private void fenceIfManyExpired(int[] open) {
+        ExpiredPrograms fence = directory.programs();
+        if (open.length > 0 && fence.count() - fencedCount >= MAX_UNFENCED_PROGRAMS) {
+            fencedCount = fence.count();
+            fencing = tracker.ask(new GcCommand.Open(fence), open, _ -> 0, _ -> {});
+        } else if (fencing != null) {
+            fencing.repeatIfOlder(settings.resendNs(), loop.nanoTime());
         }
     }
 

@@ -79,6 +79,10 @@ public final class ShardCollector {
         if (leader != null) leader.local.export(ref);
     }
 
+    public int fencedCount() {
+        return state.expired().count();
+    }
+
     public boolean isFenced(int program) {
         return state.expired().excludes(program);
     }

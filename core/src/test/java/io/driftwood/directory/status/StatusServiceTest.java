@@ -1,6 +1,7 @@
 package io.driftwood.directory.status;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.directory.AdminRequest;
 import io.driftwood.directory.CycleCounts;
@@ -17,6 +18,7 @@ import io.driftwood.wire.Reader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -26,6 +28,7 @@ class StatusServiceTest {
     private final ArrayDeque<Runnable> later = new ArrayDeque<>();
     private final List<Long> cyclesAnswered = new ArrayList<>();
     private final StatusService service = new StatusService(new HandLoop(), this::snapshot);
+    private List<ClusterStatus.Program> programs = List.of();
     private long cycle;
     private int snapshots;
 
@@ -44,6 +47,18 @@ class StatusServiceTest {
         service.stop();
         settle();
         assertEquals(1, snapshots);
+    }
+
+    @Test
+    void largeAnswersAreSpreadOverTurns() {
+        programs = Collections.nCopies(10_000, new ClusterStatus.Program(1, "x".repeat(80), 1, 1, 0, 0, 0));
+        for (int i = 0; i < 20; i++) ask();
+        while (!later.isEmpty()) {
+            int before = cyclesAnswered.size();
+            later.remove().run();
+            assertTrue(cyclesAnswered.size() <= before + 1);
+        }
+        assertEquals(20, cyclesAnswered.size());
     }
 
     private void ask() {
@@ -68,7 +83,7 @@ class StatusServiceTest {
                 CycleCounts.NONE,
                 idle,
                 CycleProgress.NONE,
-                List.of(),
+                programs,
                 false);
     }
 

@@ -1,0 +1,91 @@
+package io.driftwood.shard;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** M4: however much work a few small frames ask for, it is spread over turns. */
+class ShortTurnsTest {
+    private static final long MS = 1_000_000;
+    private static final int FRAMES = 50;
+
+    private final Rig rig = new Rig(200 << 20);
+
+    @AfterEach
+    void close() {
+        rig.close();
+    }
+
+    @Test
+    void slowReadsAreServedOverManyTurnsAndInOrder() {
+        byte[] read = new Writer().code(Op.READ).i64(rig.allocate()).toArray();
+        for (int i = 0; i < FRAMES; i++) rig.submit(MessageType.READ, List.of(read));
+        rig.clockStepNs = MS;
+        rig.collects = false;
+        rig.settle();
+        assertTrue(rig.program.frames.size() < FRAMES / 2);
+        rig.collects = true;
+        rig.settle();
+        for (long number = 2; number < 2 + FRAMES; number++) {
+            Reader reply = Reader.of(rig.program.frames.remove());
+            reply.skip(3);
+            assertEquals(number, reply.i64());
+        }
+    }
+
+    @Test
+    void anEntryThatIsAppliedOverManyTurnsHasTheSameEffect() {
+        List<byte[]> entries = new ArrayList<>();
+        rig.leaderObserver = new ShardObserver() {
+            @Override
+            public void applying(int shard, long count, byte[] entry, int offset, int length) {
+                entries.add(Arrays.copyOfRange(entry, offset, offset + length));
+            }
+        };
+        byte[] allocation = Rig.allocation(new Writer()).toArray();
+        for (int i = 0; i < FRAMES; i++) rig.submit(MessageType.WRITE, List.of(allocation));
+        rig.settle();
+        assertEquals(1, entries.size());
+
+        rig.clockStepNs = MS;
+        Shard copy = rig.newMember();
+        // Even one that is past its deadline gets somewhere.
+        for (int turn = 0; turn < FRAMES / 2; turn++) assertFalse(copy.applyUntil(Reader.of(entries.getFirst()), 0));
+        assertTrue(copy.objects().length > 0 && copy.objects().length < FRAMES);
+        copy.apply(Reader.of(entries.getFirst()));
+        assertEquals(rig.leader.digest(), copy.digest());
+        copy.close();
+    }
+
+    @Test
+    void largeObjectsMigrateAFewAtATime() {
+        for (int i = 0; i < FRAMES; i++) {
+            long object = rig.allocate();
+            rig.results(
+                    new Writer().code(Op.GROW).i64(object).i32(0).i32(50_000).i32(0));
+            rig.results(new Writer().code(Op.MIGRATE).i64(object).i64(object).u16(Rig.OTHER_SHARD));
+        }
+        assertEquals(3, rig.otherShard.frames.size());
+        int saved = 0;
+        while (!rig.otherShard.frames.isEmpty()) {
+            Reader question = Reader.of(rig.otherShard.frames.remove());
+            question.skip(3);
+            MoveMessage move = MoveMessage.read(question);
+            if (move.stage() == Move.Stage.SAVE) saved++;
+            Writer ack = new Writer();
+            new MoveAckMessage(Rig.OTHER_SHARD, move.id(), move.stage(), Rig.REMOTE).write(ack);
+            rig.fromOtherShard(MessageType.MOVE_ACK, ack);
+        }
+        assertEquals(FRAMES, saved);
+    }
+}
