@@ -1,8 +1,8 @@
 # The journal
 
 Why Driftwood is the way it is. Each entry opens with a decision, and goes on to the problem, every option that was tried with its
-numbers, and the wrong guesses. Entries are history: their figures are from the commit that they name, and a class may have been
-renamed since. What is true now is in [docs/](../docs), and the runs behind it are in [results/](../results/README.md).
+numbers, and the wrong guesses. Entries are history: their figures are from the commit that they name, and they keep the words of
+their time: [names.md](names.md#old-and-new-names) has the old names and the new. What is true now is in [docs/](../docs), and the runs behind it are in [results/](../results/README.md).
 
 To start with, read [the barrier](barrier-and-termination.md), [the replication engine](replication-engine.md),
 [restart safety](restart-safety.md) and [where the time goes](where-the-time-goes.md). [bugs.md](bugs.md) has every bug that was
@@ -84,3 +84,9 @@ found: its symptom, cause and fix.
 | [Pinning the formats](golden-bytes.md) | Explicit codes, scripts of literal bytes, and a data directory of each version | Swapping two operations passed all 747 tests; now 27 of 28 such changes fail |
 | [The benchmark](benchmark.md) | An open loop, in which misses count, audited by sums of fingerprints | The audit takes 64 KB a planner, against 800 MB |
 | [A review of the bounds](review-of-the-bounds.md) | Bound a turn by its time, not only by its bytes; fence programs outside cycles too | One burst of 6,400 small writes had stopped each node for 10 to 18 s; now the longest turn is 71 ms |
+
+## The code itself
+
+| entry | decision | what decided it |
+|---|---|---|
+| [Names and layout](names.md) | Use the field's word, give each class a name of its own, and let tests hold the layout | 55 names were shared by 121 classes, and one write met three called `Batch` |

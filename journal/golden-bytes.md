@@ -1,6 +1,6 @@
 # Pinning the formats
 
-**The decision.** Every code is explicit, and every format is written down apart from the code that makes it, in
+**Decision.** Every code is explicit, and every format is written down apart from the code that makes it, in
 [golden/](../golden/README.md): scripts of literal bytes that speak to real nodes, the bytes of every record, and a data
 directory of each disk version. Nothing there depends on timing.
 

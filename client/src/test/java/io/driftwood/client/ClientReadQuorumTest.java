@@ -27,7 +27,7 @@ class ClientReadQuorumTest {
     void haveAProvisionalReply() {
         var first = scope.async().getLong(object, 0);
         Stage.Sent confirmed = stage.one(MessageType.READ);
-        vouch(confirmed.number(), 22, 5);
+        answerTermCheck(confirmed.number(), 22, 5);
         stage.deliver(
                 3,
                 frame(MessageType.TERM_CHECK_REPLY, 1)
@@ -46,10 +46,10 @@ class ClientReadQuorumTest {
                 .longs(new long[] {22, 33})
                 .i64(number);
         stage.deliver(1, reply.raw(value.array(), 0, value.length()));
-        assertFalse(read.isDone(), "the vouch for the first read is too early");
+        assertFalse(read.isDone(), "the term check for the first read is too early");
     }
 
-    private void vouch(long frame, long incarnation, long term) {
+    private void answerTermCheck(long frame, long incarnation, long term) {
         stage.deliver(
                 2,
                 frame(MessageType.TERM_CHECK_REPLY, 1)
@@ -60,7 +60,7 @@ class ClientReadQuorumTest {
 
     @Test
     void aNamedMemberInTheSameTermConfirmsIt() {
-        vouch(number, 22, 5);
+        answerTermCheck(number, 22, 5);
         assertEquals(7, result(read));
     }
 
@@ -78,20 +78,20 @@ class ClientReadQuorumTest {
     @Test
     void theOtherIsNotTroubledWhenTheFirstAnswers() {
         stage.one(MessageType.TERM_CHECK);
-        vouch(number, 22, 5);
+        answerTermCheck(number, 22, 5);
         stage.pass(1);
         assertEquals(List.of(), stage.take(MessageType.TERM_CHECK));
     }
 
     @Test
     void aLaterTermDoesNot() {
-        vouch(number, 22, 6);
+        answerTermCheck(number, 22, 6);
         assertFalse(read.isDone());
     }
 
     @Test
     void aMemberThatTheLeaderDidNotNameDoesNotAndTheReadIsSentAgain() {
-        vouch(number, 23, 4);
+        answerTermCheck(number, 23, 4);
         assertFalse(read.isDone());
         stage.pass(20);
         assertEquals(number, stage.one(MessageType.READ).number());

@@ -23,7 +23,7 @@ class RootUpdatesTest {
     private final Scope scope = stage.heap.scope();
     private final Ref a = stage.lend(scope, id(1, 1));
 
-    private record Notice(long sequence, long resolved, boolean exportAll, long[] held, long[] sent) {}
+    private record Update(long sequence, long resolved, boolean exportAll, long[] held, long[] sent) {}
 
     @Test
     void aReleaseIsToldWithinASecondAndThenThereIsSilence() {
@@ -31,7 +31,7 @@ class RootUpdatesTest {
         stage.pass(10_000);
         stage.none(MessageType.ROOT_UPDATE);
         scope.close();
-        Notice last = next(1);
+        Update last = next(1);
         assertEquals(0, last.held().length);
         assertEquals(1, last.resolved());
         stage.pass(10_000);
@@ -45,7 +45,7 @@ class RootUpdatesTest {
         assertTrue(write.isDone());
         scope.close();
         assertArrayEquals(new long[] {a.id()}, next(1).sent());
-        Notice repeat = next(1);
+        Update repeat = next(1);
         assertArrayEquals(new long[] {a.id()}, repeat.sent());
         stage.deliver(1, frame(MessageType.ROOT_UPDATE_ACK, 1).i64(repeat.sequence()));
         stage.pass(1000);
@@ -59,10 +59,10 @@ class RootUpdatesTest {
         var swap = scope.async().swapRef(a, 0, null);
         Sent outstanding = stage.one(MessageType.WRITE);
         scope.close();
-        Notice notice = next(1);
+        Update update = next(1);
         assertFalse(swap.isDone());
-        assertEquals(outstanding.number() - 1, notice.resolved());
-        assertArrayEquals(new long[] {a.id()}, notice.held());
+        assertEquals(outstanding.number() - 1, update.resolved());
+        assertArrayEquals(new long[] {a.id()}, update.held());
     }
 
     @Test
@@ -81,25 +81,25 @@ class RootUpdatesTest {
         brief.close();
         stage.reply(stage.one(MessageType.WRITE), ok());
         assertTrue(fill.isDone());
-        // A notice that is sent early, to empty the list, must not take back what the last one said was held.
-        for (Notice early : notices(1)) assertTrue(early.exportAll() || early.held().length == 1);
-        Notice notice = next(1);
-        assertTrue(notice.exportAll());
-        assertTrue(notice.sent().length <= MessageType.MAX_REFS);
+        // An update that is sent early, to empty the list, must not take back what the last one said was held.
+        for (Update early : updates(1)) assertTrue(early.exportAll() || early.held().length == 1);
+        Update update = next(1);
+        assertTrue(update.exportAll());
+        assertTrue(update.sent().length <= MessageType.MAX_REFS);
         assertTrue(next(1).exportAll());
     }
 
-    private Notice next(int shard) {
+    private Update next(int shard) {
         stage.pass(1000);
-        List<Notice> notices = notices(shard);
-        return notices.get(notices.size() - 1);
+        List<Update> updates = updates(shard);
+        return updates.get(updates.size() - 1);
     }
 
-    private List<Notice> notices(int shard) {
+    private List<Update> updates(int shard) {
         return stage.take(MessageType.ROOT_UPDATE).stream()
                 .filter(frame -> frame.group() == shard)
                 .map(Sent::in)
-                .map(in -> new Notice(in.i64(), in.i64(), in.bool(), in.longs(), in.longs()))
+                .map(in -> new Update(in.i64(), in.i64(), in.bool(), in.longs(), in.longs()))
                 .toList();
     }
 }

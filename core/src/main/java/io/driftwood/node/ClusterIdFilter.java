@@ -9,7 +9,7 @@ import java.util.IdentityHashMap;
 
 /**
  * Ends every frame between nodes with the sender's cluster id, or 0 if it has none yet. Addresses get reused: without
- * this, a node left over from another cluster could append to our logs, or arm our shards.
+ * this, a node left over from another cluster could append to our logs, or start cycles on our shards.
  */
 final class ClusterIdFilter implements Network {
     private static final int BYTES = Long.BYTES;

@@ -43,7 +43,7 @@ final class ClusterMembership {
     final LeaderlessAdmin leaderlessAdmin;
     private final NodeContext self;
     private final HostProcess host;
-    private final ShardObserver witness;
+    private final ShardObserver observer;
     private final long startedAtNs;
     private @Nullable HostedGroups groups;
     private @Nullable String refusal;
@@ -54,10 +54,10 @@ final class ClusterMembership {
     private long broadcastTerm;
     private long broadcastVersion;
 
-    ClusterMembership(NodeContext self, HostProcess host, ShardObserver witness) {
+    ClusterMembership(NodeContext self, HostProcess host, ShardObserver observer) {
         this.self = self;
         this.host = host;
-        this.witness = witness;
+        this.observer = observer;
         heartbeats = new HeartbeatSender(self);
         leaderlessAdmin = new LeaderlessAdmin(self, this::report);
         startedAtNs = self.loop.nanoTime();
@@ -86,7 +86,7 @@ final class ClusterMembership {
     void startGroups() {
         if (groups != null || self.id() == 0) return;
         LOG.info("{} is node {}", self.settings.address(), self.id());
-        groups = new HostedGroups(self, witness, host.budget(), term -> broadcast(term, self.id(), -1));
+        groups = new HostedGroups(self, observer, host.budget(), term -> broadcast(term, self.id(), -1));
     }
 
     NodeReport report() {

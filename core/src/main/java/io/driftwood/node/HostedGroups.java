@@ -32,17 +32,17 @@ import org.jspecify.annotations.Nullable;
 /** The members that a node holds, and the placing of them as the map says. It exists once the node has an id. */
 final class HostedGroups {
     final Replication replication;
-    final BroadcastTree relay;
+    final BroadcastTree broadcastTree;
     private final NodeContext self;
     private ClusterMap placed = ClusterMap.EMPTY;
 
     /** @param announce tells every node of the latest map, given this node's term as the coordinator */
-    HostedGroups(NodeContext self, ShardObserver witness, MemoryBudget budget, LongConsumer announce) {
+    HostedGroups(NodeContext self, ShardObserver observer, MemoryBudget budget, LongConsumer announce) {
         this.self = self;
         NodeSettings settings = self.settings;
-        ShardContext context = new ShardContext(self.loop, self.routes, settings.collector(), witness, budget);
+        ShardContext context = new ShardContext(self.loop, self.routes, settings.collector(), observer, budget);
         DirectoryHost host = new LocalDirectoryHost(announce);
-        relay = new BroadcastTree(self.id(), self.loop, self.routes, settings.collector(), id -> {
+        broadcastTree = new BroadcastTree(self.id(), self.loop, self.routes, settings.collector(), id -> {
             Shard shard = shard(id);
             return shard == null ? null : shard.gcCommandHandler();
         });
@@ -203,8 +203,8 @@ final class HostedGroups {
         }
 
         @Override
-        public GcCoordinator startCycles(DirectoryView registry) {
-            return new GcCoordinator(registry, relay, self.loop, self.settings.collector());
+        public GcCoordinator startCycles(DirectoryView directory) {
+            return new GcCoordinator(directory, broadcastTree, self.loop, self.settings.collector());
         }
     }
 }

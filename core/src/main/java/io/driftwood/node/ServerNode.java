@@ -62,9 +62,9 @@ public final class ServerNode implements Actor {
      * @throws IllegalArgumentException if the disk belongs to a node at another address
      */
     public ServerNode(
-            NodeSettings settings, Loop loop, Network network, Disk disk, HostProcess host, ShardObserver witness) {
+            NodeSettings settings, Loop loop, Network network, Disk disk, HostProcess host, ShardObserver observer) {
         self = new NodeContext(settings, loop, network, Storage.open(disk, loop, settings.storage()));
-        membership = new ClusterMembership(self, host, witness);
+        membership = new ClusterMembership(self, host, observer);
         proxy = new FrameProxy(self, membership, this::fromProgram);
     }
 
@@ -198,7 +198,7 @@ public final class ServerNode implements Actor {
                 if (groups != null) groups.replication.receive(group, body);
             }
             case CYCLE -> {
-                if (groups != null) groups.relay.receive(from, body);
+                if (groups != null) groups.broadcastTree.receive(from, body);
             }
             case WHO_LEADS -> {
                 Group member = group(group);

@@ -233,7 +233,7 @@ public final class Shard implements StateMachine {
         state.heap.close();
     }
 
-    /** It only reads counters, so it may be called while entries are being applied aside. */
+    /** It only reads counters, so it may be called while entries are being applied on the offload thread. */
     public ShardStats stats() {
         return state.collector.stats(requests());
     }
@@ -268,7 +268,7 @@ public final class Shard implements StateMachine {
         LongArrayList pins = new LongArrayList();
         state.pins.forEachRoot((_, ref) -> pins.addLong(ref));
         state.pins.forEachTicket(ticket -> pins.addLong(ticket.ref()));
-        state.forEachMoving(pins::addLong);
+        state.forEachTransitPin(pins::addLong);
         return pins.toLongArray();
     }
 

@@ -86,7 +86,7 @@ final class ShardState implements RootProvider {
     }
 
     @Override
-    public void forEachMoving(LongConsumer pin) {
+    public void forEachTransitPin(LongConsumer pin) {
         outgoing.forEachPin(pin);
         incoming.forEachPin(pin);
         outbox.forEachPin(pin);

@@ -51,8 +51,8 @@ class BudgetTest {
         assertEquals(Outcome.HEAP_FULL, Outcome.read(rig.write(read(large))));
         rig.allocate();
 
-        Writer notice = new Writer().i64(1).i64(1).bool(false).i32(0).i32(0);
-        for (int program = 2; program < 302; program++) send(MessageType.ROOT_UPDATE, program, notice);
+        Writer update = new Writer().i64(1).i64(1).bool(false).i32(0).i32(0);
+        for (int program = 2; program < 302; program++) send(MessageType.ROOT_UPDATE, program, update);
         rig.settle();
         assertTrue(rig.follower.sizeBytes() < 3 * MIB);
         assertEquals(Outcome.OK, Outcome.read(rig.write(read(large))));
@@ -250,8 +250,8 @@ class BudgetTest {
 
     @Test
     void acknowledgementsThatAwaitConfirmationAreBounded() {
-        Writer notice = new Writer().i64(1).i64(0).bool(true).i32(0).i32(0);
-        for (int i = 0; i < 100_000; i++) send(MessageType.ROOT_UPDATE, 2, notice);
+        Writer update = new Writer().i64(1).i64(0).bool(true).i32(0).i32(0);
+        for (int i = 0; i < 100_000; i++) send(MessageType.ROOT_UPDATE, 2, update);
         assertWithinBudget();
         rig.settle();
         assertTrue(rig.program.frames.size() < 10_000);
@@ -266,7 +266,7 @@ class BudgetTest {
         }
         assertTrue(usage(Use.CLIENT_ROOTS).refusals() > 0);
         assertWithinBudget();
-        rig.notice(0, new long[0]);
+        rig.updateRoots(0, new long[0]);
         assertEquals(4096 * programs, rig.follower.objects().length);
     }
 

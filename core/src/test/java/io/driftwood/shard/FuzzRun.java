@@ -212,7 +212,7 @@ final class FuzzRun implements ShardObserver {
 
     private void collectLocally() {
         rig.collects = random.nextBoolean();
-        if (random.nextInt(3) == 0) rig.notice(0, new long[0]);
+        if (random.nextInt(3) == 0) rig.updateRoots(0, new long[0]);
         rig.settle();
         rig.collects = false;
     }

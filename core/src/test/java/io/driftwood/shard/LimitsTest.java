@@ -122,9 +122,9 @@ class LimitsTest {
         long object = reply.i64();
         for (long resolved = number - 2; resolved <= number; resolved++) {
             assertTrue(rig.leader.contains(object));
-            Writer notice =
+            Writer update =
                     new Writer().i64(resolved).i64(resolved).bool(false).i32(0).i32(0);
-            rig.leader.fromProgram(MessageType.ROOT_UPDATE, 1, rig.program, Reader.of(notice.toArray()));
+            rig.leader.fromProgram(MessageType.ROOT_UPDATE, 1, rig.program, Reader.of(update.toArray()));
             rig.nowNs += 60_000_000_000L;
             rig.settle();
         }
@@ -137,7 +137,7 @@ class LimitsTest {
         long digest = rig.follower.digest();
         StateMachine.Checkpoint checkpoint = rig.follower.beginCheckpoint();
         long before = javaHeapBytes();
-        rig.notice(0, new long[0]);
+        rig.updateRoots(0, new long[0]);
         assertEquals(0, rig.follower.objects().length);
         assertTrue(javaHeapBytes() - before < 30 * MIB);
 

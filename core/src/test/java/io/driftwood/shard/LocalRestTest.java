@@ -24,7 +24,7 @@ class LocalRestTest {
         chain[0] = rig.allocate();
         for (int i = 1; i < OBJECTS; i++) chain[i] = rig.allocate(chain[i - 1]);
         rig.setRoot(chain[OBJECTS - 1]);
-        rig.notice(0, new long[0]);
+        rig.updateRoots(0, new long[0]);
         restingSinceNs = rig.nowNs;
     }
 

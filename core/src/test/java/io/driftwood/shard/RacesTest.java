@@ -160,10 +160,10 @@ class RacesTest {
         long sent = rig.allocate();
         long dropped = rig.allocate();
         long unresolved = rig.allocate();
-        rig.notice(1, new long[] {held}, sent);
+        rig.updateRoots(1, new long[] {held}, sent);
         assertArrayEquals(new long[] {held, sent, unresolved}, rig.follower.objects());
         assertFalse(rig.leader.contains(dropped));
-        rig.notice(0, NOTHING);
+        rig.updateRoots(0, NOTHING);
         assertArrayEquals(new long[] {sent}, rig.follower.objects());
     }
 
@@ -172,7 +172,7 @@ class RacesTest {
         long old = rig.allocate();
         rig.failOver();
         rig.allocate();
-        rig.notice(0, NOTHING);
+        rig.updateRoots(0, NOTHING);
         assertArrayEquals(new long[] {old}, rig.leader.objects());
     }
 
@@ -181,7 +181,7 @@ class RacesTest {
         long old = rig.allocate();
         rig.barrierOn(1);
         rig.allocate(Rig.REMOTE);
-        rig.notice(0, NOTHING);
+        rig.updateRoots(0, NOTHING);
         assertArrayEquals(new long[] {old}, rig.leader.objects());
         rig.trace(1);
         assertEquals(List.of(Rig.REMOTE), rig.acknowledgeMarks());

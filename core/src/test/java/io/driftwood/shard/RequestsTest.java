@@ -127,7 +127,7 @@ class RequestsTest {
         while (outcome == Outcome.OK) outcome = Outcome.read(rig.write(Rig.allocation(new Writer(), new long[1000])));
         assertEquals(Outcome.HEAP_FULL, outcome);
         rig.setRef(holder, 0, Refs.NULL);
-        rig.notice(0, new long[] {holder});
+        rig.updateRoots(0, new long[] {holder});
         rig.allocate(new long[1000]);
     }
 

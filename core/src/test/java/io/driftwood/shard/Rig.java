@@ -49,7 +49,7 @@ final class Rig implements AutoCloseable {
     private boolean isLeaderApplying;
     private long number;
     private long lastWrite;
-    private long notices;
+    private long updates;
     private final ShardContext context;
     Shard leader;
     Shard follower;
@@ -180,10 +180,10 @@ final class Rig implements AutoCloseable {
         results(new Writer().code(Op.SWAP_ROOT).string("root").i64(ref));
     }
 
-    /** Sends a notice that covers requests up to this many before the latest, then lets a local collection run. */
-    void notice(int unresolved, long[] held, long... sent) {
+    /** Sends a root update that covers requests up to this many before the latest, then lets a local collection run. */
+    void updateRoots(int unresolved, long[] held, long... sent) {
         Writer frame = new Writer()
-                .i64(++notices)
+                .i64(++updates)
                 .i64(number - unresolved)
                 .bool(false)
                 .longs(held)

@@ -56,7 +56,7 @@ class SlicesTest {
         rig.nowNs += MINUTE_NS;
         slices(slices);
         rig.setRoot(rig.allocate(lent));
-        rig.notice(0, NOTHING);
+        rig.updateRoots(0, NOTHING);
         rig.collects = true;
         // The next pass is due at once, but would be too late to save them.
         rig.settle();
@@ -72,7 +72,7 @@ class SlicesTest {
         long parent = rig.allocate(child);
         rig.setRoot(parent);
         rig.collects = false;
-        rig.notice(0, NOTHING);
+        rig.updateRoots(0, NOTHING);
         slices(slices);
         long young = rig.allocate(child);
         rig.setRef(parent, 0, young);
@@ -147,7 +147,7 @@ class SlicesTest {
                 usual.trace(1);
             }
             usual.collects = false;
-            if (locally) usual.notice(0, NOTHING);
+            if (locally) usual.updateRoots(0, NOTHING);
             else usual.command(new GcCommand.Sweep(1), usual.term);
             for (int step = 0, before = 101; step < 200; step++) {
                 usual.nowNs += MINUTE_NS;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * completes. Offsets and limits are multiples of {@link #blockBytes}.
  */
 public interface Disk {
-    /** Operations in one lane run in order. Lanes don't wait for each other. */
+    /** Operations in one queue run in order. Queues don't wait for each other. */
     enum IoQueue {
         LOG,
         BULK,
@@ -43,7 +43,7 @@ public interface Disk {
      */
     void readNow(String file, long offset, ByteBuffer into);
 
-    /** Fills the buffer, in the lane for reads. Past the end of the file there are zeros; to stop short of it is a failure. */
+    /** Fills the buffer, in the queue for reads. Past the end of the file there are zeros; to stop short of it is a failure. */
     void read(String file, long offset, ByteBuffer into, Completion completion);
 
     /**
@@ -51,8 +51,8 @@ public interface Disk {
      * written to it are durable. After a failure nothing is known of any write since the last successful sync, and a
      * later sync does not vouch for them.
      */
-    void write(IoQueue lane, String file, long offset, ByteBuffer from, boolean sync, Completion completion);
+    void write(IoQueue queue, String file, long offset, ByteBuffer from, boolean sync, Completion completion);
 
-    /** Gives back a file's space beyond a length, or with 0 removes it, in the bulk lane. It may not happen. */
+    /** Gives back a file's space beyond a length, or with 0 removes it, in the bulk queue. It may not happen. */
     void shrink(String file, long bytes, Completion completion);
 }

@@ -71,7 +71,7 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public void write(IoQueue lane, String file, long offset, ByteBuffer from, boolean sync, Completion completion) {
+    public void write(IoQueue queue, String file, long offset, ByteBuffer from, boolean sync, Completion completion) {
         later(completion, () -> {
             byte[] bytes = files.getOrDefault(file, EMPTY);
             if (bytes.length < offset + from.limit()) bytes = Arrays.copyOf(bytes, (int) offset + from.limit());

@@ -5,7 +5,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Runs a loop's work aside, in order. Not an executor: those share a lock with their thread, so the loop would wait
+ * Runs the work that a loop offloads, in order. Not an executor: those share a lock with their thread, so the loop would wait
  * whenever that thread lost its core. Callers have one piece of work out at a time.
  */
 final class OffloadThread {

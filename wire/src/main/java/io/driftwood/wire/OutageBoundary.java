@@ -3,7 +3,7 @@ package io.driftwood.wire;
 import java.util.Arrays;
 
 /**
- * The start of an outage (Q1): who was absent, and so cannot know of objects born since.
+ * The start of an outage (Q1): who was absent, and so cannot know of objects allocated since.
  *
  * @param id the number of the cycle that opened it, or 0 for {@link #NONE}
  * @param absentShards in order

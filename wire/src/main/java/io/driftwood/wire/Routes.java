@@ -20,7 +20,7 @@ public final class Routes {
         int leader;
         long term;
 
-        /** Found on first use: a program asks for it at every turn and tick of every lane. */
+        /** Found on first use: a program asks for it at every turn and tick of every session. */
         @Nullable
         Link toLeader;
 

@@ -164,7 +164,7 @@ public final class LocalCollector implements Tracer.Policy {
         tracer.begin(roots.walkPins());
         batcher.begin(heap.words());
         for (ClientRootSet client : clients.values()) if (client.beginShading()) unshaded.add(client);
-        roots.forEachMoving(shade);
+        roots.forEachTransitPin(shade);
         return true;
     }
 

@@ -139,7 +139,7 @@ public final class ShardCollector {
                 if (trace.cycle() != state.cycle() || state.phase() != Phase.BARRIER_ON) return;
                 // G3. An expired program made no report, so from here on it must not store what it holds.
                 fence(trace.fence());
-                roots.forEachMoving(barrier::enqueue);
+                roots.forEachTransitPin(barrier::enqueue);
                 state.beginTracing();
                 if (leader != null) leader.marker.begin();
             }

@@ -28,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A locked data directory, with a thread for each lane. It bypasses the page cache where the file system allows, so
+ * A locked data directory, with a thread for each queue. It bypasses the page cache where the file system allows, so
  * that a checkpoint leaves no heap of dirty pages for the log's next sync to wait behind.
  */
 public final class FileDisk implements Disk, AutoCloseable {
@@ -42,7 +42,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final FileChannel lock;
     private final boolean direct;
     private final OpenFiles recovering;
-    private final List<IoThread> lanes;
+    private final List<IoThread> threads;
 
     /**
      * Makes the directory if need be, locks it and syncs what it holds.
@@ -80,15 +80,15 @@ public final class FileDisk implements Disk, AutoCloseable {
         this.lock = lock;
         this.direct = direct;
         recovering = new OpenFiles(directory, direct, false);
-        lanes = Arrays.stream(IoQueue.values())
-                .map(lane -> threadFor(lane, loop))
+        threads = Arrays.stream(IoQueue.values())
+                .map(queue -> threadFor(queue, loop))
                 .toList();
     }
 
-    private IoThread threadFor(IoQueue lane, Executor loop) {
+    private IoThread threadFor(IoQueue queue, Executor loop) {
         // Without direct I/O, syncing each page of a checkpoint is what keeps dirty pages from piling up.
-        var files = new OpenFiles(directory, direct, lane == IoQueue.LOG || !direct);
-        return new IoThread("disk-" + lane.name().toLowerCase(Locale.ROOT), files, loop);
+        var files = new OpenFiles(directory, direct, queue == IoQueue.LOG || !direct);
+        return new IoThread("disk-" + queue.name().toLowerCase(Locale.ROOT), files, loop);
     }
 
     private static void makeDurably(Path directory, FileAttribute<?>... attributes) throws IOException {
@@ -196,25 +196,25 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void read(String file, long offset, ByteBuffer into, Completion completion) {
         ByteBuffer view = into.duplicate();
-        lanes.get(IoQueue.READ.ordinal()).submit(file, files -> files.read(file, offset, view), completion);
+        threads.get(IoQueue.READ.ordinal()).submit(file, files -> files.read(file, offset, view), completion);
     }
 
     @Override
-    public void write(IoQueue lane, String file, long offset, ByteBuffer from, boolean sync, Completion completion) {
+    public void write(IoQueue queue, String file, long offset, ByteBuffer from, boolean sync, Completion completion) {
         ByteBuffer view = from.duplicate();
-        lanes.get(lane.ordinal()).submit(file, files -> files.write(file, offset, view, sync), completion);
+        threads.get(queue.ordinal()).submit(file, files -> files.write(file, offset, view, sync), completion);
     }
 
     @Override
     public void shrink(String file, long bytes, Completion completion) {
-        lanes.get(IoQueue.BULK.ordinal()).submit(file, files -> files.shrink(file, bytes), completion);
+        threads.get(IoQueue.BULK.ordinal()).submit(file, files -> files.shrink(file, bytes), completion);
     }
 
     /** Stops the threads and unlocks the directory. What has not completed is lost, as in a crash. */
     @Override
     public void close() {
         try (lock) {
-            for (IoThread lane : lanes) lane.close();
+            for (IoThread thread : threads) thread.close();
             recovering.close();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -7,7 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one lane's operations in order. Storage bounds how many it has waiting. The thread starts on first use. */
+/** Runs one queue's operations in order. Storage bounds how many it has waiting. The thread starts on first use. */
 final class IoThread {
     interface Operation {
         void run(OpenFiles files) throws IOException;

@@ -15,7 +15,7 @@ public final class MaxHeapSize {
     /** The shares of the memory budget that are on the Java heap, the entry cache, the log's index, and HTTP. */
     private static final long NODE_BYTES = 576 * MIB;
 
-    /** Roots, tickets, sessions, marks that are owed, and the buffers for one entry, reply, chunk and copy. */
+    /** Roots, tickets, sessions, the remote SATB queue, and the buffers for one entry, reply, chunk and copy. */
     private static final long MEMBER_BYTES = 48 * MIB;
 
     /** Twelve bitmaps over all the slots that a shard can have. */

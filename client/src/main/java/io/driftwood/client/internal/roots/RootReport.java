@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The program's root scan for a global mark (G2), and the outage boundary that it keeps during an outage (Q1 to Q4).
  *
  * <p>It marks all that it held when it was asked, and all that comes back in replies to frames that were outstanding
- * then. Without the latter, a swap that ran before ARM could hand it the only reference to an object after it had
+ * then. Without the latter, a swap that ran before BARRIER_ON could hand it the only reference to an object after it had
  * reported. A request that was still queued is like one made later: its own references are marked, and that is enough.
  */
 public final class RootReport implements RootTable.Scanner {

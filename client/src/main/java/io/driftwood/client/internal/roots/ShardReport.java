@@ -113,7 +113,7 @@ final class ShardReport implements SessionListener {
     }
 
     void acknowledged(Link from, MarkAckMessage ack) {
-        // G7: an acknowledgement from another cycle says nothing about this one's seeds.
+        // G7: an acknowledgement from another cycle says nothing about this one's mark roots.
         if (ack.cycle() == report.cycle() && inFlight.removeIf(batch -> batch.token == ack.token())) report.oneFewer();
         session.heard(from);
     }
