@@ -468,3 +468,9 @@ several (`ShortTurnsTest`, `ReplicationTest`, `StatusServiceTest`, `SocketBudget
 Found by the same review. All the images were sent at once, and again every 200 ms, on the links that Raft uses. 128 objects of 2 MB took 12.8 s, every
 call missed its deadline, and every group changed its leader. A leader now has 1 MiB and one image on their way to each shard, and the same run takes
 2.1 s with no election (`ShortTurnsTest`).
+
+## Early expiry went by a shard's size alone
+
+Found by the same review. A shard that was 96% full of live data, and to which nobody added, expired a silent program at 30 s. One that was 80% full and
+refused a large object never did, since it could not grow. The forecast now needs some growth, and a refused allocation counts by itself
+(`DeadPlannerSceneTest`).

@@ -85,6 +85,31 @@ class DeadPlannerSceneTest {
     }
 
     @Test
+    void aNearlyFullHeapThatNobodyAddsToGoesOnWaiting() {
+        try (Scene scene = new Scene(1, 1.04, false)) {
+            scene.kill(Workload.DEFAULT_LEASE);
+            scene.run(120);
+            assertEquals(List.of(), scene.expiries);
+            scene.plans.replan(scene.plans.plans(), PLAN_LIFE_NS);
+            scene.run(5);
+            assertEquals(1, scene.expiries.size());
+            assertEquals(0, scene.plans.refusals());
+        }
+    }
+
+    @Test
+    void aShardThatRefusesLargeObjectsHasNoRoomThoughItDoesNotGrow() {
+        try (Scene scene = new Scene(1, 1.25, false)) {
+            scene.kill(Workload.DEFAULT_LEASE);
+            scene.run(60);
+            assertEquals(List.of(), scene.expiries);
+            scene.plans.allocate((int) Scene.SHARD_BYTES / 4);
+            scene.run(3);
+            assertEquals(1, scene.expiries.size());
+        }
+    }
+
+    @Test
     void aLeaseThatWasAskedForIsHonouredAndItsCostIsTold() {
         try (Scene scene = new Scene(1, 1.64)) {
             int insistent = scene.kill(Workload.LONG_LEASE_MS);
@@ -126,6 +151,10 @@ class DeadPlannerSceneTest {
 
         /** @param room the fullest shard's limit, as a multiple of its live data */
         Scene(long seed, double room) {
+            this(seed, room, true);
+        }
+
+        Scene(long seed, double room, boolean replans) {
             SeededRandom random = new SeededRandom(seed);
             SimulatedNetwork net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(MS));
             world.allowEvents(Long.MAX_VALUE);
@@ -137,7 +166,7 @@ class DeadPlannerSceneTest {
             assertTrue(world.runUntil(cluster::isAtRest, 20 * SECOND));
             plans = new LongLivedPlans(workload);
             for (; fill() < 1 / room; world.runFor(20 * MS)) plans.addPlan();
-            plans.replan(plans.plans(), PLAN_LIFE_NS);
+            if (replans) plans.replan(plans.plans(), PLAN_LIFE_NS);
             run(10);
         }
 

@@ -14,6 +14,7 @@ package io.driftwood.wire;
  *     or for the JVM
  * @param recentSliceCpuNs the same, of the last few seconds
  * @param slowSlices slices that took over 5 ms
+ * @param refusedAllocations times that an object found no room, since this member was loaded
  */
 public record ShardStats(
         long objects,
@@ -30,7 +31,8 @@ public record ShardStats(
         long recentSliceNs,
         long longestSliceCpuNs,
         long recentSliceCpuNs,
-        long slowSlices) {
+        long slowSlices,
+        long refusedAllocations) {
     public void write(Writer out) {
         out.i64(objects)
                 .i64(bytes)
@@ -46,12 +48,13 @@ public record ShardStats(
                 .i64(recentSliceNs)
                 .i64(longestSliceCpuNs)
                 .i64(recentSliceCpuNs)
-                .i64(slowSlices);
+                .i64(slowSlices)
+                .i64(refusedAllocations);
     }
 
     public static ShardStats read(Reader in) {
         return new ShardStats(
                 in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(),
-                in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
+                in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
     }
 }

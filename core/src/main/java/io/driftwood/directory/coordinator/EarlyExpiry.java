@@ -81,7 +81,7 @@ final class EarlyExpiry {
             // A member that is still replaying its log would seem to grow at a great rate.
             MemberReport leader = liveness.leader(shard);
             if (shard.open() && leader != null && leader.status().caughtUp())
-                forecast.record(shard.id(), leader.stats().bytes(), shard.limitBytes());
+                forecast.record(shard.id(), leader.node(), leader.stats(), shard.limitBytes());
         }
         leases.setHeapBytes(forecast.totalBytes());
     }

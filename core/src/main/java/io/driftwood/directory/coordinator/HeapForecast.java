@@ -1,5 +1,6 @@
 package io.driftwood.directory.coordinator;
 
+import io.driftwood.wire.ShardStats;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +20,11 @@ final class HeapForecast {
     private static final class SizeHistory {
         final long[] bytes = new long[SAMPLES];
         long limitBytes;
+        int leader;
+        long refusals;
+
+        /** Whether it has refused an allocation since the sample before. */
+        boolean isRefusing;
 
         /** The most that it has grown within one minimum lease, since programs began to be silent. */
         long steepestGrowth;
@@ -35,17 +41,24 @@ final class HeapForecast {
     void advance(long nowNs) {
         samples++;
         sampledAtNs[slot(0)] = nowNs;
-        for (SizeHistory shard : shards.values()) shard.bytes[slot(0)] = shard.bytes[slot(1)];
+        for (SizeHistory shard : shards.values()) {
+            shard.bytes[slot(0)] = shard.bytes[slot(1)];
+            shard.isRefusing = false;
+        }
     }
 
-    void record(int id, long bytes, long limitBytes) {
+    void record(int id, int leader, ShardStats stats, long limitBytes) {
         SizeHistory shard = shards.get(id);
         if (shard == null) {
             shard = new SizeHistory();
-            Arrays.fill(shard.bytes, bytes);
+            Arrays.fill(shard.bytes, stats.bytes());
             shards.put(id, shard);
         }
-        shard.bytes[slot(0)] = bytes;
+        shard.bytes[slot(0)] = stats.bytes();
+        // Each member has a count of its own.
+        shard.isRefusing = leader == shard.leader && stats.refusedAllocations() > shard.refusals;
+        shard.leader = leader;
+        shard.refusals = stats.refusedAllocations();
         shard.limitBytes = limitBytes;
     }
 
@@ -82,7 +95,9 @@ final class HeapForecast {
         for (var entry : shards.entrySet()) {
             SizeHistory shard = entry.getValue();
             double needed = growth(shard, age) * stretch + (expectAnother ? shard.steepestGrowth : 0);
-            if (shard.bytes[slot(0)] + needed >= USABLE * shard.limitBytes) return entry.getKey();
+            // Size alone says too little. A nearly full shard may be idle, and an emptier one refuse large objects.
+            boolean isFilling = needed > 0 && shard.bytes[slot(0)] + needed >= USABLE * shard.limitBytes;
+            if (isFilling || shard.isRefusing) return entry.getKey();
         }
         return 0;
     }

@@ -218,7 +218,7 @@ public final class ShardCollector {
         return true;
     }
 
-    public ShardStats stats(long requests) {
+    public ShardStats stats(long requests, long refusedAllocations) {
         long residentBytes = heap.residentBytes() + state.residentBytes();
         if (leader != null) residentBytes += leader.marker.residentBytes() + leader.local.residentBytes();
         return new ShardStats(
@@ -236,7 +236,8 @@ public final class ShardCollector {
                 counters.slices.recentNs(context.loop().nanoTime()),
                 counters.sliceCpu.everNs(),
                 counters.sliceCpu.recentNs(context.loop().nanoTime()),
-                counters.slowSlices);
+                counters.slowSlices,
+                refusedAllocations);
     }
 
     public void write(ChunkedBuffer out) {

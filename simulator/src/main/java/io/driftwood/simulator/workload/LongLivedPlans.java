@@ -3,6 +3,7 @@ package io.driftwood.simulator.workload;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,15 @@ public final class LongLivedPlans {
             replace(program.random.nextInt(among));
             replan(among, lifeNs);
         });
+    }
+
+    /** Allocates one object on the fullest shard. */
+    public void allocate(int bytes) {
+        SimulatedProgram program = Objects.requireNonNull(planner);
+        Draft draft = Draft.of().bytes(new byte[bytes]);
+        program.process()
+                .run(() -> program.start(new WorkloadCall<>(
+                        "allocate", scope -> scope.async().allocate(Place.onShard(FULLEST_SHARD), draft))));
     }
 
     private void replace(int order) {
