@@ -2,12 +2,17 @@ package io.driftwood.simulator.workload;
 
 import io.driftwood.client.AsyncScope;
 import io.driftwood.client.Draft;
+import io.driftwood.client.Path;
+import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
 import io.driftwood.simulator.check.RegisterHistory;
 import io.driftwood.simulator.check.RegisterHistory.Kind;
 import io.driftwood.simulator.world.World;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +74,10 @@ final class RegisterWorkload {
     /** Makes the call, or else begins to find the register. */
     void playSpare(SimulatedProgram program, Kind kind) {
         Ref ref = find(program, spare);
-        if (ref != null) call(program, spare, ref, kind, () -> {});
+        if (ref == null) return;
+        // It must be at hand before the scenario's last read.
+        if (kind == Kind.GET) pointer(program, spare, ref);
+        call(program, spare, ref, kind, () -> {});
     }
 
     @Nullable
@@ -90,8 +98,11 @@ final class RegisterWorkload {
         RegisterHistory.Call entry = register.history.begin(program.toString(), kind, expected, value);
         int writes = kind == Kind.GET ? 0 : 1;
         register.unanswered += writes;
-        program.start(new WorkloadCall<>(
-                        "register " + kind, scope -> send(scope.async(), ref, kind, expected, value), ref)
+        Ref hinted = kind == Kind.GET ? hintedStart(program, register, ref) : null;
+        Function<Scope, CompletableFuture<Long>> start = scope -> hinted == null
+                ? send(scope.async(), ref, kind, expected, value)
+                : readHinted(scope.async(), hinted, ref);
+        program.start(new WorkloadCall<>("register " + kind, start, ref, hinted)
                 .whenDone(old -> {
                     entry.answered(kind == Kind.SET ? 0 : old);
                     register.unanswered -= writes;
@@ -102,6 +113,32 @@ final class RegisterWorkload {
                     entry.refused();
                     register.unanswered -= writes;
                 }));
+    }
+
+    /**
+     * I2: some reads wrongly say that all they touch is immutable. Such a one starts at the register, or at an immutable
+     * object beside it that points to it. Returns that start, or null for a plain read.
+     */
+    private @Nullable Ref hintedStart(SimulatedProgram program, Register register, Ref ref) {
+        return switch (program.random.nextInt(4)) {
+            case 0 -> ref;
+            case 1 -> pointer(program, register, ref);
+            default -> null;
+        };
+    }
+
+    private @Nullable Ref pointer(SimulatedProgram program, Register register, Ref ref) {
+        return fixtures.find(
+                program,
+                "pointer to " + register.root,
+                scope -> scope.async()
+                        .allocate(Place.near(ref), Draft.of().refs(ref).immutable()));
+    }
+
+    private static CompletableFuture<Long> readHinted(AsyncScope heap, Ref start, Ref ref) {
+        if (start == ref) return heap.read(ref, Path.NONE.immutable()).thenApply(view -> view.getLong(0));
+        return heap.read(start, Path.edge(0).immutable())
+                .thenApply(view -> Objects.requireNonNull(view.follow(0)).getLong(0));
     }
 
     private static CompletableFuture<Long> send(AsyncScope heap, Ref ref, Kind kind, long expected, long value) {

@@ -58,6 +58,14 @@ final class RawProgram implements AutoCloseable {
         return reply;
     }
 
+    Reader readImmutable(int shard, Writer request) throws IOException {
+        Writer frame =
+                new Writer().begin(MessageType.IMMUTABLE_READ, shard).i32(id).i64(key);
+        Reader reply = askLeader(frame.i64(++number).i64(number - 1).bytes(request.toArray()), MessageType.REPLY);
+        assertEquals(number, reply.i64());
+        return reply;
+    }
+
     private Reader askLeader(Writer frame, MessageType wanted) throws IOException {
         for (int node = 0; ; node++) {
             Socket socket = sockets.get(node % sockets.size());
