@@ -272,6 +272,14 @@ public final class Shard implements StateMachine {
         return pins.toLongArray();
     }
 
+    public int preparedTransactions() {
+        return state.locks.prepared().size();
+    }
+
+    public int undeliveredBytes() {
+        return state.outbox.bytes();
+    }
+
     /** The same on members that have applied the same entries. */
     public long digest() {
         Writer all = new Writer();

@@ -1,5 +1,6 @@
 package io.driftwood.simulator;
 
+import io.driftwood.simulator.faults.CommitStep;
 import io.driftwood.simulator.Simulation.Detail;
 import io.driftwood.simulator.faults.FaultKind;
 import io.driftwood.simulator.world.InvariantViolation;
@@ -45,7 +46,8 @@ public final class SeedRunner {
             "freed: in a clean outage",
             "members: went on from a checkpoint",
             "reads: seen failing",
-            "starts: given up for a read error");
+            "starts: given up for a read error",
+            "transactions: run again");
 
     private final Set<FaultKind> faults;
     private final PrintStream out;
@@ -60,6 +62,7 @@ public final class SeedRunner {
         this.faults = faults;
         this.out = out;
         for (FaultKind fault : faults) if (fault.isStrike()) counts.put("fault: " + fault.word(), 0L);
+        for (CommitStep step : CommitStep.values()) counts.put("ambush: " + step, 0L);
         for (String event : RARE_EVENTS) counts.put(event, 0L);
     }
 

@@ -134,7 +134,9 @@ public final class Simulation {
         if (world.violation() != null) return;
         world.log("A CLEAN OUTAGE BEGINS");
         OpenReads reads = new OpenReads(shadows);
-        OutageCheck watch = new OutageCheck(world, cluster, shadows, oracle, reads, injector.beginCleanOutage());
+        FaultInjector.Absent absent = injector.beginCleanOutage();
+        workload.shardIsAbsent(absent.shard() != 0);
+        OutageCheck watch = new OutageCheck(world, cluster, shadows, oracle, reads, absent);
         net.tapSends(_ -> {
             if (!watch.hasSeenEnough()) reads.follow(workload.programs());
         });
@@ -142,6 +144,7 @@ public final class Simulation {
         await("cycles stop in a clean outage", watch::hasSeenEnough);
         cluster.onCycle(_ -> {});
         heal();
+        workload.shardIsAbsent(false);
     }
 
     private void loseMajority() {
@@ -195,6 +198,7 @@ public final class Simulation {
         world.log("THE LOAD STOPS");
         workload.stop();
         await("a call never ends", workload::isIdle);
+        await("a lock or a delivery is left", shadows::haveNoTransactions);
         if (world.violation() == null) workload.audit();
         await("the audit makes no progress", workload::isAudited);
     }

@@ -1,5 +1,6 @@
 package io.driftwood.simulator.check;
 
+import org.agrona.collections.LongArrayList;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 
@@ -7,6 +8,12 @@ import java.util.function.ObjLongConsumer;
 public interface ExternalRoots {
     /** Gives each holder and what it holds: unexpired programs' handles, their calls' arguments, and tickets. */
     void forEachHeld(ObjLongConsumer<Object> holder);
+
+    /**
+     * What transactions under way may hold besides: all that their attempts have read or made. The books can't see an attempt
+     * let go, so these are only excused from being garbage.
+     */
+    LongArrayList heldByTransactions();
 
     void onReceived(LongConsumer listener);
 }

@@ -12,7 +12,8 @@ import org.agrona.collections.LongArrayList;
 
 /**
  * Sees the whole cluster at one instant, and so knows what is reachable without any protocol. Messages in channels are
- * edges, and migrations are pins and edges. A reference in a reply is checked when the reply arrives.
+ * edges, and migrations, deliveries and before-images are pins and edges. Should a pin be missing, then what it was
+ * to keep is missed when it comes back into a field. A reference in a reply is checked when the reply arrives.
  */
 public final class Oracle implements ShardObserver {
     private final World world;
@@ -82,7 +83,9 @@ public final class Oracle implements ShardObserver {
 
     /** The same while programs run. The library keeps a stock of blanks, which the workload's books cannot show. */
     public LongArrayList garbageButBlanks(LongArrayList exempt) {
-        LongArrayList garbage = garbage(exempt);
+        LongArrayList excused = holders.heldByTransactions();
+        excused.addAll(exempt);
+        LongArrayList garbage = garbage(excused);
         garbage.removeIfLong(ref -> shadows.edges(ref).length == 0);
         return garbage;
     }

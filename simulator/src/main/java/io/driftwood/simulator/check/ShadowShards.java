@@ -1,5 +1,8 @@
 package io.driftwood.simulator.check;
 
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.Bytes;
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
@@ -147,6 +150,33 @@ public final class ShadowShards implements AutoCloseable {
     public long[] edges(long ref) {
         Shard shard = shard(Refs.shard(ref));
         return shard == null ? new long[0] : shard.edges(ref);
+    }
+
+    /** Wherever it has moved to. False if it is not there, or is still a blank. */
+    public boolean isImmutable(long ref) {
+        return ObjectLayout.isImmutable(Bytes.i64(image(ref), 0));
+    }
+
+    /** Wherever it has moved to. 0 if it has none. */
+    public long firstLong(long ref) {
+        byte[] image = image(ref);
+        long header = Bytes.i64(image, 0);
+        return ObjectLayout.longs(header) == 0 ? 0 : Bytes.i64(image, ObjectLayout.longOffset(header, 0));
+    }
+
+    private byte[] image(long ref) {
+        Shard shard = shard(Refs.shard(ref));
+        if (shard == null || !shard.contains(ref)) return new byte[Long.BYTES];
+        Writer out = new Writer();
+        shard.copyImage(ref, out);
+        boolean hasMoved = ObjectLayout.type(Bytes.i64(out.array(), 0)) == ObjectLayout.FORWARDER;
+        return hasMoved ? image(edges(ref)[0]) : out.array();
+    }
+
+    /** Whether no shard holds a lock, or has anything to deliver. */
+    public boolean haveNoTransactions() {
+        return shadows.values().stream()
+                .allMatch(shadow -> shadow.shard.preparedTransactions() == 0 && shadow.shard.undeliveredBytes() == 0);
     }
 
     public LongArrayList objects() {

@@ -3,6 +3,8 @@ package io.driftwood.simulator.faults;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
+import java.util.EnumMap;
+import java.util.Map;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.cluster.SimulatedOperator;
@@ -43,6 +45,8 @@ public final class FaultInjector {
             MessageType.WRITE,
             MessageType.REPLY,
             MessageType.PROVISIONAL_REPLY);
+    private static final List<FaultKind> PROGRAM_MISHAPS = List.of(
+            FaultKind.PROGRAM_PAUSE, FaultKind.PROGRAM_DEATH, FaultKind.PROGRAM_CLOSE, FaultKind.PROGRAM_CUT, FaultKind.ZOMBIE);
     private static final int MAX_ACTIVE_FAULTS = 5;
 
     private final World world;
@@ -63,6 +67,11 @@ public final class FaultInjector {
     private final int stallPercent;
     private final int strandPercent;
     private final int sweepAmbushPercent;
+    private final CommitWatch commits = new CommitWatch();
+    /** How often a fault falls on each step. */
+    private final Map<CommitStep, Integer> commitAmbushPercent = new EnumMap<>(CommitStep.class);
+
+    private long nextCommitAmbushNs;
     private boolean raging;
     private @Nullable MessageType cue;
     private int cuesToSkip;
@@ -93,6 +102,7 @@ public final class FaultInjector {
         this.stallPercent = faults.contains(FaultKind.STALL) ? random.oneOf(0, 3, 10) : 0;
         this.strandPercent = faults.contains(FaultKind.STALL) ? random.oneOf(0, 5, 15) : 0;
         this.sweepAmbushPercent = random.oneOf(0, 0, 10, 30);
+        for (CommitStep step : CommitStep.values()) commitAmbushPercent.put(step, random.oneOf(0, 0, 0, 3, 20));
         net.tapSends(this::watch);
     }
 
@@ -126,7 +136,10 @@ public final class FaultInjector {
         MessageType type = frame.type();
         if (type == MessageType.DETOUR_BACK) world.count("frames: answered by a detour");
         if (type == MessageType.PROVISIONAL_REPLY) world.count("frames: answered provisionally");
+        CommitStep step = commits.stepOf(frame);
+        if (step != null) world.count("commits: " + step);
         if (!raging) return;
+        if (step != null && random.chance(commitAmbushPercent.getOrDefault(step, 0))) ambush(step, frame);
         boolean isOfCycle = type == MessageType.CYCLE || type == MessageType.ROOTS || type == MessageType.SHARD_MARK;
         if (isOfCycle && active.size() < MAX_ACTIVE_FAULTS && random.chance(stallPercent))
             network.stall(random.spread(3 * MS, 100 * MS));
@@ -134,12 +147,39 @@ public final class FaultInjector {
             strandMoves();
         if (type != cue || cuesToSkip-- > 0) return;
         cue = null;
+        strikeAnEnd(frame);
+    }
+
+    private void strikeAnEnd(FrameInFlight frame) {
         var host = random.chance(50) ? frame.from() : frame.to();
         Machine victim = cluster.machines().stream()
                 .filter(machine -> machine.host() == host)
                 .findAny()
                 .orElseGet(this::anyVictim);
         world.after(random.below(4 * latencyNs), () -> strike(victim));
+    }
+
+    /** Holds the message up for whole cycles, or strikes its program, or one of its nodes. */
+    private void ambush(CommitStep step, FrameInFlight frame) {
+        if (strikes.isEmpty() || active.size() >= MAX_ACTIVE_FAULTS || world.nowNs() < nextCommitAmbushNs) return;
+        nextCommitAmbushNs = world.nowNs() + random.below(gapNs);
+        world.count("ambush: " + step);
+        long durationNs = random.spread(20 * MS, longestNs);
+        boolean stalls = faults.contains(FaultKind.STALL) && random.chance(60);
+        if (stalls) network.stallLike(frame, durationNs);
+        List<FaultKind> mishaps = PROGRAM_MISHAPS.stream().filter(faults::contains).toList();
+        List<SimulatedProgram> programs = workload.programs().stream()
+                .filter(program -> program.host() == frame.from() || program.host() == frame.to())
+                .toList();
+        if (!mishaps.isEmpty() && !programs.isEmpty() && random.chance(60)) {
+            FaultKind fault = random.pick(mishaps);
+            world.count("ambush: " + fault.word() + " in a commit");
+            world.after(0, () -> {
+                if (raging && !programs.getFirst().hasEnded()) strike(fault, programs.getFirst(), durationNs);
+            });
+        } else if (!stalls || random.chance(30)) {
+            strikeAnEnd(frame);
+        }
     }
 
     /** T4: the pins matter only if a move outlasts whole cycles, and the program that asked for it. */
@@ -216,7 +256,11 @@ public final class FaultInjector {
     private boolean strikeProgram(FaultKind fault, long durationNs) {
         List<SimulatedProgram> programs = workload.programs();
         if (programs.isEmpty()) return false;
-        SimulatedProgram program = random.pick(programs);
+        strike(fault, random.pick(programs), durationNs);
+        return true;
+    }
+
+    private void strike(FaultKind fault, SimulatedProgram program, long durationNs) {
         switch (fault) {
             case PROGRAM_PAUSE -> machines.pause(program.toString(), program.process(), durationNs);
             case PROGRAM_CUT -> network.isolate(program, durationNs);
@@ -230,7 +274,6 @@ public final class FaultInjector {
                     world.after(random.below(100 * MS), () -> evict(program.id()));
             }
         }
-        return true;
     }
 
     /** Whether the cluster has repaired itself. Until it has, the operator repeats commands that may have been lost. */

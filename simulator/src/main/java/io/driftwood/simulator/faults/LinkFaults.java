@@ -45,6 +45,8 @@ final class LinkFaults {
             MessageType.ROOT_UPDATE,
             MessageType.MOVE,
             MessageType.MOVE_ACK,
+            MessageType.DELIVER,
+            MessageType.DELIVER_ACK,
             MessageType.REPLICATION);
 
     private final SimulatedNetwork net;
@@ -94,6 +96,12 @@ final class LinkFaults {
 
     void stallEverywhere(MessageType type, long durationNs) {
         active.add(type + " is held up", durationNs, net.stall(frame -> frame.type() == type));
+    }
+
+    /** This frame, and all of its type for its group. */
+    void stallLike(FrameInFlight caught, long durationNs) {
+        Predicate<FrameInFlight> frames = frame -> frame.type() == caught.type() && frame.group() == caught.group();
+        active.add(caught.type() + " of group " + caught.group() + " is held up", durationNs, net.stall(frames));
     }
 
     void cut(Machine victim, long durationNs) {

@@ -1,5 +1,7 @@
 package io.driftwood.simulator.workload;
 
+import io.driftwood.client.Transaction;
+import io.driftwood.client.Draft;
 import io.driftwood.client.Message;
 import io.driftwood.client.Ref;
 import io.driftwood.simulator.world.World;
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Channels that every program sends to and takes from: each message exactly once, and in order for its sender (T2). */
 final class ChannelWorkload {
+    private static final long UNKNOWN = -1;
+
     private final World world;
     private final RootedFixtures fixtures;
     private final List<Channel> channels = List.of(new Channel("channel 1", 6), new Channel("channel 2", 1000));
@@ -40,7 +44,12 @@ final class ChannelWorkload {
 
     private static final class SentMessage {
         final SimulatedProgram sender;
+        /** UNKNOWN for an object that the sending transaction makes. */
         final long enclosed;
+
+        /** A transaction's send has no place in the order of its program's plain sends. */
+        boolean isOrdered = true;
+
         boolean acknowledged;
         long acknowledgedAt;
         boolean refused;
@@ -88,6 +97,32 @@ final class ChannelWorkload {
                 .whenRefused(_ -> sent.refused = true));
     }
 
+    /** A send that is to be part of a transaction. */
+    interface Sending {
+        void send(ShellTransaction move, Transaction tx, @Nullable Ref enclosed);
+    }
+
+    /** If that is null, the program has begun to find the channel. */
+    @Nullable
+    Sending sending(SimulatedProgram program) {
+        Channel channel = program.random.pick(channels);
+        Ref ref = find(program, channel);
+        if (ref == null) return null;
+        return (move, tx, enclosed) -> {
+            long id = enclosed == null ? 0 : move.isNew(enclosed) ? UNKNOWN : enclosed.id();
+            SentMessage sent = new SentMessage(program, id);
+            sent.isOrdered = false;
+            byte[] number = new Writer().i32(channel.messages.size()).toArray();
+            channel.messages.add(sent);
+            tx.send(ref, Draft.of().refs(enclosed).bytes(number));
+            move.onOutcome(committed -> {
+                sent.refused = !committed;
+                sent.acknowledged = committed;
+                sent.acknowledgedAt = ++clock;
+            });
+        };
+    }
+
     void receive(SimulatedProgram program) {
         receive(program, program.random.pick(channels), program.random.oneOf(0, 0, 20, 200), () -> {});
     }
@@ -112,7 +147,7 @@ final class ChannelWorkload {
         SentMessage sent = channel.messages.get(number);
         Ref enclosed = message.ref(0);
         if (sent.wasTaken()) fail("a message was taken twice", channel, number);
-        if (sent.enclosed != (enclosed == null ? 0 : enclosed.id())) fail("a message was altered", channel, number);
+        if (sent.enclosed == UNKNOWN ? enclosed == null : sent.enclosed != (enclosed == null ? 0 : enclosed.id())) fail("a message was altered", channel, number);
         // What the auditor finds has been in the channel all along. Any other program may have taken it much earlier.
         if (channel.auditing && sent.acknowledged && sent.acknowledgedAt < channel.emptyAt)
             fail("a receive found nothing while a message was waiting", channel, number);
@@ -149,7 +184,7 @@ final class ChannelWorkload {
         SentMessage sent = channel.messages.get(number);
         return channel.messages.subList(number, channel.messages.size()).stream()
                 .anyMatch(later ->
-                        later.sender == sent.sender && later.wasTaken() && later.receiveEnded < sent.receiveBegan);
+                        later.sender == sent.sender && sent.isOrdered && later.isOrdered && later.wasTaken() && later.receiveEnded < sent.receiveBegan);
     }
 
     private void fail(String kind, Channel channel, int number) {

@@ -1,5 +1,6 @@
 package io.driftwood.simulator.workload;
 
+import java.util.Objects;
 import io.driftwood.client.Batch;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Path;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The only reference to a ring of objects on several shards is passed among fields, handles, roots, channels, tickets
- * and migrating objects, and sometimes dropped. Each shell has two references and a stamp of its own.
+ * and migrating objects, by plain calls and by transactions, and sometimes dropped. So it passes through outboxes,
+ * blanks and before-images too.
  */
 final class ShellGameWorkload {
     private static final ShellMove[] MOVES = ShellMove.values();
@@ -33,10 +35,7 @@ final class ShellGameWorkload {
     private final WorkloadMix mix;
     private final ChannelWorkload channels;
     private final TicketWorkload tickets;
-    private final Map<Long, Long> stamps = new HashMap<>();
-
-    /** Every object that a root or a ticket may still pin at the end. */
-    private final Set<Long> everPinned = new HashSet<>();
+    private final Shells shells;
 
     private long lastSeen;
     private long nextSpineNs;
@@ -47,6 +46,7 @@ final class ShellGameWorkload {
         this.mix = context.mix;
         this.channels = channels;
         this.tickets = tickets;
+        this.shells = new Shells(context);
     }
 
     void play(SimulatedProgram program) {
@@ -86,18 +86,15 @@ final class ShellGameWorkload {
                 program.start(new WorkloadCall<@Nullable Ref>(
                                 "get", scope -> scope.async().getRef(target, field), target)
                         .whenDone(program::keep));
-            case READ ->
-                program.start(new WorkloadCall<>(
-                                WorkloadCall.PATH_READ, scope -> scope.async().read(target, AHEAD), target)
-                        .whenDone(view -> inspect(program, view)));
+            case READ -> read(program, target);
             case SET -> {
                 program.start(
-                        new WorkloadCall<>("set", scope -> scope.async().setRef(target, field, value), target, value));
+                        new WorkloadCall<>("set", scope -> scope.async().setRef(target, field, value), target, value).writing(target));
                 passed = value;
             }
             case SWAP -> {
                 program.start(new WorkloadCall<@Nullable Ref>(
-                                "swap", scope -> scope.async().swapRef(target, field, value), target, value)
+                                "swap", scope -> scope.async().swapRef(target, field, value), target, value).writing(target)
                         .whenDone(program::keep));
                 passed = value;
             }
@@ -109,7 +106,7 @@ final class ShellGameWorkload {
             }
             case RECEIVE -> channels.receive(program);
             case ISSUE -> {
-                everPinned.add(target.id());
+                shells.pinning(target);
                 tickets.issue(program, target);
                 passed = target;
             }
@@ -120,26 +117,27 @@ final class ShellGameWorkload {
             case GROW -> {
                 byte[] filler = new byte[program.random.oneOf(0, 10, 100, 700)];
                 program.start(
-                        new WorkloadCall<>("resize", scope -> scope.async().setBytes(target, 0, filler), target));
+                        new WorkloadCall<>("resize", scope -> scope.async().setBytes(target, 0, filler), target).writing(target));
             }
             case PROBE -> probe(program, target);
             case DROP -> program.drop(target);
+            case HANG -> passed = hang(program, target, field, value);
+            case WRAP -> wrap(program, target, field);
+            case EXCHANGE -> exchange(program, target, field, value);
+            case FORWARD -> forward(program, target, field);
+            case OVERWRITE -> passed = overwrite(program, target, field);
         }
         if (program.random.chance(mix.giveAwayPercent())) program.drop(passed);
         if (program.random.chance(mix.walkOnPercent())) program.drop(target);
-    }
-
-    private static Draft shell(long stamp, @Nullable Ref next, @Nullable Ref aside) {
-        return Draft.of(1).refs(next, aside).longs(stamp).bytes(new byte[0]);
     }
 
     private @Nullable Ref allocate(SimulatedProgram program, @Nullable Ref next, @Nullable Ref neighbour) {
         long stamp = program.random.nextLong();
         Place place = neighbour == null ? program.somewhere() : Place.near(neighbour);
         program.start(new WorkloadCall<>(
-                        "allocate", scope -> scope.async().allocate(place, shell(stamp, next, null)), next, neighbour)
+                        "allocate", scope -> scope.async().allocate(place, Shells.draft(stamp, next, null)), next, neighbour)
                 .whenDone(made -> {
-                    stamps.put(made.id(), stamp);
+                    shells.made(made, stamp);
                     program.keep(made);
                 }));
         return next;
@@ -155,47 +153,21 @@ final class ShellGameWorkload {
                             Batch batch = scope.batch(program.somewhere());
                             first[0] = batch.declare();
                             batch.allocate(
-                                    first[0], shell(stamp, batch.allocate(shell(~stamp, first[0], aside)), null));
+                                    first[0], Shells.draft(stamp, batch.allocate(Shells.draft(~stamp, first[0], aside)), null));
                             return batch.commitAsync();
                         },
                         aside)
                 .whenDone(_ -> {
-                    stamps.put(first[0].id(), stamp);
+                    shells.made(first[0], stamp);
                     if (program.random.chance(50)) program.keep(first[0]);
                 }));
         return aside;
     }
 
-    /** Reserves blanks on several shards and fills them all at once. Nobody else sees the ring until it is whole. */
     private void ring(SimulatedProgram program, int size, Consumer<Ref> whole) {
-        Place[] places = new Place[size];
-        Arrays.setAll(places, _ -> program.somewhere());
-        program.start(new WorkloadCall<>("reserve", scope -> scope.async().reserve(places)).whenDone(blanks -> {
-            List<Ref> filled = new ArrayList<>();
-            Ref aside = program.random.chance(mix.nullPercent()) ? null : program.any();
-            for (int i = 0; i < size; i++) {
-                fill(program, blanks.get(i), blanks.get((i + 1) % size), i == 0 ? aside : null, shell -> {
-                    filled.add(shell);
-                    if (filled.size() == size) whole.accept(shell);
-                });
-            }
-        }));
-    }
-
-    private void fill(SimulatedProgram program, Ref blank, Ref next, @Nullable Ref aside, Consumer<Ref> done) {
-        long stamp = program.random.nextLong();
-        stamps.put(blank.id(), stamp);
-        Ref[] kept = new Ref[1];
-        program.start(new WorkloadCall<Void>(
-                        "fill",
-                        scope -> {
-                            kept[0] = scope.keep(blank);
-                            return scope.async().fill(blank, shell(stamp, next, aside));
-                        },
-                        blank,
-                        next,
-                        aside)
-                .whenDone(_ -> done.accept(kept[0])));
+        Ref aside = program.random.chance(mix.nullPercent()) ? null : program.any();
+        var move = new ShellTransaction(program, shells, "make a ring", aside);
+        move.write(tx -> move.ring(tx, size, aside), ring -> whole.accept(program.random.pick(ring)));
     }
 
     private void ring(SimulatedProgram program) {
@@ -204,12 +176,105 @@ final class ShellGameWorkload {
 
     private void buildSpine(SimulatedProgram program) {
         nextSpineNs = context.world.nowNs() + World.SECOND;
-        ring(program, mix.spine(), first -> {
-            everPinned.add(first.id());
-            program.start(
-                    new WorkloadCall<>("set a root", scope -> scope.async().setRoot(SPINE, first), first)
-                            .whenDone(_ -> hasSpine = true));
-        });
+        var move = new ShellTransaction(program, shells, "make the spine");
+        move.write(tx -> move.setRoot(tx, SPINE, move.ring(tx, mix.spine(), null)), _ -> hasSpine = true);
+    }
+
+    private @Nullable Ref hang(SimulatedProgram program, Ref target, int field, @Nullable Ref aside) {
+        SeededRandom random = program.random;
+        ChannelWorkload.Sending sending = random.chance(20) ? channels.sending(program) : null;
+        boolean inField = sending == null && random.chance(75);
+        var move = new ShellTransaction(program, shells, "hang a ring", inField ? target : null, aside);
+        move.write(
+                tx -> {
+                    Ref ring = move.ring(tx, random.oneOf(1, 2, 3), aside);
+                    if (sending != null) sending.send(move, tx, ring);
+                    else if (!inField) move.setRoot(tx, random.pick(CUPS), ring);
+                    else move.set(tx, target, field, ring);
+                },
+                _ -> {});
+        return aside;
+    }
+
+    private void wrap(SimulatedProgram program, Ref target, int field) {
+        var move = new ShellTransaction(program, shells, "wrap an edge", target);
+        int size = program.random.oneOf(1, 1, 2, 3);
+        move.run(
+                tx -> move.get(tx, target, field).thenAccept(old -> move.set(tx, target, field, move.ring(tx, size, old))),
+                ring -> {
+                    if (program.random.chance(30)) touch(program, ring.getFirst(), move.own(target));
+                });
+    }
+
+    /** X2, X4: once a new object has been written to, neither a repeat of its delivery nor the outbox may show it as it was. */
+    private void touch(SimulatedProgram program, Ref shell, Ref holder) {
+        Ref[] kept = new Ref[2];
+        program.start(new WorkloadCall<Void>(
+                        "touch",
+                        scope -> {
+                            kept[0] = scope.keep(shell);
+                            kept[1] = scope.keep(holder);
+                            return scope.async().setLong(shell, Shells.TOUCHED, 1);
+                        },
+                        shell,
+                        holder)
+                .writing(shell)
+                .whenDone(_ -> {
+                    shells.touched(shell);
+                    if (program.random.chance(50)) program.keep(kept[0]);
+                    read(program, kept[1]);
+                }));
+    }
+
+    private void exchange(SimulatedProgram program, Ref target, int field, @Nullable Ref other) {
+        String cup = program.random.pick(CUPS);
+        int otherField = program.random.nextInt(2);
+        var move = new ShellTransaction(program, shells, "exchange", target, other);
+        move.run(
+                tx -> move.get(tx, target, field)
+                        .thenCompose(mine -> (other == null ? move.getRoot(tx, cup) : move.get(tx, other, otherField))
+                                .thenAccept(theirs -> {
+                                    move.set(tx, target, field, move.perhapsWrapped(tx, theirs));
+                                    if (other == null) move.setRoot(tx, cup, move.perhapsWrapped(tx, mine));
+                                    else move.set(tx, other, otherField, move.perhapsWrapped(tx, mine));
+                                })),
+                _ -> {});
+    }
+
+    private void forward(SimulatedProgram program, Ref target, int field) {
+        ChannelWorkload.Sending sending = channels.sending(program);
+        if (sending == null) return;
+        var move = new ShellTransaction(program, shells, "forward an edge", target);
+        move.run(
+                tx -> move.get(tx, target, field).thenAccept(edge -> {
+                    move.set(tx, target, field, null);
+                    sending.send(move, tx, move.perhapsWrapped(tx, edge));
+                }),
+                _ -> {});
+    }
+
+    /** What the target pointed to is then in a before-image, and no program need hold it. */
+    private @Nullable Ref overwrite(SimulatedProgram program, Ref target, int field) {
+        Ref other = program.any();
+        Ref value = program.random.chance(mix.nullPercent()) ? null : program.any();
+        var move = new ShellTransaction(program, shells, "overwrite", target, other, value);
+        move.write(
+                tx -> {
+                    boolean atRoots = other == null || other == target;
+                    if (atRoots) move.setRoot(tx, program.random.pick(CUPS), target);
+                    else move.set(tx, Objects.requireNonNull(other), 1, target);
+                    move.set(tx, target, field, move.perhapsWrapped(tx, value));
+                    if (!atRoots && program.random.chance(40)) move.doom(tx, Objects.requireNonNull(other));
+                },
+                _ -> {});
+        return value;
+    }
+
+    private void read(SimulatedProgram program, Ref target) {
+        long began = shells.touches();
+        program.start(new WorkloadCall<>(
+                        WorkloadCall.PATH_READ, scope -> scope.async().read(target, AHEAD), target)
+                .whenDone(view -> inspect(program, view, began)));
     }
 
     private void getRoot(SimulatedProgram program) {
@@ -221,7 +286,7 @@ final class ShellGameWorkload {
 
     private @Nullable Ref swapRoot(SimulatedProgram program, @Nullable Ref value) {
         String cup = program.random.pick(CUPS);
-        if (value != null) everPinned.add(value.id());
+        if (value != null) shells.pinning(value);
         program.start(new WorkloadCall<@Nullable Ref>(
                         "swap a root", scope -> scope.async().swapRoot(cup, value), value)
                 .whenDone(program::keep));
@@ -232,13 +297,11 @@ final class ShellGameWorkload {
         if (!tickets.redeem(program)) getRoot(program);
     }
 
-    private void inspect(SimulatedProgram program, View view) {
-        long stamp = view.getLong(0);
-        if (stamps.computeIfAbsent(view.id(), _ -> stamp) != stamp)
-            context.world.fail("a read gave another object's bytes", view.toString());
+    private void inspect(SimulatedProgram program, View view, long began) {
+        shells.seen(view, began);
         program.received(view.ref());
         View next = view.hasFollowed(0) ? view.follow(0) : null;
-        if (next != null && program.random.chance(70)) inspect(program, next);
+        if (next != null && program.random.chance(70)) inspect(program, next, began);
         else program.keep(view.getRef(program.random.nextInt(2)));
     }
 
@@ -255,6 +318,6 @@ final class ShellGameWorkload {
     }
 
     boolean mayBePinned(long ref) {
-        return everPinned.contains(ref);
+        return shells.mayBePinned(ref);
     }
 }

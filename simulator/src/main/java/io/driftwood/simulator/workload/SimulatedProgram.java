@@ -2,6 +2,7 @@ package io.driftwood.simulator.workload;
 
 import static io.driftwood.simulator.world.World.MS;
 
+import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.ClosedException;
 import io.driftwood.client.ConflictException;
@@ -120,6 +121,8 @@ public final class SimulatedProgram {
                     world.count("done: " + call.what);
                     if (hasExpired()) world.count("done: by a program that had expired");
                     if (call.overdue) world.count("calls: done after being unknown");
+                    if (call.isDoomed || writesToImmutable(call))
+                        world.fail("an unsound call was accepted", this + " called " + call);
                     call.done.accept(value);
                     finish(call, scope);
                 },
@@ -141,6 +144,9 @@ public final class SimulatedProgram {
         String detail = this + " called " + call + ": " + thrown.getMessage();
         switch (thrown) {
             case FreedException _ -> world.fail("a held reference was reported freed", detail);
+            case WrongTypeException wrong when call.isDoomed -> call.refused.accept(wrong);
+            case BadArgumentException bad when writesToImmutable(call) || !call.written.isEmpty() && hasExpired() ->
+                call.refused.accept(bad);
             case BadArgumentException _, ClosedException _ -> world.fail("a sound call was rejected", detail);
             case RefusedException _, ConflictException _, NoTicketException _ ->
                 call.refused.accept((DriftwoodException) thrown);
@@ -151,6 +157,28 @@ public final class SimulatedProgram {
             }
             default -> world.crashed(thrown);
         }
+    }
+
+    private boolean writesToImmutable(WorkloadCall<?> call) {
+        return call.written.stream().anyMatch(context.shadows::isImmutable);
+    }
+
+    /** Often no time at all, so that some bodies are quick. */
+    CompletableFuture<Boolean> dawdle(long mostNs) {
+        CompletableFuture<Boolean> rested = new CompletableFuture<>();
+        if (random.chance(50)) rested.complete(true);
+        else process.schedule(random.below(mostNs), () -> rested.complete(true));
+        return rested;
+    }
+
+    /** An attempt has failed. A request of its first round may be unresolved still, and hold what it names (T1). */
+    void abandoned(WorkloadCall<?> transaction) {
+        if (context.keepsAbandoned) context.abandoned.add(transaction);
+    }
+
+    /** The transactions of the shell game that have no outcome yet. */
+    List<WorkloadCall<?>> transactions() {
+        return ended ? List.of() : calls.stream().filter(call -> call.attempts > 0).toList();
     }
 
     private void finish(WorkloadCall<?> call, Scope scope) {

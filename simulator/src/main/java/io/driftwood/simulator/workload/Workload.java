@@ -2,6 +2,10 @@ package io.driftwood.simulator.workload;
 
 import static io.driftwood.simulator.world.World.MS;
 
+import io.driftwood.client.Ref;
+import org.agrona.collections.LongArrayList;
+import java.util.HashSet;
+import java.util.Set;
 import io.driftwood.client.Options;
 import io.driftwood.platform.Link;
 import io.driftwood.simulator.check.ExternalRoots;
@@ -38,6 +42,7 @@ public final class Workload implements ExternalRoots {
     private final SeededRandom random;
     private final RootedFixtures fixtures;
     private final RegisterWorkload registers;
+    private final LedgerWorkload ledgers;
     private final ChannelWorkload channels;
     private final TicketWorkload tickets;
     private final ShellGameWorkload shellGame;
@@ -61,6 +66,7 @@ public final class Workload implements ExternalRoots {
         this.mix = mix;
         this.fixtures = new RootedFixtures(world);
         this.registers = new RegisterWorkload(world, fixtures, mix.migratePercent());
+        this.ledgers = new LedgerWorkload(world, fixtures, mix.migratePercent());
         this.channels = new ChannelWorkload(world, fixtures);
         this.tickets = new TicketWorkload(world);
         this.shellGame = new ShellGameWorkload(context, channels, tickets);
@@ -98,7 +104,8 @@ public final class Workload implements ExternalRoots {
         switch (program.random.weighted(mix.games())) {
             case 0 -> registers.play(program);
             case 1 -> channels.play(program);
-            default -> shellGame.play(program);
+            case 2 -> shellGame.play(program);
+            default -> ledgers.play(program);
         }
     }
 
@@ -111,6 +118,28 @@ public final class Workload implements ExternalRoots {
     public void forEachHeld(ObjLongConsumer<Object> holder) {
         for (SimulatedProgram program : programs) program.forEachHeld(holder);
         tickets.forEachHeld(holder);
+    }
+
+    @Override
+    public LongArrayList heldByTransactions() {
+        List<WorkloadCall<?>> transactions = new ArrayList<>(context.abandoned);
+        for (SimulatedProgram program : programs) transactions.addAll(program.transactions());
+        LongArrayList held = new LongArrayList();
+        Set<Long> stamps = new HashSet<>();
+        for (WorkloadCall<?> transaction : transactions) {
+            for (Ref argument : transaction.arguments) held.addLong(argument.id());
+            held.addAll(transaction.read);
+            stamps.addAll(transaction.stamps);
+        }
+        if (stamps.isEmpty()) return held;
+        for (long ref : context.shadows.objects()) if (stamps.contains(context.shadows.firstLong(ref))) held.addLong(ref);
+        return held;
+    }
+
+    /** While a shard is absent, a request to it is never resolved, even if its transaction has been refused. */
+    public void shardIsAbsent(boolean isAbsent) {
+        context.keepsAbandoned = isAbsent;
+        context.abandoned.clear();
     }
 
     @Override
@@ -135,11 +164,11 @@ public final class Workload implements ExternalRoots {
         return true;
     }
 
-    /** A new program reads every register and empties every channel. */
+    /** A new program reads every register and ledger, and empties every channel. */
     public void audit() {
         launch(LONG_LEASE_MS, 2000, auditor -> {
             Runnable step = () -> {
-                if (auditor.calls() == 0 && !audited) audited = registers.audit(auditor) && channels.audit(auditor);
+                if (auditor.calls() == 0 && !audited) audited = registers.audit(auditor) && ledgers.audit(auditor) && channels.audit(auditor);
             };
             auditor.onOutcome(() -> auditor.process().schedule(0, step));
             step.run();
@@ -152,12 +181,13 @@ public final class Workload implements ExternalRoots {
 
     public void checkHistories() {
         registers.check();
+        ledgers.check();
         channels.check();
     }
 
     /** Whether a root or a ticket of this workload could still pin the object. */
     public boolean mayBePinned(long ref) {
-        return fixtures.includes(ref) || shellGame.mayBePinned(ref);
+        return fixtures.includes(ref) || ledgers.mayBePinned(ref) || shellGame.mayBePinned(ref);
     }
 
     public String describe() {

@@ -1,5 +1,7 @@
 package io.driftwood.simulator.workload;
 
+import java.util.TreeSet;
+import java.util.Set;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
@@ -24,11 +26,28 @@ final class WorkloadCall<T extends @Nullable Object> {
     long startNs;
     boolean overdue;
 
+    /** The shells that it writes to, which may turn out to be immutable (I1). */
+    final Set<Long> written = new TreeSet<>();
+
+    /** For a transaction: its attempts, what they have read, and the stamps of their new objects. */
+    int attempts;
+
+    final Set<Long> read = new TreeSet<>();
+    final Set<Long> stamps = new TreeSet<>();
+
+    /** It expects a type that the object does not have. */
+    boolean isDoomed;
+
     /** @param arguments the handles that it names, which are held until it is resolved (T1) */
     WorkloadCall(String what, Function<Scope, CompletableFuture<T>> start, @Nullable Ref... arguments) {
         this.what = what;
         this.start = start;
         this.arguments = Arrays.stream(arguments).filter(Objects::nonNull).toList();
+    }
+
+    WorkloadCall<T> writing(Ref shell) {
+        written.add(shell.id());
+        return this;
     }
 
     /** Handles in the result last only until the task returns, unless the program keeps them. */

@@ -1,5 +1,7 @@
 package io.driftwood.simulator.workload;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.world.World;
@@ -14,6 +16,11 @@ final class WorkloadContext {
 
     /** Is told of each reference that arrives in a reply. */
     LongConsumer receiving = _ -> {};
+
+    /** Transactions of which an attempt has failed while a shard was absent. */
+    final Set<WorkloadCall<?>> abandoned = new LinkedHashSet<>();
+
+    boolean keepsAbandoned;
 
     private long longestCallNs;
 

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param handLimit how many references it plays with; few, so that most are the only one
  * @param giveAwayPercent how often it lets go of a reference as soon as it has passed it to a call
  * @param walkOnPercent how often it lets go of a call's target too
- * @param games the weights of registers, channels and the shell game
+ * @param games the weights of registers, channels, the shell game and ledgers
  * @param moves the weights of the shell game's moves
  * @param spine how long a rooted chain across the shards is, which makes marks take many hops
  */
@@ -38,10 +38,13 @@ public record WorkloadMix(
             new WorkloadMix(0, 0, 0, 0, Integer.MAX_VALUE, 0, 0, 0, List.of(), List.of(), 0, 0, 0);
 
     public static WorkloadMix draw(SeededRandom random) {
+        // Some seeds make nothing but rings by transactions, so that the collector's other races are not crowded out.
+        int transactions = random.oneOf(0, 1, 1, 3);
         List<Integer> moves = Stream.of(ShellMove.values())
-                .map(move -> random.oneOf(0, 1, 1, 3, 8) + (move == ShellMove.RING || move == ShellMove.SWAP ? 1 : 0))
+                .map(move -> random.oneOf(0, 1, 1, 3, 8) * (move.compareTo(ShellMove.HANG) < 0 ? 1 : transactions)
+                        + (move == ShellMove.RING || move == ShellMove.SWAP ? 1 : 0))
                 .toList();
-        List<Integer> games = List.of(random.oneOf(0, 1, 2, 12), random.oneOf(0, 1, 4), random.oneOf(1, 10, 10, 20));
+        List<Integer> games = List.of(random.oneOf(0, 1, 2, 12), random.oneOf(0, 1, 4), random.oneOf(1, 10, 10, 20), transactions * random.oneOf(0, 1, 3));
         int lanes = random.oneOf(1, 1, 2, 3);
         return new WorkloadMix(
                 random.oneOf(1, 2, 2, 3),
