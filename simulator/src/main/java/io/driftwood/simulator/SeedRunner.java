@@ -1,7 +1,7 @@
 package io.driftwood.simulator;
 
-import io.driftwood.simulator.faults.CommitStep;
 import io.driftwood.simulator.Simulation.Detail;
+import io.driftwood.simulator.faults.CommitStep;
 import io.driftwood.simulator.faults.FaultKind;
 import io.driftwood.simulator.world.InvariantViolation;
 import java.io.PrintStream;

@@ -1,8 +1,8 @@
 package io.driftwood.simulator.check;
 
-import org.agrona.collections.LongArrayList;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
+import org.agrona.collections.LongArrayList;
 
 /** What keeps objects alive from outside the heap, by the workload's own books and never by the library's. */
 public interface ExternalRoots {

@@ -1,8 +1,5 @@
 package io.driftwood.simulator.check;
 
-import io.driftwood.wire.ObjectLayout;
-import io.driftwood.wire.Writer;
-import io.driftwood.wire.Bytes;
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
@@ -11,9 +8,12 @@ import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardContext;
 import io.driftwood.shard.ShardObserver;
 import io.driftwood.simulator.world.World;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;

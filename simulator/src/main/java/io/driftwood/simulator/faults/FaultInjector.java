@@ -3,8 +3,6 @@ package io.driftwood.simulator.faults;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
-import java.util.EnumMap;
-import java.util.Map;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.cluster.SimulatedOperator;
@@ -21,7 +19,9 @@ import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Refs;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,11 @@ public final class FaultInjector {
             MessageType.REPLY,
             MessageType.PROVISIONAL_REPLY);
     private static final List<FaultKind> PROGRAM_MISHAPS = List.of(
-            FaultKind.PROGRAM_PAUSE, FaultKind.PROGRAM_DEATH, FaultKind.PROGRAM_CLOSE, FaultKind.PROGRAM_CUT, FaultKind.ZOMBIE);
+            FaultKind.PROGRAM_PAUSE,
+            FaultKind.PROGRAM_DEATH,
+            FaultKind.PROGRAM_CLOSE,
+            FaultKind.PROGRAM_CUT,
+            FaultKind.ZOMBIE);
     private static final int MAX_ACTIVE_FAULTS = 5;
 
     private final World world;
@@ -167,7 +171,8 @@ public final class FaultInjector {
         long durationNs = random.spread(20 * MS, longestNs);
         boolean stalls = faults.contains(FaultKind.STALL) && random.chance(60);
         if (stalls) network.stallLike(frame, durationNs);
-        List<FaultKind> mishaps = PROGRAM_MISHAPS.stream().filter(faults::contains).toList();
+        List<FaultKind> mishaps =
+                PROGRAM_MISHAPS.stream().filter(faults::contains).toList();
         List<SimulatedProgram> programs = workload.programs().stream()
                 .filter(program -> program.host() == frame.from() || program.host() == frame.to())
                 .toList();

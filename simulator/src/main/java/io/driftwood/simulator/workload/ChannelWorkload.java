@@ -1,9 +1,9 @@
 package io.driftwood.simulator.workload;
 
-import io.driftwood.client.Transaction;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Message;
 import io.driftwood.client.Ref;
+import io.driftwood.client.Transaction;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
@@ -147,7 +147,8 @@ final class ChannelWorkload {
         SentMessage sent = channel.messages.get(number);
         Ref enclosed = message.ref(0);
         if (sent.wasTaken()) fail("a message was taken twice", channel, number);
-        if (sent.enclosed == UNKNOWN ? enclosed == null : sent.enclosed != (enclosed == null ? 0 : enclosed.id())) fail("a message was altered", channel, number);
+        if (sent.enclosed == UNKNOWN ? enclosed == null : sent.enclosed != (enclosed == null ? 0 : enclosed.id()))
+            fail("a message was altered", channel, number);
         // What the auditor finds has been in the channel all along. Any other program may have taken it much earlier.
         if (channel.auditing && sent.acknowledged && sent.acknowledgedAt < channel.emptyAt)
             fail("a receive found nothing while a message was waiting", channel, number);
@@ -183,8 +184,11 @@ final class ChannelWorkload {
     private static boolean wasOvertaken(Channel channel, int number) {
         SentMessage sent = channel.messages.get(number);
         return channel.messages.subList(number, channel.messages.size()).stream()
-                .anyMatch(later ->
-                        later.sender == sent.sender && sent.isOrdered && later.isOrdered && later.wasTaken() && later.receiveEnded < sent.receiveBegan);
+                .anyMatch(later -> later.sender == sent.sender
+                        && sent.isOrdered
+                        && later.isOrdered
+                        && later.wasTaken()
+                        && later.receiveEnded < sent.receiveBegan);
     }
 
     private void fail(String kind, Channel channel, int number) {

@@ -126,7 +126,10 @@ final class LedgerWorkload {
             boolean writes = ledger.unanswered < MAX_UNANSWERED && random.chance(60);
             if (random.chance(migratePercent)) migrate(cells.get(cell));
             else if (random.chance(ledger.toggles ? 10 : 30)) plainCall(cell, writes && !ledger.toggles);
-            else if (!ledger.toggles) transact(some(writes ? random.nextInt(4) : 2 + random.nextInt(3)), some(writes ? 1 + random.nextInt(3) : 0));
+            else if (!ledger.toggles)
+                transact(
+                        some(writes ? random.nextInt(4) : 2 + random.nextInt(3)),
+                        some(writes ? 1 + random.nextInt(3) : 0));
             else transact(writes && random.chance(70) ? List.of() : some(ledger.size), some(writes ? ledger.size : 0));
         }
 
@@ -136,7 +139,8 @@ final class LedgerWorkload {
 
         private List<Integer> some(int count) {
             int choices = !ledger.toggles && random.chance(25) ? ledger.size + 1 : ledger.size;
-            List<Integer> all = new ArrayList<>(IntStream.range(0, choices).boxed().toList());
+            List<Integer> all =
+                    new ArrayList<>(IntStream.range(0, choices).boxed().toList());
             Collections.shuffle(all, random);
             return all.subList(0, count);
         }
@@ -170,7 +174,10 @@ final class LedgerWorkload {
                 TransactionHistory.Call attempt = begin();
                 return read(tx, attempt, reads).thenApply(_ -> write(tx, attempt, writes, objects));
             };
-            start(!writes.isEmpty(), new WorkloadCall<>(what, scope -> run(scope.async(), body, retries), index), _ -> {});
+            start(
+                    !writes.isEmpty(),
+                    new WorkloadCall<>(what, scope -> run(scope.async(), body, retries), index),
+                    _ -> {});
         }
 
         /** An exception that comes out of a transaction is an answer, and vouches for what its body read (X8). */

@@ -1,8 +1,6 @@
 package io.driftwood.simulator.workload;
 
-import java.util.Objects;
 import io.driftwood.client.Batch;
-import io.driftwood.client.Draft;
 import io.driftwood.client.Path;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
@@ -10,13 +8,8 @@ import io.driftwood.client.View;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.World;
 import io.driftwood.wire.Refs;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -89,12 +82,14 @@ final class ShellGameWorkload {
             case READ -> read(program, target);
             case SET -> {
                 program.start(
-                        new WorkloadCall<>("set", scope -> scope.async().setRef(target, field, value), target, value).writing(target));
+                        new WorkloadCall<>("set", scope -> scope.async().setRef(target, field, value), target, value)
+                                .writing(target));
                 passed = value;
             }
             case SWAP -> {
                 program.start(new WorkloadCall<@Nullable Ref>(
-                                "swap", scope -> scope.async().swapRef(target, field, value), target, value).writing(target)
+                                "swap", scope -> scope.async().swapRef(target, field, value), target, value)
+                        .writing(target)
                         .whenDone(program::keep));
                 passed = value;
             }
@@ -117,7 +112,8 @@ final class ShellGameWorkload {
             case GROW -> {
                 byte[] filler = new byte[program.random.oneOf(0, 10, 100, 700)];
                 program.start(
-                        new WorkloadCall<>("resize", scope -> scope.async().setBytes(target, 0, filler), target).writing(target));
+                        new WorkloadCall<>("resize", scope -> scope.async().setBytes(target, 0, filler), target)
+                                .writing(target));
             }
             case PROBE -> probe(program, target);
             case DROP -> program.drop(target);
@@ -135,7 +131,10 @@ final class ShellGameWorkload {
         long stamp = program.random.nextLong();
         Place place = neighbour == null ? program.somewhere() : Place.near(neighbour);
         program.start(new WorkloadCall<>(
-                        "allocate", scope -> scope.async().allocate(place, Shells.draft(stamp, next, null)), next, neighbour)
+                        "allocate",
+                        scope -> scope.async().allocate(place, Shells.draft(stamp, next, null)),
+                        next,
+                        neighbour)
                 .whenDone(made -> {
                     shells.made(made, stamp);
                     program.keep(made);
@@ -153,7 +152,8 @@ final class ShellGameWorkload {
                             Batch batch = scope.batch(program.somewhere());
                             first[0] = batch.declare();
                             batch.allocate(
-                                    first[0], Shells.draft(stamp, batch.allocate(Shells.draft(~stamp, first[0], aside)), null));
+                                    first[0],
+                                    Shells.draft(stamp, batch.allocate(Shells.draft(~stamp, first[0], aside)), null));
                             return batch.commitAsync();
                         },
                         aside)
@@ -200,7 +200,8 @@ final class ShellGameWorkload {
         var move = new ShellTransaction(program, shells, "wrap an edge", target);
         int size = program.random.oneOf(1, 1, 2, 3);
         move.run(
-                tx -> move.get(tx, target, field).thenAccept(old -> move.set(tx, target, field, move.ring(tx, size, old))),
+                tx -> move.get(tx, target, field)
+                        .thenAccept(old -> move.set(tx, target, field, move.ring(tx, size, old))),
                 ring -> {
                     if (program.random.chance(30)) touch(program, ring.getFirst(), move.own(target));
                 });

@@ -2,7 +2,6 @@ package io.driftwood.simulator.workload;
 
 import static io.driftwood.simulator.world.World.MS;
 
-import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.ClosedException;
 import io.driftwood.client.ConflictException;
@@ -17,6 +16,7 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
+import io.driftwood.client.WrongTypeException;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedProcess;
@@ -145,8 +145,8 @@ public final class SimulatedProgram {
         switch (thrown) {
             case FreedException _ -> world.fail("a held reference was reported freed", detail);
             case WrongTypeException wrong when call.isDoomed -> call.refused.accept(wrong);
-            case BadArgumentException bad when writesToImmutable(call) || !call.written.isEmpty() && hasExpired() ->
-                call.refused.accept(bad);
+            case BadArgumentException bad
+            when writesToImmutable(call) || !call.written.isEmpty() && hasExpired() -> call.refused.accept(bad);
             case BadArgumentException _, ClosedException _ -> world.fail("a sound call was rejected", detail);
             case RefusedException _, ConflictException _, NoTicketException _ ->
                 call.refused.accept((DriftwoodException) thrown);
@@ -178,7 +178,9 @@ public final class SimulatedProgram {
 
     /** The transactions of the shell game that have no outcome yet. */
     List<WorkloadCall<?>> transactions() {
-        return ended ? List.of() : calls.stream().filter(call -> call.attempts > 0).toList();
+        return ended
+                ? List.of()
+                : calls.stream().filter(call -> call.attempts > 0).toList();
     }
 
     private void finish(WorkloadCall<?> call, Scope scope) {

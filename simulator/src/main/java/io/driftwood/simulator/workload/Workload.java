@@ -2,11 +2,8 @@ package io.driftwood.simulator.workload;
 
 import static io.driftwood.simulator.world.World.MS;
 
-import io.driftwood.client.Ref;
-import org.agrona.collections.LongArrayList;
-import java.util.HashSet;
-import java.util.Set;
 import io.driftwood.client.Options;
+import io.driftwood.client.Ref;
 import io.driftwood.platform.Link;
 import io.driftwood.simulator.check.ExternalRoots;
 import io.driftwood.simulator.check.ShadowShards;
@@ -19,12 +16,15 @@ import io.driftwood.simulator.world.World;
 import io.driftwood.wire.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
+import org.agrona.collections.LongArrayList;
 
 /** The programs of one run. Each that ends is replaced. */
 public final class Workload implements ExternalRoots {
@@ -132,7 +132,8 @@ public final class Workload implements ExternalRoots {
             stamps.addAll(transaction.stamps);
         }
         if (stamps.isEmpty()) return held;
-        for (long ref : context.shadows.objects()) if (stamps.contains(context.shadows.firstLong(ref))) held.addLong(ref);
+        for (long ref : context.shadows.objects())
+            if (stamps.contains(context.shadows.firstLong(ref))) held.addLong(ref);
         return held;
     }
 
@@ -168,7 +169,8 @@ public final class Workload implements ExternalRoots {
     public void audit() {
         launch(LONG_LEASE_MS, 2000, auditor -> {
             Runnable step = () -> {
-                if (auditor.calls() == 0 && !audited) audited = registers.audit(auditor) && ledgers.audit(auditor) && channels.audit(auditor);
+                if (auditor.calls() == 0 && !audited)
+                    audited = registers.audit(auditor) && ledgers.audit(auditor) && channels.audit(auditor);
             };
             auditor.onOutcome(() -> auditor.process().schedule(0, step));
             step.run();

@@ -1,13 +1,13 @@
 package io.driftwood.simulator.workload;
 
-import java.util.TreeSet;
-import java.util.Set;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;

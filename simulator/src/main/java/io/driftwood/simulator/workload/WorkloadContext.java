@@ -1,10 +1,10 @@
 package io.driftwood.simulator.workload;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.world.World;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /** What all the programs of a run consult, and where they report. */

@@ -44,7 +44,11 @@ public record WorkloadMix(
                 .map(move -> random.oneOf(0, 1, 1, 3, 8) * (move.compareTo(ShellMove.HANG) < 0 ? 1 : transactions)
                         + (move == ShellMove.RING || move == ShellMove.SWAP ? 1 : 0))
                 .toList();
-        List<Integer> games = List.of(random.oneOf(0, 1, 2, 12), random.oneOf(0, 1, 4), random.oneOf(1, 10, 10, 20), transactions * random.oneOf(0, 1, 3));
+        List<Integer> games = List.of(
+                random.oneOf(0, 1, 2, 12),
+                random.oneOf(0, 1, 4),
+                random.oneOf(1, 10, 10, 20),
+                transactions * random.oneOf(0, 1, 3));
         int lanes = random.oneOf(1, 1, 2, 3);
         return new WorkloadMix(
                 random.oneOf(1, 2, 2, 3),

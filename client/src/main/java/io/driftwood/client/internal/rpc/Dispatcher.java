@@ -72,8 +72,23 @@ public final class Dispatcher implements OutcomeHandler {
         else loop.after(delayNs, () -> dispatch(request));
     }
 
+    /**
+     * For a write to one given shard, which nobody wants any more. Unless it has left, it never will, and has no outcome.
+     * Otherwise it is answered as usual, but not tried again.
+     */
+    public void withdraw(Request request) {
+        if (request.ended || request.hold == null) return;
+        request.withdrawn = true;
+        ShardSession session = sessions.find(request.onlyAt);
+        if (!request.sent && session != null && session.withdraw(request)) end(request, false);
+    }
+
     @Override
     public void dispatch(Request request) {
+        if (request.withdrawn) {
+            end(request, false);
+            return;
+        }
         int shard = aim(request);
         if (request.onlyAt != ShardSelector.NONE) {
             if (shard != ShardSelector.NONE && shard != request.onlyAt) {

@@ -45,6 +45,7 @@ public abstract class Request {
     long deadlineNs;
     int retries;
     boolean overdue;
+    boolean withdrawn;
 
     /** It is in a frame that has not been answered. */
     boolean sent;

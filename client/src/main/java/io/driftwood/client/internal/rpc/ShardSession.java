@@ -126,6 +126,13 @@ public final class ShardSession implements LeaderLocator.Pinger {
         return null;
     }
 
+    /** Takes a write out of the queue, and says whether it was there. */
+    boolean withdraw(Request write) {
+        if (!writes.removeLastOccurrence(write)) return false;
+        queuedBytes -= write.ops.length();
+        return true;
+    }
+
     /** Every frame up to this one has been answered or given up. */
     public long resolved() {
         return frames.isEmpty() ? lastNumber : frames.get(0).number - 1;

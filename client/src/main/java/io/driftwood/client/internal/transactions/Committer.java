@@ -100,6 +100,7 @@ public final class Committer {
         private final long number = ++lastNumber;
         private final int patienceGivenMs = patienceMs;
         private final long startNs = loop.now();
+        private List<Request> firstRound = List.of();
         private List<Integer> prepared = List.of();
         private @Nullable Request decision;
         private int unanswered;
@@ -133,6 +134,7 @@ public final class Committer {
             int longest = 0;
             for (Request request : requests) longest = Math.max(longest, request.ops.length());
             decision = requests.remove(unanswered);
+            firstRound = requests;
             if (longest > Request.MAX_BYTES) failed(CallFailure.badArgument(Limit.REQUEST_BYTES.exceededBy(longest)));
             else if (requests.isEmpty()) submit(decision);
             else requests.forEach(this::submit);
@@ -165,6 +167,8 @@ public final class Committer {
         private boolean abandon() {
             if (abandoned) return false;
             abandoned = true;
+            // One that waits for a silent shard would hold garbage until its deadline, or take locks for nothing.
+            firstRound.forEach(dispatcher::withdraw);
             for (int shard : prepared) abort(shard);
             return true;
         }
