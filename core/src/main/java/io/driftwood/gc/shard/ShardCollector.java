@@ -140,6 +140,8 @@ public final class ShardCollector {
                 // G3. An expired program made no report, so from here on it must not store what it holds.
                 fence(trace.fence());
                 roots.forEachTransitPin(barrier::enqueue);
+                // G7: the outbox's references may have overflowed the remote SATB queue.
+                if (state.phase() == Phase.GAVE_UP) return;
                 state.beginTracing();
                 if (leader != null) leader.marker.begin();
             }
