@@ -474,3 +474,29 @@ call missed its deadline, and every group changed its leader. A leader now has 1
 Found by the same review. A shard that was 96% full of live data, and to which nobody added, expired a silent program at 30 s. One that was 80% full and
 refused a large object never did, since it could not grow. The forecast now needs some growth, and a refused allocation counts by itself
 (`DeadPlannerSceneTest`).
+
+## A plain call stored null in place of an uncommitted object
+
+Found by a review. `scope.setRoot(name, made)`, in the body that had made the object, removed the root and reported success: only a batch filled in
+the names that a request mentions. No request is now sent with one unfilled (`TransactionFailuresTest`, as for the next three).
+
+## A doomed attempt could fail with a shard's error, and not be retried
+
+Found by a review. A participant could refuse a write, for a field that the object lacks or a wrong type, before the home had found the stale reading that
+led to it. The caller got an error that no serial order gives. Such an error now counts only if the reads validate, like an exception from the body (X8).
+
+## A place near a new object threw on the client's loop
+
+Found by a review. `Place.near` kept the object's name in its transaction. Used in a later one, that meant another object, or none, and an index
+out of bounds on the loop. A place now asks its handle when it is used.
+
+## Four ways for a body to end badly
+
+Found by a review. One that threw a checked exception, as Kotlin may, kept all that it had read alive for as long as the program ran. One that threw a
+`CompletionException` with no cause was committed. One that outlasted the deadline was still sent, and so was "unknown" when it could have been refused. And
+one that was far too large took blanks, and was copied on the loop, before it was refused.
+
+## A program chose how long its locks lasted, and how long a turn took
+
+Found by a review. The 8 s bound on patience was kept only by our own client, and another could ask for 65. Before-images were bounded only by the shard's
+size, and one frame of aborts restores them all in one turn. The shard now bounds both (`TransactionRacesTest`).

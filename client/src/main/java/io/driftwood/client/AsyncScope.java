@@ -51,7 +51,7 @@ public final class AsyncScope {
     public CompletableFuture<List<Ref>> reserve(Place... places) {
         HandleOwner to = owner.forNext();
         Where[] wheres = new Where[places.length];
-        for (int i = 0; i < wheres.length; i++) wheres[i] = places[i].where;
+        for (int i = 0; i < wheres.length; i++) wheres[i] = places[i].where();
         CallFuture<List<Ref>> promise = new CallFuture<>();
         long deadlineNs = engine.deadline(timeoutNs);
         engine.start(
@@ -209,12 +209,13 @@ public final class AsyncScope {
     public CompletableFuture<Void> migrate(Ref object, Place destination) {
         CallFuture<Void> promise = new CallFuture<>();
         long deadlineNs = engine.deadline(timeoutNs);
-        return start(object, promise, () -> program.migrate(object.id, destination.where, deadlineNs, promise));
+        Where where = destination.where();
+        return start(object, promise, () -> program.migrate(object.id, where, deadlineNs, promise));
     }
 
     public CompletableFuture<Ref> openChannel(Place place, int capacity) {
         ClientCall call = call();
-        call.where(place.where);
+        call.where(place.where());
         if (place.neighbour != null) call.begin(Op.VISIT).target(place.neighbour);
         call.begin(Op.OPEN_CHANNEL).field(capacity);
         return call.send(call.expect(ClientCall::readRef));

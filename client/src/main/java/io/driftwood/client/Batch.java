@@ -36,7 +36,7 @@ public final class Batch {
 
     Batch(ClientCall call, Place place) {
         this.call = call;
-        call.where(place.where);
+        call.where(place.where());
         // Visiting the neighbour makes the request follow it, if it has migrated.
         if (place.neighbour != null) call.begin(Op.VISIT).target(place.neighbour);
         end();

@@ -106,6 +106,7 @@ class ClientCall extends Request implements Runnable {
                 throw new BadArgumentException("a handle names an object that no committed batch, nor this one, makes");
             Bytes.putI64(ops.array(), mention.at, name);
         }
+        mentions = null;
     }
 
     final <T> Result<T> expect(Result.Decoder<T> decoder) {
@@ -123,6 +124,8 @@ class ClientCall extends Request implements Runnable {
 
     private <T> CallFuture<T> send(CallFuture<T> outcome) {
         if (promise != null) throw new IllegalStateException("the batch has been sent already");
+        // Such a handle would be sent as null.
+        if (mentions != null) throw new BadArgumentException("this object's transaction or batch has not committed");
         if (ops.length() > MAX_BYTES) throw new BadArgumentException(Limit.REQUEST_BYTES.exceededBy(ops.length()));
         owner.checkOpen();
         promise = outcome;

@@ -1,7 +1,6 @@
 package io.driftwood.client;
 
 import io.driftwood.client.internal.routing.Where;
-import io.driftwood.wire.Refs;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,7 @@ public final class Place {
             .mapToObj(shard -> new Place(Where.shard(shard), null))
             .toArray(Place[]::new);
 
-    final Where where;
+    private final Where where;
     final @Nullable Ref neighbour;
 
     private Place(Where where, @Nullable Ref neighbour) {
@@ -28,8 +27,7 @@ public final class Place {
 
     /** On the same shard as another object, so that one batch can work on both. */
     public static Place near(Ref neighbour) {
-        return new Place(
-                new Where(Where.Kind.NEAR, Refs.isName(neighbour.id) ? neighbour.id : neighbour.id()), neighbour);
+        return new Place(Where.ANYWHERE, neighbour);
     }
 
     /** On one of the shards that a {@link Node} should lead. */
@@ -41,8 +39,13 @@ public final class Place {
         return shard >= 0 && shard < ON_SHARD.length ? ON_SHARD[shard] : new Place(Where.shard(shard), null);
     }
 
+    /** A neighbour's id is taken only now, since a new object's changes at its commit. */
+    Where where() {
+        return neighbour == null ? where : new Where(Where.Kind.NEAR, neighbour.id());
+    }
+
     @Override
     public String toString() {
-        return where.toString();
+        return neighbour == null ? where.toString() : "near " + neighbour;
     }
 }

@@ -42,6 +42,7 @@ public final class Transaction {
     private byte @Nullable [] snapshot;
 
     private boolean spansInstants;
+    private boolean expectsTypes;
     private boolean ended;
 
     Transaction(HandleOwner owner, long deadlineNs) {
@@ -122,8 +123,7 @@ public final class Transaction {
 
     /** A handle on an object that will be {@link #define defined} later, so that others can point to it first. */
     public Ref declare(Place place) {
-        if (place.neighbour != null) idOf(place.neighbour);
-        return declare(place.where);
+        return declare(place.neighbour == null ? place.where() : new Where(Where.Kind.NEAR, idOf(place.neighbour)));
     }
 
     /** The same, on the shard of what the transaction changes, which costs least. */
@@ -191,7 +191,7 @@ public final class Transaction {
         View known = isNew(object) ? new View(owner, id, 0, image(object), 0, Path.NONE) : seen.get(id);
         if (known == null) {
             reads.add(new Access.ExpectType(id, Draft.checkType(type)));
-            spansInstants = true;
+            expectsTypes = true;
         } else if (known.type() != type) {
             throw new WrongTypeException(object + " has type " + known.type() + ", not " + type);
         }
@@ -282,8 +282,14 @@ public final class Transaction {
             }
             return new ChangeSet(reads, writes, created);
         }
+        if (keepsChanges && expectsTypes) return new ChangeSet(reads, List.of(), List.of());
         // X8. What came in one reply was all so at one instant, which is then the transaction's.
-        return spansInstants ? new ChangeSet(reads, List.of(), List.of()) : null;
+        if (!spansInstants) return null;
+        // A wrong type, which may be what has failed, would be reported before a stale reading.
+        List<Access> readings = reads.stream()
+                .filter(read -> !(read instanceof Access.ExpectType))
+                .toList();
+        return new ChangeSet(readings, List.of(), List.of());
     }
 
     /** On the loop, once it has ended. False if a scope has closed since it lent a handle (T1). */

@@ -88,7 +88,7 @@ final class TransactionRunner<T extends @Nullable Object> {
         try {
             scope.checkOpen();
             var unused = body.apply(attempt.tx).whenComplete(attempt::bodyEnded);
-        } catch (RuntimeException | Error thrown) {
+        } catch (Throwable thrown) {
             attempt.bodyEnded(null, thrown);
         }
     }
@@ -103,7 +103,8 @@ final class TransactionRunner<T extends @Nullable Object> {
         }
 
         void bodyEnded(@Nullable T value, @Nullable Throwable wrapped) {
-            Throwable thrown = wrapped instanceof CompletionException ? wrapped.getCause() : wrapped;
+            Throwable thrown =
+                    wrapped instanceof CompletionException && wrapped.getCause() != null ? wrapped.getCause() : wrapped;
             ChangeSet changes;
             try {
                 changes = tx.end(thrown == null);
@@ -140,7 +141,10 @@ final class TransactionRunner<T extends @Nullable Object> {
 
         private void committed(
                 ChangeSet changes, @Nullable T value, @Nullable Throwable thrown, @Nullable Throwable failure) {
-            if (!(failure instanceof OutcomeUnknownException unknown)) {
+            if (thrown == null && (failure instanceof BadArgumentException || failure instanceof WrongTypeException)) {
+                // X8. One shard can refuse a write before another has found the stale reading that led to it.
+                bodyEnded(null, failure);
+            } else if (!(failure instanceof OutcomeUnknownException unknown)) {
                 settle(outcome, value, failure != null ? failure : thrown);
             } else if (changes.writes().isEmpty() && changes.created().isEmpty()) {
                 settle(outcome, null, new RefusedException("the transaction's reads could not be validated in time"));

@@ -20,10 +20,14 @@ import org.jspecify.annotations.Nullable;
  * queues for a lock ("no-wait" locking), so nothing can deadlock. It is replicated.
  */
 final class LockTable {
+    /** Smaller before-images are bounded by their number, and so a few large ones can't keep them out. */
+    private static final int LARGE_BYTES = 512;
+
     private final TreeMap<TransactionId, Prepared> prepared = new TreeMap<>();
     private final Long2ObjectHashMap<Prepared> writers = new Long2ObjectHashMap<>();
     private final Long2LongCounterMap readers = new Long2LongCounterMap(0);
     private int count;
+    private int largeBytes;
     /** The transaction whose prepare is running, and which its own locks do not stop. */
     private @Nullable Prepared running;
 
@@ -39,6 +43,7 @@ final class LockTable {
         final int home;
         final int patienceMs;
         final List<Lock> locks = new ArrayList<>(2);
+        private int largeBytes;
 
         /** Not replicated: the term whose leader has seen it, and when that leader is to ask for its decision. */
         long seenInTerm = -1;
@@ -77,14 +82,25 @@ final class LockTable {
         if (prepared.containsKey(id)) throw new RequestFailure("that transaction is prepared already");
         if (prepared.size() == Limit.PREPARED_TRANSACTIONS.max())
             throw RequestFailure.busy(Limit.PREPARED_TRANSACTIONS);
-        running = new Prepared(id, home, patienceMs);
+        running = new Prepared(id, home, Math.min(patienceMs, Limit.PATIENCE_MS.max()));
         prepared.put(id, running);
     }
 
-    void add(Lock lock) {
+    /** @param bytes the size of its before-image */
+    void add(Lock lock, int bytes) {
         if (running == null) throw new IllegalStateException("no prepare is running");
         if (count == Limit.LOCKS.max()) throw RequestFailure.busy(Limit.LOCKS);
+        if (bytes > LARGE_BYTES) {
+            // M4: one frame can decide all that is prepared, and is applied in one turn.
+            if (largeBytes + bytes > Limit.LOCKED_BYTES.max()) throw RequestFailure.busy(Limit.LOCKED_BYTES);
+            addLargeBytes(running, bytes);
+        }
         add(running, lock);
+    }
+
+    private void addLargeBytes(Prepared owner, int bytes) {
+        owner.largeBytes += bytes;
+        largeBytes += bytes;
     }
 
     private void add(Prepared owner, Lock lock) {
@@ -107,6 +123,7 @@ final class LockTable {
             else readers.decrementAndGet(lock.object());
         }
         count -= owner.locks.size();
+        largeBytes -= owner.largeBytes;
         return owner.locks;
     }
 
@@ -121,7 +138,7 @@ final class LockTable {
         out.i32(prepared.size());
         for (Prepared owner : prepared.values()) {
             owner.id.write(out);
-            out.u16(owner.home).u16(owner.patienceMs);
+            out.u16(owner.home).u16(owner.patienceMs).i32(owner.largeBytes);
             out.list(owner.locks, (lock, to) -> to.i64(lock.object()).i64(lock.beforeImage()));
         }
     }
@@ -130,6 +147,7 @@ final class LockTable {
         for (int left = in.count(TransactionId.BYTES); left > 0; left--) {
             Prepared owner = new Prepared(TransactionId.read(in), in.u16(), in.u16());
             prepared.put(owner.id, owner);
+            addLargeBytes(owner, in.i32());
             for (int more = in.count(16); more > 0; more--) add(owner, new Lock(in.i64(), in.i64()));
         }
     }

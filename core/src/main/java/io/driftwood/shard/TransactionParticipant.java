@@ -49,7 +49,8 @@ final class TransactionParticipant {
         // T4, even to read. The copy will take writes at another shard, where this lock means nothing.
         if (heap.isFrozen(slot)) throw new RequestFailure(Outcome.FROZEN);
         if (isExclusive && locks.isLocked(ref)) throw new RequestFailure(Outcome.LOCKED);
-        locks.add(new LockTable.Lock(ref, isExclusive ? mutator.copy(slot, ObjectLayout.BEFORE_IMAGE) : Refs.NULL));
+        long beforeImage = isExclusive ? mutator.copy(slot, ObjectLayout.BEFORE_IMAGE) : Refs.NULL;
+        locks.add(new LockTable.Lock(ref, beforeImage), isExclusive ? heap.imageBytes(slot) : 0);
     }
 
     /** Ends a transaction, unless it has ended already. */

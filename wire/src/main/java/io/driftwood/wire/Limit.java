@@ -37,6 +37,9 @@ public enum Limit {
 
     TRANSACTION_LOCKS(4096, "objects of a transaction on a shard other than its home"),
     LOCKS(1 << 14, "locks on a shard"),
+    /** It bounds the time that one frame of decisions can take. */
+    LOCKED_BYTES(8 << 20, "bytes of large objects locked for writing on a shard"),
+    PATIENCE_MS(8000, "milliseconds before a shard asks for a prepared transaction's decision"),
     PREPARED_TRANSACTIONS(4096, "prepared transactions on a shard"),
     UNDELIVERED_DECISIONS(1 << 14, "undelivered decisions of a shard"),
     OUTBOX_BYTES(1 << 20, "undelivered bytes of a shard"),

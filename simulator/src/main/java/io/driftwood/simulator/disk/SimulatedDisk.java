@@ -129,16 +129,16 @@ public final class SimulatedDisk {
         return files.values().stream().mapToLong(SimulatedFile::size).sum();
     }
 
-    /** An operation: what it does when its lane reaches it, and what it does when its time is up. */
+    /** An operation: what it does when its queue reaches it, and what it does when its time is up. */
     private record Operation(Runnable begin, Supplier<@Nullable String> end, Disk.Completion completion) {}
 
     private final class Mount implements Disk {
         private final Loop loop;
-        private final List<ArrayDeque<Operation>> lanes = new ArrayList<>();
+        private final List<ArrayDeque<Operation>> queues = new ArrayList<>();
 
         Mount(Loop loop) {
             this.loop = loop;
-            for (int i = 0; i < IoQueue.values().length; i++) lanes.add(new ArrayDeque<>());
+            for (int i = 0; i < IoQueue.values().length; i++) queues.add(new ArrayDeque<>());
         }
 
         @Override
@@ -192,10 +192,10 @@ public final class SimulatedDisk {
 
         @Override
         public void write(
-                IoQueue lane, String name, long offset, ByteBuffer from, boolean sync, Completion completion) {
+                IoQueue kind, String name, long offset, ByteBuffer from, boolean sync, Completion completion) {
             checkAligned(offset, from.limit());
             var write = new Write(name, Math.toIntExact(offset), from, sync);
-            submit(lane, new Operation(write::begin, write::end, completion));
+            submit(kind, new Operation(write::begin, write::end, completion));
         }
 
         @Override
@@ -209,8 +209,8 @@ public final class SimulatedDisk {
             submit(IoQueue.BULK, new Operation(() -> {}, end, completion));
         }
 
-        private void submit(IoQueue lane, Operation operation) {
-            ArrayDeque<Operation> queue = lanes.get(lane.ordinal());
+        private void submit(IoQueue kind, Operation operation) {
+            ArrayDeque<Operation> queue = queues.get(kind.ordinal());
             queue.addLast(operation);
             if (queue.size() == 1) begin(queue);
         }

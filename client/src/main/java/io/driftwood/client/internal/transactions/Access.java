@@ -28,6 +28,11 @@ public sealed interface Access {
         return Refs.NULL;
     }
 
+    /** The least that it adds to a request. */
+    default int minBytes() {
+        return Long.BYTES;
+    }
+
     /** @param resolve gives what a request is to say in place of a name */
     void addTo(Request request, LongUnaryOperator resolve);
 
@@ -45,6 +50,11 @@ public sealed interface Access {
 
     /** The object was read, and had the image that lies in these bytes. */
     record ExpectImage(long object, byte[] bytes, int at, int size) implements Access {
+        @Override
+        public int minBytes() {
+            return size;
+        }
+
         @Override
         public boolean writes() {
             return false;
@@ -84,6 +94,11 @@ public sealed interface Access {
     }
 
     record SetBytes(long object, int field, byte[] value) implements Access {
+        @Override
+        public int minBytes() {
+            return value.length;
+        }
+
         @Override
         public void addTo(Request request, LongUnaryOperator resolve) {
             begin(request, Op.SET_BYTES, object).ops.i32(field).bytes(value);

@@ -13,6 +13,7 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,8 @@ final class CommitPlan implements LongUnaryOperator {
         for (Access write : changes.writes()) assign(write);
         Where nowhere = placeNewObjects();
         if (nowhere != null) return selector.explain(nowhere);
+        long longest = longestRequestAtLeast();
+        if (longest > Request.MAX_BYTES) return CallFailure.badArgument(Limit.REQUEST_BYTES.exceededBy(longest));
         posts = mayPost && participants.isEmpty() && fitsInBlanks();
         for (int name = 0; name < shards.length; name++) takesBlank[name] = shards[name] != home;
         if (!posts) blankWhatTheFirstRoundNames();
@@ -120,6 +123,24 @@ final class CommitPlan implements LongUnaryOperator {
             if (home == ShardSelector.NONE) home = shards[name];
         }
         return null;
+    }
+
+    /** So that a huge transaction is refused before it takes blanks, or is copied on the loop. 0 if it is small. */
+    private long longestRequestAtLeast() {
+        long total = minBytes(changes.reads()) + minBytes(changes.writes());
+        for (int name = 0; name < shards.length; name++) total += image(name).length;
+        if (total <= Request.MAX_BYTES) return 0;
+        Map<Integer, Long> byShard = new TreeMap<>(Map.of(home, minBytes(atHome)));
+        participants.forEach((shard, accesses) -> byShard.put(shard, minBytes(accesses)));
+        for (int name = 0; name < shards.length; name++)
+            byShard.merge(shards[name], (long) image(name).length, Long::sum);
+        return Collections.max(byShard.values());
+    }
+
+    private static long minBytes(List<Access> accesses) {
+        long bytes = 0;
+        for (int i = 0; i < accesses.size(); i++) bytes += accesses.get(i).minBytes();
+        return bytes;
     }
 
     /** X2: a delivery cannot be refused, so it must fit in the room that its blank has claimed. */

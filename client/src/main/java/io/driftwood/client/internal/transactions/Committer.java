@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Committer {
     private static final int MIN_PATIENCE_MS = 250;
-    private static final int MAX_PATIENCE_MS = 8000;
+    private static final int MAX_PATIENCE_MS = Limit.PATIENCE_MS.max();
     private static final long ABORT_NS = 5000 * MS;
     private static final long MAX_BACKOFF_UNIT_NS = 16 * MS;
     private static final int MAX_BACKOFF_DOUBLINGS = 4;
@@ -63,7 +63,9 @@ public final class Committer {
 
     /** Gives the new objects, which go in the root set. It must hold every reference in the changes. */
     public void commit(ChangeSet changes, RootSet rootSet, long deadlineNs, Caller<long[]> caller) {
-        new Commit(changes, rootSet, deadlineNs, caller).start(true);
+        // R6: once the deciding write has left, it can no longer be refused.
+        if (loop.now() - deadlineNs >= 0) caller.failed(CallFailure.refused("the transaction's body used up its time"));
+        else new Commit(changes, rootSet, deadlineNs, caller).start(true);
     }
 
     /**

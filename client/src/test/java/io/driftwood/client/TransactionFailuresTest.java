@@ -1,0 +1,165 @@
+package io.driftwood.client;
+
+import static io.driftwood.client.Stage.failure;
+import static io.driftwood.client.Stage.id;
+import static io.driftwood.client.Stage.image;
+import static io.driftwood.client.Stage.ok;
+import static io.driftwood.client.Stage.outcome;
+import static io.driftwood.client.Stage.result;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.driftwood.client.Stage.Sent;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Writer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** How an attempt ends when its body, or what it has read, is wrong. */
+class TransactionFailuresTest {
+    private final Stage stage = new Stage();
+    private final Scope scope = stage.heap.scope();
+    private final AsyncScope async = scope.async();
+    private final Ref a = stage.lend(scope, id(1, 1));
+    private final Ref b = stage.lend(scope, id(2, 1));
+
+    private CompletableFuture<Boolean> once(Consumer<Transaction> body) {
+        return async.transactOnce(tx -> {
+            body.accept(tx);
+            return completedFuture(true);
+        });
+    }
+
+    /** Reads a and b, which come in two replies, and then goes on. */
+    private CompletableFuture<Void> afterReadingBoth(Consumer<Transaction> rest) {
+        var attempt =
+                async.transactOnce(tx -> CompletableFuture.allOf(tx.readAsync(a, Path.NONE), tx.readAsync(b, Path.NONE))
+                        .thenRun(() -> rest.accept(tx)));
+        for (Sent read : stage.take(MessageType.READ)) stage.reply(read, ok(image()));
+        return attempt;
+    }
+
+    private void answerWrite(int shard, Writer outcome) {
+        Sent write = stage.one(MessageType.WRITE);
+        assertEquals(shard, write.group());
+        stage.reply(write, outcome);
+    }
+
+    private static Writer error(Outcome outcome) {
+        return new Writer().code(outcome).bytes(new Writer().string("no").toArray());
+    }
+
+    /** The participant refuses the write before the home has said that a, which led the body to make it, is stale. */
+    @Test
+    void x8AShardsErrorCountsOnlyIfTheBodySawOneInstant() {
+        Consumer<Transaction> writes = tx -> {
+            tx.setBytes(a, 0, new byte[1]);
+            tx.setLong(b, 5, 1);
+        };
+        for (Outcome error : List.of(Outcome.BAD_ARGUMENT, Outcome.WRONG_TYPE)) {
+            var doomed = afterReadingBoth(writes);
+            answerWrite(2, error(error));
+            answerWrite(2, outcome(Outcome.CONFLICT));
+            failure(ConflictException.class, doomed);
+        }
+        var sound = afterReadingBoth(writes);
+        answerWrite(2, error(Outcome.BAD_ARGUMENT));
+        answerWrite(2, ok());
+        answerWrite(1, ok());
+        failure(BadArgumentException.class, sound);
+    }
+
+    @Test
+    void x8OnlyReadingsAreValidatedAfterAnException() {
+        var attempt = once(tx -> {
+            tx.expectType(a, 7);
+            throw new IllegalStateException();
+        });
+        stage.none(MessageType.READ);
+        failure(IllegalStateException.class, attempt);
+    }
+
+    @Test
+    void aPlainCallRefusesAnObjectThatIsNotCommitted() {
+        var attempt = once(tx -> {
+            Ref made = tx.create(Draft.of());
+            assertThrows(BadArgumentException.class, () -> async.setRoot("orders", made));
+            assertThrows(BadArgumentException.class, () -> async.swapRoot("orders", made));
+            assertThrows(BadArgumentException.class, () -> async.compareAndSetRoot("orders", a, made));
+            assertThrows(BadArgumentException.class, () -> async.migrate(a, Place.near(made)));
+            throw new IllegalStateException();
+        });
+        failure(IllegalStateException.class, attempt);
+        stage.none(MessageType.WRITE);
+    }
+
+    @Test
+    void aPlaceNearANewObjectOutlivesItsTransaction() {
+        List<Place> places = new ArrayList<>();
+        var first = once(tx -> {
+            tx.create(Place.onShard(2), Draft.of());
+            places.add(Place.near(tx.create(Place.onShard(2), Draft.of())));
+        });
+        answerWrite(2, outcome(Outcome.OK, id(2, 5), id(2, 6)));
+        result(first);
+        var second = once(tx -> tx.create(places.get(0), Draft.of()));
+        answerWrite(2, outcome(Outcome.OK, id(2, 7)));
+        result(second);
+    }
+
+    /** As one written in Kotlin may. */
+    @Test
+    void aBodyThatThrowsACheckedExceptionLetsGoOfItsHandles() {
+        List<Ref> made = new ArrayList<>();
+        var attempt = once(tx -> {
+            made.add(tx.create(Draft.of()));
+            TransactionFailuresTest.<RuntimeException>sneak(new IOException());
+        });
+        failure(IOException.class, attempt);
+        assertFalse(made.get(0).isHeld());
+    }
+
+    private static <E extends Throwable> void sneak(Throwable thrown) throws E {
+        throw (E) thrown;
+    }
+
+    @Test
+    void aBodyThatThrowsAnEmptyWrapperDoesNotCommit() {
+        var attempt = once(tx -> {
+            tx.setLong(a, 0, 1);
+            throw new CompletionException("half done", null);
+        });
+        stage.none(MessageType.WRITE);
+        assertThrows(CompletionException.class, () -> result(attempt));
+    }
+
+    @Test
+    void r6ABodyThatOutlastsTheDeadlineIsRefusedAndNotLeftUnknown() {
+        var attempt = once(tx -> {
+            tx.setLong(a, 0, 1);
+            stage.stall(6000);
+        });
+        stage.pass(20);
+        failure(RefusedException.class, attempt);
+        stage.none(MessageType.WRITE);
+    }
+
+    @Test
+    void oneThatIsTooLargeTakesNoBlanks() {
+        Draft large = Draft.of().bytes(new byte[1 << 20]);
+        var attempt = once(tx -> {
+            tx.setLong(a, 0, 1);
+            for (int i = 0; i < 4; i++) tx.create(Place.onShard(2), large);
+        });
+        stage.none(MessageType.WRITE);
+        failure(BadArgumentException.class, attempt);
+    }
+}

@@ -1,0 +1,76 @@
+package io.driftwood.shard;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.Phase;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A shard's part in transactions, where it meets the collector or a program that means harm. */
+class TransactionRacesTest {
+    private static final int MAX_REMOTE_SATB = 64;
+
+    private final Rig rig = new Rig(
+            1 << 30, new CollectorSettings(8192, 200_000_000, 1L << 40, 1L << 40, 42, 2000, MAX_REMOTE_SATB, 64, 24));
+
+    @AfterEach
+    void close() {
+        rig.close();
+    }
+
+    private Outcome prepare(long number, int patienceMs, long object) {
+        Writer request = new Writer().code(Op.PREPARE).i64(number).u16(Rig.OTHER_SHARD);
+        return Outcome.read(rig.write(request.u16(patienceMs).i32(1).i64(object).bool(true)));
+    }
+
+    private long allocate(int bytes) {
+        Writer request = new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, 0, 1));
+        return rig.results(request.bytes(new byte[bytes])).i64();
+    }
+
+    @Test
+    void g7AnOutboxThatOverflowsTheRemoteSatbQueueAtTraceEndsOnlyTheCycle() {
+        for (int slot = 0; slot <= MAX_REMOTE_SATB; slot++) {
+            long blank = Refs.of(Rig.OTHER_SHARD, slot, 1);
+            rig.results(new Writer().code(Op.POST).i64(blank).i64(ObjectLayout.header(0, 0, 0, 0)));
+        }
+        rig.barrierOn(1);
+        rig.trace(1);
+        assertEquals(Phase.GAVE_UP, rig.poll().phase());
+    }
+
+    @Test
+    void x7AParticipantAsksWithinTheLimitWhateverPatienceItIsGiven() {
+        assertEquals(Outcome.OK, prepare(1, 0xFFFF, rig.allocate()));
+        rig.nowNs += 30_000_000;
+        rig.settle();
+        rig.nowNs += Limit.PATIENCE_MS.max() * 1_000_000L;
+        rig.settle();
+        assertTrue(rig.otherShard.frames.stream()
+                .anyMatch(frame -> MessageType.read(Reader.of(frame)) == MessageType.INQUIRE));
+    }
+
+    /** One frame can bring the decisions of all that is prepared, and is applied in one turn. */
+    @Test
+    void x5TheBeforeImagesThatOneFrameOfAbortsCanRestoreAreBounded() {
+        int bytes = 1 << 20;
+        int fitting = Limit.LOCKED_BYTES.max() / (bytes + 12);
+        for (int number = 1; number <= fitting; number++)
+            assertEquals(Outcome.OK, prepare(number, 250, allocate(bytes)));
+        long last = allocate(bytes);
+        assertEquals(Outcome.BUSY, prepare(100, 250, last));
+        assertEquals(Outcome.OK, prepare(99, 250, allocate(100)));
+        rig.results(new Writer().code(Op.ABORT).i64(1));
+        assertEquals(Outcome.OK, prepare(101, 250, last));
+    }
+}
