@@ -500,3 +500,8 @@ one that was far too large took blanks, and was copied on the loop, before it wa
 
 Found by a review. The 8 s bound on patience was kept only by our own client, and another could ask for 65. Before-images were bounded only by the shard's
 size, and one frame of aborts restores them all in one turn. The shard now bounds both (`TransactionRacesTest`).
+
+## Failed requests left the outbox with a large buffer for every shard
+
+Found by a review. The outbox's bounds counted what it held, and a buffer shrank only at an acknowledgement. One failed request for each of 400 shards left
+108 MB on every member, outside any budget, and could be repeated at each shard of a node. Buffers are now counted, and trimmed whenever they empty (`LimitsTest`).

@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  * is on its way is at rest here, as in a migration (T4).
  */
 final class Outbox {
-    private static final int KEPT_BYTES = 64 << 10;
+    /** Buffers are kept for use again while they come to no more than this in all. */
+    private static final int KEPT_BYTES = 512 << 10;
+
     private static final int INDEX_BITS = 11;
 
     private final ShardCollector collector;
@@ -38,6 +40,7 @@ final class Outbox {
     private final Reader in = new Reader();
     private int bytes;
     private int decisions;
+    private int bufferBytes;
     /** Not replicated: the latest objects, as pairs of reference and position, by a hash. A collision only hides one. */
     private final long[] index = new long[2 << INDEX_BITS];
     /** Not replicated: told of each queue that has grown. */
@@ -52,7 +55,8 @@ final class Outbox {
         final int destination;
         private long start;
         private Writer deliveries = new Writer(0);
-        private final Set<TransactionId> decided = new HashSet<>();
+        private Set<TransactionId> decided = new HashSet<>();
+        private int bufferBytes;
 
         private Queue(int destination) {
             this.destination = destination;
@@ -149,12 +153,28 @@ final class Outbox {
 
     private void added(Queue queue, int at, boolean isDecision) {
         bytes += queue.deliveries.length() - at;
+        countBuffer(queue);
         if (listener != null) listener.added(queue, isDecision);
     }
 
     private void truncate(Queue queue, int length) {
         bytes -= queue.deliveries.length() - length;
         queue.deliveries.truncate(length);
+        trim(queue);
+    }
+
+    private void countBuffer(Queue queue) {
+        bufferBytes += queue.deliveries.array().length - queue.bufferBytes;
+        queue.bufferBytes = queue.deliveries.array().length;
+    }
+
+    /** M1. Hundreds of destinations could each keep a buffer that was once large, if only in a request that failed. */
+    private void trim(Queue queue) {
+        int length = queue.deliveries.length();
+        if (bufferBytes <= KEPT_BYTES || queue.bufferBytes <= 4 * length) return;
+        queue.deliveries = new Writer(length).raw(queue.deliveries.array(), 0, length);
+        queue.decided = new HashSet<>(queue.decided);
+        countBuffer(queue);
     }
 
     private void forget(Queue queue, TransactionId transaction) {
@@ -175,9 +195,8 @@ final class Outbox {
             else forget(queue, TransactionId.read(in));
         }
         int left = queue.deliveries.length() - count;
-        // Hundreds of destinations could each keep a buffer that was once large.
-        boolean isWasteful = array.length > Math.max(4 * (left + count), KEPT_BYTES / queues.size());
-        queue.deliveries = (isWasteful ? new Writer(left) : queue.deliveries.truncate(0)).raw(array, count, left);
+        queue.deliveries.truncate(0).raw(array, count, left);
+        trim(queue);
         queue.start = position;
         bytes -= count;
     }
@@ -215,7 +234,7 @@ final class Outbox {
     }
 
     private static int hash(long ref) {
-        return 2 * (int) (ref * 0x9E3779B97F4A7C15L >>> Long.SIZE - INDEX_BITS);
+        return 2 * (int) ((ref * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - INDEX_BITS));
     }
 
     void write(Writer out) {
@@ -231,6 +250,7 @@ final class Outbox {
             byte[] deliveries = from.bytes();
             queue.deliveries.raw(deliveries, 0, deliveries.length);
             bytes += deliveries.length;
+            countBuffer(queue);
             for (queue.from(queue.start, in); in.hasMore(); ) {
                 if (DeliveryKind.read(in) == DeliveryKind.OBJECT) forEachRef(in, _ -> {});
                 else queue.decided.add(TransactionId.read(in));

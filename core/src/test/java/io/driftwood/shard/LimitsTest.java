@@ -179,6 +179,22 @@ class LimitsTest {
         rig.leader.fromProgram(MessageType.WRITE, program, rig.program, Reader.of(frame.toArray()));
     }
 
+    @Test
+    void anOutboxKeepsNoLargeBufferForEachShardThatItHasHadMuchFor() {
+        rig.openShards(400);
+        long before = javaHeapBytes();
+        for (int shard = 2; shard <= 400; shard++) {
+            Writer request = new Writer();
+            for (int slot = 0; slot < 600; slot++) {
+                request.code(Op.POST).i64(Refs.of(shard, slot, 1));
+                request.i64(ObjectLayout.header(0, 0, 0, 1)).bytes(new byte[500]);
+            }
+            assertEquals(Outcome.OUTBOX_FULL, Outcome.read(rig.write(request)));
+        }
+        long kept = javaHeapBytes() - before;
+        assertTrue(kept < 30 * MIB, kept + " bytes");
+    }
+
     /** All that a follower keeps but its objects, which a checkpoint's last chunks hold. */
     private long headBytes() {
         StateMachine.Checkpoint checkpoint = rig.follower.beginCheckpoint();

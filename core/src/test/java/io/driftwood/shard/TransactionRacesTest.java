@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.Phase;
+import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
@@ -31,6 +32,17 @@ class TransactionRacesTest {
     private Outcome prepare(long number, int patienceMs, long object) {
         Writer request = new Writer().code(Op.PREPARE).i64(number).u16(Rig.OTHER_SHARD);
         return Outcome.read(rig.write(request.u16(patienceMs).i32(1).i64(object).bool(true)));
+    }
+
+    private Shard restored(Shard original) {
+        StateMachine.Checkpoint checkpoint = original.beginCheckpoint();
+        Shard copy = rig.newMember();
+        for (boolean more = true; more; ) {
+            Writer chunk = new Writer();
+            more = checkpoint.writeChunk(chunk, 128 << 10);
+            copy.restore(Reader.of(chunk.toArray()));
+        }
+        return copy;
     }
 
     private long allocate(int bytes) {
@@ -70,6 +82,10 @@ class TransactionRacesTest {
         long last = allocate(bytes);
         assertEquals(Outcome.BUSY, prepare(100, 250, last));
         assertEquals(Outcome.OK, prepare(99, 250, allocate(100)));
+        rig.follower.close();
+        rig.follower = restored(rig.leader);
+        rig.failOver();
+        assertEquals(Outcome.BUSY, prepare(100, 250, last));
         rig.results(new Writer().code(Op.ABORT).i64(1));
         assertEquals(Outcome.OK, prepare(101, 250, last));
     }
