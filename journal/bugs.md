@@ -505,3 +505,23 @@ size, and one frame of aborts restores them all in one turn. The shard now bound
 
 Found by a review. The outbox's bounds counted what it held, and a buffer shrank only at an acknowledgement. One failed request for each of 400 shards left
 108 MB on every member, outside any budget, and could be repeated at each shard of a node. Buffers are now counted, and trimmed whenever they empty (`LimitsTest`).
+## One client could use up the programs' ids
+
+Found by the same review. One client joined and left 5,009,000 times in 40 s, so the 2,147,483,647 ids would have lasted five hours, and nobody could
+ever have joined again. A token may now bring 100 programs a second, after a burst of 10,000, which makes that eight months of doing nothing else
+(`ClusterLimitsTest`). It bounds the log's lines about expired programs too.
+
+## A migration that was stuck made its destination remember every later one
+
+Found by the same review, by reading. A destination forgets only the moves before its source's oldest, and a move is not over while the object's first shard is
+down. The table is on the Java heap of every member. A source now begins no more than 4,096 after its oldest to that shard (`BudgetTest`).
+
+## Some errors at start-up were not tried again
+
+Found by the same review, with errors injected into the C library's calls. A failure to open the data directory for its sync, or to remove the file that
+tests for direct I/O, ended the node at once, where any other waits 20 s. Nothing was lost. Both now wait too (`FileDiskTest`).
+
+## A forced recovery did not say that it deletes the copies that were set aside
+
+Found by the same review, by reading. With every copy set aside, `recover` said that no node had any of the shard's data. The empty shard then counts as
+their replacement. It now says so before it is forced (`OperationsTest`).

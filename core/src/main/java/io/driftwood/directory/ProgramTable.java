@@ -38,7 +38,7 @@ public final class ProgramTable {
     private @Nullable ExpiredPrograms fence;
 
     void join(long nonce, String name, LeaseRange lease) {
-        if (byNonce.containsKey(nonce) || live.size() >= MAX_LIVE || highest == Integer.MAX_VALUE) return;
+        if (byNonce.containsKey(nonce) || live.size() >= MAX_LIVE || highest == Limit.PROGRAM_IDS.max()) return;
         ProgramEntry entry = new ProgramEntry(++highest, nonce, name, lease);
         live.put(entry.id, entry);
         byNonce.put(nonce, entry);

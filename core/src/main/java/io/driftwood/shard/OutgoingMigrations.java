@@ -20,6 +20,8 @@ final class OutgoingMigrations {
     /** So that one unreachable destination cannot take every place. */
     private static final int MAX_MOVES_TO_ONE_SHARD = Limit.MIGRATIONS_TO_ONE_SHARD.max();
 
+    private static final int EPOCH_SHIFT = 48;
+
     private final Heap heap;
     private final ShardCollector collector;
     private final TreeMap<Long, Move> moves = new TreeMap<>();
@@ -40,8 +42,12 @@ final class OutgoingMigrations {
                 .count();
         if (moves.size() == MAX_MOVES) throw RequestFailure.busy(Limit.MIGRATIONS);
         if (sameWay == MAX_MOVES_TO_ONE_SHARD) throw RequestFailure.busy(Limit.MIGRATIONS_TO_ONE_SHARD);
+        // M2: the destination remembers every move since the oldest, which a third shard that is down can hold up.
+        long oldest = oldestTo(destination) & ((1L << EPOCH_SHIFT) - 1);
+        if (oldest != 0 && started - oldest >= Limit.MIGRATIONS_PAST_OLDEST.max())
+            throw RequestFailure.busy(Limit.MIGRATIONS_PAST_OLDEST);
         // With the epoch, so that a forced recovery does not reuse the number of a move that it lost.
-        long id = (long) heap.epoch() << 48 | ++started;
+        long id = (long) heap.epoch() << EPOCH_SHIFT | ++started;
         moves.put(id, new Move(id, heap.refAt(slot), home, destination));
         heap.setFrozen(slot, true);
         collector.departing(slot);

@@ -1,12 +1,14 @@
 package io.driftwood.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link.Role;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The directory's refusals name their limits. */
@@ -23,6 +25,27 @@ class ClusterLimitsTest {
             Reader refusal = cluster.call(cluster.coordinator(), Role.PROGRAM, join(-1), MessageType.JOIN_REFUSED);
             refusal.skip(8);
             assertEquals(Limit.PROGRAMS.reached(), refusal.string());
+        }
+    }
+
+    @Test
+    void oneTokenCannotUseUpTheIds() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            String coordinator = cluster.coordinator();
+            long startMs = cluster.nowMs();
+            List<Reader> answers = List.of();
+            for (int nonce = 1; nonce <= 2 * Limit.PROGRAMS.max(); nonce++) {
+                Writer brief = new Writer().begin(MessageType.JOIN, 0).i64(nonce);
+                answers = cluster.send(
+                        coordinator, Role.PROGRAM, brief.string("brief").i64(1));
+                if (nonce % 500 == 0) cluster.run(100 * TestCluster.MS);
+            }
+            long allowed = Limit.PROGRAMS.max() + Limit.JOIN_RATE.max() * (cluster.nowMs() - startMs) / 1000;
+            cluster.run(1000 * TestCluster.MS);
+            assertTrue(ProgramsTest.join(cluster, -1, 0).id() <= allowed + 1);
+            Reader refusal = answers.getFirst();
+            refusal.skip(11);
+            assertEquals(Limit.JOIN_RATE.reached(), refusal.string());
         }
     }
 

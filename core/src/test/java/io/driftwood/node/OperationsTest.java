@@ -135,6 +135,7 @@ class OperationsTest {
                 assertTrue(
                         dryRun.contains(lost == 3 ? "EMPTY" : "are lost") && dryRun.contains("Nothing has been done"),
                         dryRun);
+                assertEquals(lost == 3, dryRun.contains("set aside is then deleted"), dryRun);
 
                 for (ClusterStatus.Group group : cluster.status().shards()) {
                     if (group.leader() != 0) continue;

@@ -214,6 +214,20 @@ class BudgetTest {
     }
 
     @Test
+    void aMigrationThatIsStuckBoundsThoseThatItsDestinationRemembers() {
+        rig.openShards(3);
+        Writer stuck = new Writer().code(Op.MIGRATE).i64(rig.allocate());
+        rig.results(stuck.i64(Refs.of(3, 0, 1)).u16(Rig.OTHER_SHARD));
+        for (int later = 0; later <= Limit.MIGRATIONS_PAST_OLDEST.max(); later++) {
+            long object = rig.allocate();
+            Reader reply = rig.write(
+                    new Writer().code(Op.MIGRATE).i64(object).i64(object).u16(Rig.OTHER_SHARD));
+            assertEquals(later < Limit.MIGRATIONS_PAST_OLDEST.max() ? Outcome.OK : Outcome.BUSY, Outcome.read(reply));
+            rig.acknowledgeMoves();
+        }
+    }
+
+    @Test
     void aFloodOfFramesLeavesRoomForASmallOne() {
         long object = rig.allocate();
         Writer padding = new Writer();

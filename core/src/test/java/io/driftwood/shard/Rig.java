@@ -213,6 +213,21 @@ final class Rig implements AutoCloseable {
         return command(new GcCommand.Poll(), 0);
     }
 
+    /** Answers for the other shard, and no third, until it is asked no more. Returns how many copies it saved. */
+    int acknowledgeMoves() {
+        int saved = 0;
+        while (!otherShard.frames.isEmpty()) {
+            Reader question = Reader.of(otherShard.frames.remove());
+            if (MessageType.read(question) != MessageType.MOVE || question.u16() != OTHER_SHARD) continue;
+            MoveMessage move = MoveMessage.read(question);
+            if (move.stage() == Move.Stage.SAVE) saved++;
+            Writer ack = new Writer();
+            new MoveAckMessage(OTHER_SHARD, move.id(), move.stage(), REMOTE).write(ack);
+            fromOtherShard(MessageType.MOVE_ACK, ack);
+        }
+        return saved;
+    }
+
     /** Acknowledges the marks sent to the other shard, and returns them. */
     List<Long> acknowledgeMarks() {
         List<Long> marks = new ArrayList<>();

@@ -76,16 +76,6 @@ class ShortTurnsTest {
             rig.results(new Writer().code(Op.MIGRATE).i64(object).i64(object).u16(Rig.OTHER_SHARD));
         }
         assertEquals(3, rig.otherShard.frames.size());
-        int saved = 0;
-        while (!rig.otherShard.frames.isEmpty()) {
-            Reader question = Reader.of(rig.otherShard.frames.remove());
-            question.skip(3);
-            MoveMessage move = MoveMessage.read(question);
-            if (move.stage() == Move.Stage.SAVE) saved++;
-            Writer ack = new Writer();
-            new MoveAckMessage(Rig.OTHER_SHARD, move.id(), move.stage(), Rig.REMOTE).write(ack);
-            rig.fromOtherShard(MessageType.MOVE_ACK, ack);
-        }
-        assertEquals(FRAMES, saved);
+        assertEquals(FRAMES, rig.acknowledgeMoves());
     }
 }

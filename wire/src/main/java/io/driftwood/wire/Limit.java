@@ -34,6 +34,7 @@ public enum Limit {
     TICKETS(1 << 14, "unredeemed tickets on a shard"),
     MIGRATIONS(1024, "migrations under way from a shard"),
     MIGRATIONS_TO_ONE_SHARD(128, "migrations under way from one shard to another"),
+    MIGRATIONS_PAST_OLDEST(1 << 12, "migrations begun since the oldest unfinished one to a shard"),
 
     TRANSACTION_LOCKS(4096, "objects of a transaction on a shard other than its home"),
     LOCKS(1 << 14, "locks on a shard"),
@@ -59,6 +60,8 @@ public enum Limit {
     SEARCH_CHARS(32 << 10, "characters in a search for referrers"),
 
     PROGRAMS(10_000, "programs in a cluster"),
+    JOIN_RATE(100, "new programs a second with one token"),
+    PROGRAM_IDS(Integer.MAX_VALUE, "programs in a cluster's life"),
     SHARD_NUMBER(Refs.MAX_SHARD, "for a shard's number"),
     FORCED_RECOVERIES(15, "forced recoveries of a shard");
 

@@ -108,7 +108,9 @@ public final class ForcedRecovery {
         String start = StatusFormat.capital(StatusFormat.group(next.id())) + " goes on in epoch " + next.epoch()
                 + " on " + StatusFormat.nodes(next.nodes());
         if (survivors.isEmpty()) {
-            return start + ", EMPTY: no node that is heard from has any of its data. "
+            return start
+                    + ", EMPTY: no node that is heard from has any of its data in use. A copy that one has set aside"
+                    + " is then deleted, so save its files first. "
                     + (directory
                             ? "Every program is expired. No object is lost."
                             : "All its objects are lost, with any named roots that it kept. References to them will"

@@ -42,6 +42,7 @@ final class LeaseManager {
     private final LongSupplier clockNs;
     private final Map<Integer, LeaseState> leases = new HashMap<>();
     private final Set<Long> joining = new HashSet<>();
+    private final JoinThrottle throttle = new JoinThrottle();
 
     /** How many programs have joined or are joining with each token, of those that this term has heard from. */
     private final Map<String, Integer> usersOfToken = new HashMap<>();
@@ -89,6 +90,8 @@ final class LeaseManager {
                     nonce,
                     "this token has as many programs as it may: "
                             + host.settings().programsPerToken());
+        } else if (!throttle.tryJoin(from.token(), clockNs.getAsLong())) {
+            refuse(from, nonce, Limit.JOIN_RATE.reached());
         } else {
             joining.add(nonce);
             usersOfToken.merge(from.token(), 1, Integer::sum);
@@ -106,7 +109,8 @@ final class LeaseManager {
     private void sendJoined(Link to, long nonce) {
         ProgramTable.ProgramEntry program = state.programs.joinedWith(nonce);
         if (program == null) {
-            refuse(to, nonce, Limit.PROGRAMS.reached());
+            boolean hasIds = state.programs.highest() < Limit.PROGRAM_IDS.max();
+            refuse(to, nonce, (hasIds ? Limit.PROGRAMS : Limit.PROGRAM_IDS).reached());
             return;
         }
         if (state.programs.live(program.id()) != null) {

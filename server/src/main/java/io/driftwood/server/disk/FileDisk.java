@@ -63,15 +63,19 @@ public final class FileDisk implements Disk, AutoCloseable {
             // R1: a killed process leaves writes that can be read but that a power cut would still take back.
             for (String file : disk.list()) {
                 OwnerOnly.restrict(directory.resolve(file));
-                try (FileChannel channel =
-                        disk.patiently(file, () -> FileChannel.open(directory.resolve(file), READ))) {
-                    channel.force(false);
-                }
+                sync(directory.resolve(file));
             }
-            OpenFiles.syncDirectory(directory);
+            sync(directory);
             return disk;
         } catch (IOException e) {
             throw new StorageException("cannot use the data directory " + directory + ": " + e, e);
+        }
+    }
+
+    /** Only the opening is tried again: after a sync has failed, another would prove nothing (S1). */
+    private static void sync(Path path) throws IOException {
+        try (FileChannel channel = patiently(path, () -> FileChannel.open(path, READ))) {
+            channel.force(true);
         }
     }
 
@@ -113,7 +117,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     /** Probes with a file of its own: closing any channel on the lock file would give up the lock. */
-    private static boolean allowsDirect(Path directory) throws IOException {
+    private static boolean allowsDirect(Path directory) {
         Path probe = directory.resolve("probe");
         try (FileChannel channel = FileChannel.open(probe, READ, WRITE, CREATE, OpenFiles.directOption())) {
             channel.read(aligned(BLOCK_BYTES), 0);
@@ -122,7 +126,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             LOG.info("{} allows no direct I/O ({}), so the page cache is used", directory, e.getMessage());
             return false;
         } finally {
-            Files.deleteIfExists(probe);
+            patiently(probe, () -> Files.deleteIfExists(probe));
         }
     }
 
@@ -143,7 +147,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public List<String> list() {
-        return patiently("", this::listOnce);
+        return patiently(directory, this::listOnce);
     }
 
     /** {@link Files#isRegularFile} would not do: it says no when it can't tell, and the file would count as lost. */
@@ -162,12 +166,12 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public long size(String file) {
-        return patiently(file, () -> Files.size(directory.resolve(file)));
+        return patiently(directory.resolve(file), () -> Files.size(directory.resolve(file)));
     }
 
     @Override
     public void readNow(String file, long offset, ByteBuffer into) {
-        patiently(file, () -> {
+        patiently(directory.resolve(file), () -> {
             recovering.read(file, offset, into);
             return into;
         });
@@ -178,12 +182,12 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     /** S6, at start-up. The node is not listening yet, so only its log can say why it waits; in the end it gives up. */
-    private <T> T patiently(String file, Attempt<T> attempt) {
+    private static <T> T patiently(Path path, Attempt<T> attempt) {
         for (int failures = 0; ; failures++) {
             try {
                 return attempt.run();
             } catch (IOException e) {
-                String why = "cannot read " + directory.resolve(file) + ": " + e;
+                String why = "cannot read " + path + ": " + e;
                 if (failures == MAX_RETRIES) throw new StorageException(why + ". Nothing has been changed", e);
                 if (failures == 0) LOG.error("{}; trying again", why);
                 LockSupport.parkNanos(RETRY_NS);

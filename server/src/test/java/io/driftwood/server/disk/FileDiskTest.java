@@ -62,6 +62,15 @@ class FileDiskTest implements Loop {
         }
     }
 
+    @Test
+    void aPassingErrorWhileTheDirectoryIsOpenedIsWaitedOut(@TempDir Path directory) throws Exception {
+        Path obstacle = Files.createDirectories(directory.resolve("probe/obstacle"));
+        var opening = CompletableFuture.supplyAsync(() -> FileDisk.open(directory, tasks::add));
+        assertThrows(TimeoutException.class, () -> opening.get(500, TimeUnit.MILLISECONDS));
+        Files.delete(obstacle);
+        opening.get().close();
+    }
+
     private void writeRecord(Path directory, String name) throws InterruptedException {
         try (FileDisk disk = FileDisk.open(directory, tasks::add)) {
             Storage storage = Storage.open(disk, this, StorageSettings.SMALL);
