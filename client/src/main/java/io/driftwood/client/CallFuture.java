@@ -34,8 +34,12 @@ final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> 
         return waiting.isDone();
     }
 
+    /** Not {@code whenComplete}, which would wrap each failure, stack trace and all, for a future that nobody reads. */
     void whenDone(BiConsumer<T, @Nullable Throwable> action) {
-        var unused = whenComplete(action);
+        var unused = handle((value, failure) -> {
+            action.accept(value, failure);
+            return true;
+        });
     }
 
     /** A caller whose result is converted on its way to this promise. */

@@ -31,6 +31,8 @@ final class PathRead implements Runnable {
     private int objects = -1;
 
     private @Nullable View root;
+    /** The one that the start's own fields came in. */
+    byte[] firstReply = ClientCall.NO_BYTES;
 
     PathRead(HandleOwner owner, Ref start, int field, Path path, long timeoutNs) {
         this.owner = owner;
@@ -94,6 +96,7 @@ final class PathRead implements Runnable {
             if (owner.rootSet.isReleased() && hasEdges) promise.failed(HandleOwner.CLOSED);
             if (promise.isDone()) return;
             byte[] reply = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
+            if (this == first) firstReply = reply;
             read(in.wrap(reply, 0, reply.length));
             if (--unanswered == 0 && !promise.isDone()) promise.done(root);
         }

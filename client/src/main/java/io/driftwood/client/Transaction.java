@@ -74,6 +74,33 @@ public final class Transaction {
         return read.promise.thenApply(this::noteReadings);
     }
 
+    /**
+     * Reads what one field points to, and a path from there, or gives null. Only that field of the object has to stay as it
+     * is, so this suits a large table.
+     */
+    public synchronized CompletableFuture<@Nullable View> followAsync(Ref object, int field, Path path) {
+        long id = idOf(object);
+        if (isNew(object) || writesByObject.containsKey(id))
+            return readAsync(object, Path.NONE).thenCompose(view -> readUnlessNull(view.getRef(field), path));
+        boolean isUnchanged = writes.isEmpty();
+        PathRead read = new PathRead(owner, object, field, isUnchanged ? path : Path.NONE, timeLeftNs());
+        engine.start(read, read.promise);
+        CompletableFuture<@Nullable View> found = read.promise.thenApply(tree -> noteField(id, field, read, tree));
+        return isUnchanged ? found : found.thenCompose(view -> readUnlessNull(view == null ? null : view.ref(), path));
+    }
+
+    private CompletableFuture<@Nullable View> readUnlessNull(@Nullable Ref object, Path path) {
+        if (object == null) return CompletableFuture.completedFuture(null);
+        return readAsync(stored(object), path).thenApply(view -> view);
+    }
+
+    private synchronized @Nullable View noteField(long object, int field, PathRead read, @Nullable View tree) {
+        if (ended) return tree;
+        reads.add(new Access.ExpectRef(object, field, tree == null ? Refs.NULL : tree.id()));
+        noteInstant(read.firstReply);
+        return tree == null ? null : noteReadings(tree);
+    }
+
     private synchronized View noteReadings(View tree) {
         if (!ended) tree.forEach(this::noteReading);
         return tree;

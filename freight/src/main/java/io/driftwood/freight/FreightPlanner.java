@@ -1,20 +1,23 @@
 package io.driftwood.freight;
 
+import io.driftwood.client.ConflictException;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
-import io.driftwood.client.Result;
 import io.driftwood.client.typed.Handle;
-import io.driftwood.client.typed.TypedBatch;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.TypedTransaction;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
- * Replans orders. One serves a whole process.
+ * Runs {@link ReplanTransaction}s, and keeps the records by which the heap is checked. One serves a whole process.
  *
  * <p>It is written with futures, so that a replan stays on the client's loop from start to end: see
  * journal/planner-threads.md. Each call has a blocking form too.
@@ -34,25 +37,10 @@ public final class FreightPlanner {
     /** For recent orders, {@code order << 32 | version}: a version that is known to have been published. */
     private final AtomicLongArray versionsSeen = new AtomicLongArray(REMEMBERED_ORDERS);
 
-    /** @param won false if another replan of the order published first, so that this one's plan is garbage */
+    /** @param won false if another replan of the order published first, so that this one changed nothing */
     public record Replan(long order, long seenPlan, long newPlan, boolean won) {}
 
     private record Rotation(long turn, ShardPicker picker) {}
-
-    /** A new plan, which its builder has yet to commit. */
-    private record Drawn(FreightPlan old, PlanDraft draft, PlanDraft.Parts parts, OneRoundBuilder builder) {
-        Proposal proposal(int tag, long startNs) {
-            return new Proposal(
-                    old.order().handle(),
-                    old.shipment().handle(),
-                    parts.shipment(),
-                    draft.orderNumber,
-                    draft.id,
-                    draft.version,
-                    tag,
-                    startNs);
-        }
-    }
 
     /** @param seat which of the book's planners this is */
     public FreightPlanner(OrderBook book, Share seat) {
@@ -88,31 +76,66 @@ public final class FreightPlanner {
     }
 
     /**
-     * Reads an order and its plan, builds another, and publishes it with one compare-and-set. Nothing is deleted.
+     * Makes one attempt to replace an order's plan.
      *
-     * @param migrate whether to go on and move one of the new objects to another node
+     * @param migrate whether to go on, if it wins, and move one of the new objects to another node
      */
     public CompletableFuture<Replan> replanAsync(TypedScope scope, long order, long plan, boolean migrate) {
         RandomGenerator random = randomFor(plan);
-        return draw(scope, order, plan, random).thenCompose(drawn -> {
-            CompletableFuture<Replan> published = drawn.builder
-                    .commitAlmost()
-                    .thenCompose(last -> publish(last, drawn.proposal(0, 0)))
-                    .thenApply(won -> new Replan(order, drawn.old.id(), plan, won));
-            if (!migrate) return published;
-            return published.thenCompose(
-                    replan -> migrate(scope, drawn.parts.any(random), random).thenApply(_ -> replan));
+        PlanDraft draft = new PlanDraft(book, order, plan, picker(), random);
+        long seen = lastSeen(order);
+        CompletableFuture<List<Handle<?>>> made = ReplanTransaction.replan(scope, book, draft);
+        CompletableFuture<Replan> ended = made.handle((_, failure) -> {
+            if (failure != null && !(failure instanceof ConflictException))
+                noteDoubt(failure, order, draft.fingerprint(), _ -> true);
+            // No version means that the read failed. Otherwise it is checked, however the commit went.
+            if (draft.version() > 0) checkRead(order, draft.version() - 1, seen);
+            if (failure == null) noteWin(order, draft.version(), draft.fingerprint());
+            else if (!(failure instanceof ConflictException)) throw Retry.cause(failure);
+            return new Replan(order, draft.replacedPlan(), plan, failure == null);
         });
+        if (!migrate) return ended;
+        return ended.thenCompose(
+                replan -> replan.won ? migrate(scope, made.join(), random).thenApply(_ -> replan) : ended);
     }
 
     public Proposal propose(TypedScope scope, long order, long plan, int tag, long startNs) {
-        return book.heap().await(proposeAsync(scope, order, plan, tag, startNs));
+        return book.heap().await(proposeAsync(scope, order, plan, tag, startNs, (_, _) -> {}));
     }
 
-    /** Does all of a replan but its compare-and-set, which is for another planner to {@link #publish}. */
-    public CompletableFuture<Proposal> proposeAsync(TypedScope scope, long order, long plan, int tag, long startNs) {
-        return draw(scope, order, plan, randomFor(plan))
-                .thenCompose(drawn -> drawn.builder.commit().thenApply(_ -> drawn.proposal(tag, startNs)));
+    /**
+     * Does all of a replan but point the order at it, which is for another planner to {@link #publish}.
+     *
+     * @param passOn is given the proposal inside the transaction that makes its plan, so that it can send it
+     */
+    public CompletableFuture<Proposal> proposeAsync(
+            TypedScope scope,
+            long order,
+            long plan,
+            int tag,
+            long startNs,
+            BiConsumer<TypedTransaction, Proposal> passOn) {
+        PlanDraft draft = new PlanDraft(book, order, plan, picker(), randomFor(plan));
+        long seen = lastSeen(order);
+        // The read is outside the transaction, since it is the publisher that must find the order unchanged.
+        return book.readAsync(scope, order)
+                .thenCompose(old -> scope.transactOnceAsync(tx -> {
+                    checkRead(order, old.version(), seen);
+                    draft.follow(old);
+                    Handle<Shipment> shipment = tx.declare(Shipment.class, draft.place(PlanPart.SHIPMENT));
+                    ReplanTransaction.definePlan(tx, draft, old.order().handle(), shipment);
+                    Proposal proposal = new Proposal(
+                            old.order().handle(),
+                            old.shipment().handle(),
+                            shipment,
+                            order,
+                            plan,
+                            draft.version(),
+                            tag,
+                            startNs);
+                    passOn.accept(tx, proposal);
+                    return CompletableFuture.completedFuture(proposal);
+                }));
     }
 
     public boolean publish(TypedScope scope, Proposal proposal) {
@@ -121,46 +144,43 @@ public final class FreightPlanner {
 
     /** Says whether the proposal won. */
     public CompletableFuture<Boolean> publishAsync(TypedScope scope, Proposal proposal) {
-        return publish(scope.batch(), proposal);
+        return scope.compareAndSetAsync(proposal.order(), Order.SHIPMENT, proposal.replaces(), proposal.shipment())
+                .whenComplete((won, failure) -> {
+                    if (failure != null)
+                        noteDoubt(failure, proposal.orderNumber(), proposal.fingerprint(), Boolean.TRUE::equals);
+                    else if (won) noteWin(proposal.orderNumber(), proposal.version(), proposal.fingerprint());
+                });
     }
 
-    private CompletableFuture<Drawn> draw(TypedScope scope, long order, long plan, RandomGenerator random) {
-        ShardPicker.Layout layout = picker().choose(book.shardOf(order), random);
-        OneRoundBuilder builder = new OneRoundBuilder(scope, layout);
-        long seen = versionsSeen.get((int) (order % REMEMBERED_ORDERS));
-        return book.readAsync(scope, order).thenCombine(builder.ready(), (old, _) -> {
-            if (seen >>> 32 == order && old.version() < (int) seen)
-                throw new WrongAnswerException(
-                        order, "version " + old.version() + " was read after version " + (int) seen);
-            saw(order, old.version());
-            PlanDraft draft = PlanDraft.after(book, old, plan, random);
-            return new Drawn(old, draft, draft.draw(builder, old.order().handle()), builder);
+    private void noteWin(long order, long version, long fingerprint) {
+        ackedWrites.add(order, 1, fingerprint);
+        saw(order, version);
+    }
+
+    /** @param isWin judges the call's result, should that come late */
+    private void noteDoubt(Throwable failure, long order, long fingerprint, Predicate<Object> isWin) {
+        if (!(Retry.cause(failure) instanceof DriftwoodException e && e.mayHaveTakenEffect())) return;
+        ackedWrites.doubt(order, fingerprint);
+        if (!(e instanceof OutcomeUnknownException unknown)) return;
+        var _ = unknown.outcome().whenComplete((result, late) -> {
+            if (late == null) ackedWrites.resolve(order, fingerprint, isWin.test(result));
+            else if (Retry.cause(late) instanceof ConflictException) ackedWrites.resolve(order, fingerprint, false);
         });
     }
 
-    private CompletableFuture<Boolean> publish(TypedBatch batch, Proposal proposal) {
-        Result<Boolean> won =
-                batch.compareAndSet(proposal.order(), Order.SHIPMENT, proposal.replaces(), proposal.shipment());
-        return batch.commitAsync().handle((_, failure) -> {
-            if (failure != null) throw noteDoubt(Retry.cause(failure), proposal, won);
-            if (!won.get()) return false;
-            ackedWrites.add(proposal.orderNumber(), 1, proposal.fingerprint());
-            saw(proposal.orderNumber(), proposal.version());
-            return true;
-        });
+    private long lastSeen(long order) {
+        return versionsSeen.get((int) (order % REMEMBERED_ORDERS));
     }
 
-    private RuntimeException noteDoubt(RuntimeException failure, Proposal proposal, Result<Boolean> won) {
-        if (failure instanceof DriftwoodException e && e.mayHaveTakenEffect())
-            ackedWrites.doubt(proposal.orderNumber(), proposal.fingerprint());
-        if (failure instanceof OutcomeUnknownException unknown) {
-            var _ = unknown.outcome()
-                    .thenRun(() -> ackedWrites.resolve(proposal.orderNumber(), proposal.fingerprint(), won.get()));
-        }
-        return failure;
+    /** @param seen as it was before the read began */
+    private void checkRead(long order, long version, long seen) {
+        if (seen >>> 32 == order && version < (int) seen)
+            throw new WrongAnswerException(order, "version " + version + " was read after version " + (int) seen);
+        saw(order, version);
     }
 
-    private CompletableFuture<Void> migrate(TypedScope scope, Handle<?> object, RandomGenerator random) {
+    private CompletableFuture<Void> migrate(TypedScope scope, List<Handle<?>> plan, RandomGenerator random) {
+        Handle<?> object = plan.get(random.nextInt(plan.size()));
         int destination = picker().awayFrom(object.ref().homeShard(), random);
         return scope.raw().async().migrate(object.ref(), Place.onShard(destination));
     }

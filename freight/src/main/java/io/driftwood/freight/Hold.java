@@ -1,8 +1,10 @@
 package io.driftwood.freight;
 
 import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Immutable;
 
 /** Room set aside for a shipment on a vessel. */
+@Immutable
 public record Hold(
         Handle<Shipment> shipment,
         long plan,

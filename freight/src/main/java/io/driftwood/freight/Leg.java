@@ -1,8 +1,10 @@
 package io.driftwood.freight;
 
 import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Immutable;
 
 /** One stage of a route, which ends at a terminal. */
+@Immutable
 public record Leg(
         Handle<Route> route,
         Handle<Terminal> terminal,

@@ -1,6 +1,5 @@
 package io.driftwood.freight;
 
-import io.driftwood.client.typed.Graph;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.TypedScope;
 import java.util.ArrayList;
@@ -12,7 +11,7 @@ import java.util.random.RandomGenerator;
 /** Writes a book's orders and their first plans. Any number of processes can each load a share at once. */
 public final class Loader {
     /** Small enough that no request keeps a node busy for long. */
-    private static final int ORDERS_PER_GRAPH = 128;
+    private static final int ORDERS_PER_TRANSACTION = 128;
 
     private static final int PAGES_AT_ONCE = 16;
 
@@ -34,9 +33,9 @@ public final class Loader {
                     Checksum.mix(0, page) >>> 1,
                     book.workload().scatter());
             long end = Math.min(orders, (page + 1) * pageSize);
-            for (long first = page * pageSize; first < end; first += ORDERS_PER_GRAPH) {
+            for (long first = page * pageSize; first < end; first += ORDERS_PER_TRANSACTION) {
                 long from = first;
-                long to = Math.min(end, first + ORDERS_PER_GRAPH);
+                long to = Math.min(end, first + ORDERS_PER_TRANSACTION);
                 Retry.run(() -> load(book, picker, from, to));
                 loaded.accept(to - from);
             }
@@ -44,20 +43,21 @@ public final class Loader {
     }
 
     private static void load(OrderBook book, ShardPicker picker, long from, long to) {
-        int shard = book.shardOf(from);
         RandomGenerator random =
                 new SplittableRandom(Checksum.mix(book.workload().seed(), ~from));
         try (TypedScope scope = book.scope()) {
-            Graph graph = scope.graph();
-            List<Handle<Order>> orders = new ArrayList<>();
-            for (long number = from; number < to; number++) {
-                Handle<Order> order = graph.declare(Order.class, shard);
-                PlanDraft draft = PlanDraft.first(book, number, random);
-                PlanDraft.Parts parts = draft.draw(new TwoRoundBuilder(graph, picker.choose(shard, random)), order);
-                graph.define(order, draft.order(parts.shipment()));
-                orders.add(order);
-            }
-            graph.commit();
+            List<Handle<Order>> orders = scope.transact(tx -> {
+                List<Handle<Order>> made = new ArrayList<>();
+                for (long number = from; number < to; number++) {
+                    PlanDraft draft = new PlanDraft(book, number, ~number, picker, random);
+                    Handle<Order> order = tx.declare(Order.class, draft.place(PlanPart.ORDER));
+                    Handle<Shipment> shipment = tx.declare(Shipment.class, draft.place(PlanPart.SHIPMENT));
+                    ReplanTransaction.definePlan(tx, draft, order, shipment);
+                    tx.define(order, draft.order(shipment));
+                    made.add(order);
+                }
+                return made;
+            });
             book.orders().setAll(from, orders);
         }
     }

@@ -6,15 +6,17 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapList;
-import io.driftwood.client.typed.Graph;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.TypedTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All the orders and terminals, under one named root. A program that has it open keeps the pages of the index and the
@@ -67,7 +69,7 @@ public final class OrderBook implements AutoCloseable {
                     HeapList<Order> orders = HeapList.create(heap, Order.class, workload.orders(), pageSize);
                     HeapList<Terminal> terminals = HeapList.create(
                             heap, Terminal.class, FreightWorkload.TERMINALS, FreightWorkload.TERMINALS)) {
-                terminals.setAll(0, makeTerminals(scope.graph(), shards));
+                terminals.setAll(0, scope.transact(tx -> makeTerminals(tx, shards)));
                 Cover cover = new Cover(
                         orders.ref(),
                         terminals.ref(),
@@ -97,13 +99,12 @@ public final class OrderBook implements AutoCloseable {
         return Schema.declare(heap, Cover.class, Order.class);
     }
 
-    private static List<Handle<Terminal>> makeTerminals(Graph graph, int[] shards) {
+    private static List<Handle<Terminal>> makeTerminals(TypedTransaction tx, int[] shards) {
         List<Handle<Terminal>> terminals = new ArrayList<>();
         for (int number = 0; number < FreightWorkload.TERMINALS; number++) {
-            terminals.add(graph.declare(Terminal.class, shards[number % shards.length]));
-            graph.define(terminals.getLast(), new Terminal(number, "Terminal " + number));
+            Place place = Place.onShard(shards[number % shards.length]);
+            terminals.add(tx.create(new Terminal(number, "Terminal " + number), place));
         }
-        graph.commit();
         return terminals;
     }
 
@@ -134,7 +135,15 @@ public final class OrderBook implements AutoCloseable {
     }
 
     CompletableFuture<FreightPlan> readAsync(TypedScope scope, long number) {
-        return orders.readAsync(scope, number, FreightPlan.WHOLE).handle((order, failure) -> {
+        return checked(number, orders.readAsync(scope, number, FreightPlan.WHOLE));
+    }
+
+    CompletableFuture<FreightPlan> readAsync(TypedTransaction tx, long number) {
+        return checked(number, orders.readAsync(tx, number, FreightPlan.WHOLE));
+    }
+
+    private CompletableFuture<FreightPlan> checked(long number, CompletableFuture<@Nullable Snapshot<Order>> read) {
+        return read.handle((order, failure) -> {
             try {
                 if (failure != null) throw Retry.cause(failure);
                 if (order == null) throw new WrongAnswerException(number, "it is missing from the index");

@@ -2,8 +2,10 @@ package io.driftwood.freight;
 
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Immutable;
 
 /** The way that a shipment goes. */
+@Immutable
 public record Route(
         Handle<Shipment> shipment,
         Handle<Leg> pickup,

@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
  * Chooses shards for the objects of plans: each goes with its parent seven times in ten, and otherwise on another node.
  *
  * <p>Those other nodes are a few neighbours on the ring of nodes, so that a planner's writes share packets. Whoever
- * makes a {@code Sites} moves it round the ring now and then. A scattering workload uses them all.
+ * makes a picker moves it round the ring now and then. A scattering workload uses them all.
  */
 public final class ShardPicker {
     private static final int FEW = 4;
@@ -22,21 +22,13 @@ public final class ShardPicker {
     /** Where an order is, and where the objects of its next plan go. */
     static final class Layout {
         private final int[] shards = new int[PlanPart.ALL.size()];
-        private int remotelyLinked;
 
         int shard(PlanPart part) {
             return shards[part.ordinal()];
         }
 
-        /** Whether its parent or one of its children is on another shard. */
-        boolean hasRemoteLink(PlanPart part) {
-            return (remotelyLinked & 1 << part.ordinal()) != 0;
-        }
-
         private void put(PlanPart part, int shard) {
             shards[part.ordinal()] = shard;
-            if (shard != shard(part.parent()))
-                remotelyLinked |= 1 << part.ordinal() | 1 << part.parent().ordinal();
         }
     }
 

@@ -2,6 +2,7 @@ package io.driftwood.freight;
 
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Immutable;
 
 /**
  * The head of a plan.
@@ -10,6 +11,7 @@ import io.driftwood.client.typed.Handle;
  * @param version how many plans the order had before this one
  * @param history the sum of their fingerprints and this one's: see {@link AckedWrites}
  */
+@Immutable
 public record Shipment(
         Handle<Order> order,
         Handle<Route> route,

@@ -1,6 +1,6 @@
 /**
  * A freight planner: an example of a program that keeps its objects in the heap, and the benchmark's workload. Start at
- * {@link io.driftwood.freight.FreightPlanner}.
+ * {@link io.driftwood.freight.ReplanTransaction}.
  *
  * <pre>
  * order book -> Order <-> Shipment <-> Route <-> three Legs -> Terminals

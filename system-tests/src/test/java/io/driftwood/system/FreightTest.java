@@ -1,11 +1,16 @@
 package io.driftwood.system;
 
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.bench.audit.Audit;
 import io.driftwood.bench.audit.AuditFindings;
+import io.driftwood.client.ConflictException;
+import io.driftwood.client.collections.HeapList;
+import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.TypedScope;
@@ -13,10 +18,12 @@ import io.driftwood.freight.AckedWrites;
 import io.driftwood.freight.FreightPlan;
 import io.driftwood.freight.FreightPlanner;
 import io.driftwood.freight.FreightWorkload;
+import io.driftwood.freight.Hold;
 import io.driftwood.freight.Leg;
 import io.driftwood.freight.Loader;
 import io.driftwood.freight.Order;
 import io.driftwood.freight.OrderBook;
+import io.driftwood.freight.Route;
 import io.driftwood.freight.Share;
 import io.driftwood.freight.Shipment;
 import io.driftwood.freight.WrongAnswerException;
@@ -25,7 +32,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The planner is right, and its checks notice when the heap is not. */
@@ -82,17 +91,84 @@ class FreightTest extends SmallCluster {
     void damageAndStrayLinksAreNoticed() {
         try (OrderBook book = load("damaged");
                 TypedScope scope = book.scope()) {
-            scope.getAndAdd(book.read(scope, 1).legs().getLast().handle(), Field.of(Leg::arrives), 1);
-            scope.set(
-                    book.read(scope, 2).legs().getFirst().handle(),
-                    Field.of(Leg::route),
-                    book.read(scope, 3).route().handle());
+            Handle<Route> stray = book.read(scope, 3).route().handle();
+            copyPlan(scope, book.read(scope, 1), (leg, route) -> copy(leg, route, leg.arrives() + leg.stage() / 2));
+            copyPlan(
+                    scope,
+                    book.read(scope, 2),
+                    (leg, route) -> copy(leg, leg.stage() == 0 ? stray : route, leg.arrives()));
+            copyPlan(scope, book.read(scope, 7), (leg, route) -> copy(leg, route, leg.arrives())); // a sound copy
             scope.set(
                     book.read(scope, 4).order().handle(),
                     SHIPMENT,
                     book.read(scope, 5).shipment().handle());
             scope.set(book.read(scope, 6).order().handle(), SHIPMENT, null);
             assertEquals(4, audit(book, new AckedWrites()).wrong());
+        }
+    }
+
+    private static Leg copy(Leg leg, Handle<Route> route, long arrives) {
+        return new Leg(
+                route,
+                leg.terminal(),
+                leg.plan(),
+                leg.stage(),
+                leg.terminalNumber(),
+                leg.departs(),
+                arrives,
+                leg.checksum());
+    }
+
+    /** A plan is immutable, so the way to damage one is to put a bad copy in its place. */
+    private static void copyPlan(TypedScope scope, FreightPlan plan, BiFunction<Leg, Handle<Route>, Leg> copyLeg) {
+        Shipment s = plan.shipment().value();
+        Route r = plan.route().value();
+        Hold h = plan.hold().value();
+        scope.update(tx -> {
+            Handle<Shipment> shipment = tx.declare(Shipment.class);
+            Handle<Route> route = tx.declare(Route.class);
+            List<Handle<Leg>> legs = plan.legs().stream()
+                    .map(leg -> tx.create(copyLeg.apply(leg.value(), route)))
+                    .toList();
+            Handle<Hold> hold = tx.create(
+                    new Hold(shipment, h.plan(), h.vessel(), h.bay(), h.grams(), h.cents(), h.expires(), h.checksum()));
+            tx.define(
+                    route,
+                    new Route(
+                            shipment,
+                            legs.get(0),
+                            legs.get(1),
+                            legs.get(2),
+                            r.plan(),
+                            r.metres(),
+                            r.minutes(),
+                            r.checksum()));
+            tx.define(
+                    shipment,
+                    new Shipment(s.order(), route, hold, s.plan(), s.version(), s.history(), s.cents(), s.checksum()));
+            tx.set(s.order(), SHIPMENT, shipment);
+        });
+    }
+
+    @Test
+    void aTransactionDependsOnTheElementThatItReadAndNotOnItsPage() {
+        try (OrderBook book = load("looked-up");
+                TypedScope scope = book.scope()) {
+            HeapList<Order> list = book.orders();
+            Handle<Order> first = requireNonNull(list.get(scope, 0));
+            for (int changed : new int[] {1, 0}) {
+                Executable attempt = () -> scope.transactOnce(tx -> {
+                    assertEquals(
+                            first,
+                            requireNonNull(list.read(tx, 0, Fetch.alone())).handle());
+                    list.set(changed, null);
+                    list.set(tx, 2, changed == 0 ? null : first);
+                    return first;
+                });
+                if (changed == 0) assertThrows(ConflictException.class, attempt);
+                else assertDoesNotThrow(attempt);
+            }
+            assertEquals(first, list.get(scope, 2));
         }
     }
 

@@ -1,7 +1,7 @@
 package io.driftwood.bench.audit;
 
 import io.driftwood.client.Driftwood;
-import io.driftwood.client.typed.Graph;
+import io.driftwood.client.Place;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A long linked list with 30% of its links between nodes: the worst case for a mark, which follows it hop by hop. */
 public final class LongChain {
-    private static final int WAGONS_PER_GRAPH = 2000;
+    private static final int WAGONS_PER_TRANSACTION = 2000;
 
     record Wagon(@Nullable Handle<Wagon> next, long number) {}
 
@@ -26,17 +26,25 @@ public final class LongChain {
         try (TypedScope scope = Schema.declare(heap, Wagon.class).scope()) {
             Handle<Wagon> head = null;
             int shard = picker.awayFrom(0, random);
-            for (long number = 0; number < length; ) {
-                Graph graph = scope.graph();
-                for (long end = Math.min(length, number + WAGONS_PER_GRAPH); number < end; number++) {
+            for (long number = 0; number < length; number += WAGONS_PER_TRANSACTION) {
+                int[] shards = new int[(int) Math.min(length - number, WAGONS_PER_TRANSACTION)];
+                for (int i = 0; i < shards.length; i++) {
                     if (random.nextDouble() >= FreightWorkload.LOCALITY) shard = picker.awayFrom(shard, random);
-                    Handle<Wagon> wagon = graph.declare(Wagon.class, shard);
-                    graph.define(wagon, new Wagon(head, number));
-                    head = wagon;
+                    shards[i] = shard;
                 }
-                graph.commit();
+                head = extend(scope, head, number, shards);
             }
             scope.setRoot(root, head);
         }
+    }
+
+    private static @Nullable Handle<Wagon> extend(
+            TypedScope scope, @Nullable Handle<Wagon> tail, long first, int[] shards) {
+        return scope.<@Nullable Handle<Wagon>>transact(tx -> {
+            Handle<Wagon> head = tail;
+            for (int i = 0; i < shards.length; i++)
+                head = tx.create(new Wagon(head, first + i), Place.onShard(shards[i]));
+            return head;
+        });
     }
 }

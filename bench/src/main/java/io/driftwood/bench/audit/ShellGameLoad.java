@@ -9,7 +9,6 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Field;
-import io.driftwood.client.typed.Graph;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.Snapshot;
@@ -118,17 +117,15 @@ public final class ShellGameLoad implements AutoCloseable {
     private static Ref layTable(Schema schema, Scope into, ShardPicker picker, int table, int shard) {
         int podShard = picker.awayFrom(shard, new SplittableRandom(table));
         try (TypedScope scope = schema.scope()) {
-            Graph graph = scope.graph();
-            List<Handle<Pea>> peas = new ArrayList<>();
-            for (long number = (long) table * CUPS; peas.size() < CUPS; number++) {
-                Handle<Pea> pea = graph.declare(Pea.class, shard);
-                Handle<Pod> pod = graph.declare(Pod.class, podShard);
-                graph.define(pea, new Pea(pod, number));
-                graph.define(pod, new Pod(pea, number));
-                peas.add(pea);
-            }
-            graph.commit();
-            Ref[] cups = peas.stream().map(Handle::ref).toArray(Ref[]::new);
+            Ref[] cups = new Ref[CUPS];
+            scope.update(tx -> {
+                for (int cup = 0; cup < CUPS; cup++) {
+                    long number = (long) table * CUPS + cup;
+                    Handle<Pea> pea = tx.declare(Pea.class, Place.onShard(shard));
+                    tx.define(pea, new Pea(tx.create(new Pod(pea, number), Place.onShard(podShard)), number));
+                    cups[cup] = pea.ref();
+                }
+            });
             return into.allocate(Place.onShard(shard), Draft.of().refs(cups));
         }
     }

@@ -44,7 +44,10 @@ final class ReplanRunner {
     private final Consumer<ControlMessage.Report> reports;
     private final PartnerClock nextClock = new PartnerClock();
     private final Map<Integer, Recorder> recorders = new ConcurrentHashMap<>();
+
+    // Only the loop uses these.
     private int probes;
+    private int migrationsOwed;
 
     enum Variant {
         PLAIN,
@@ -119,11 +122,16 @@ final class ReplanRunner {
             finish(handOff(scope, order, plan, recorder, dueNs), scope, recorder, _ -> {}, then);
             return;
         }
+        // One that loses has no new object to move, so the next takes its place.
+        if (variant == Variant.MIGRATE) migrationsOwed++;
+        boolean migrates = migrationsOwed > 0;
+        if (migrates) migrationsOwed--;
         Consumer<FreightPlanner.Replan> note = replan -> {
             recorder.tally.acknowledged(replan.won(), dueNs);
-            if (variant == Variant.MIGRATE) recorder.tally.count(Count.MIGRATED);
+            if (migrates && replan.won()) recorder.tally.count(Count.MIGRATED);
+            else if (migrates) migrationsOwed++;
         };
-        finish(planner.replanAsync(scope, order, plan, variant == Variant.MIGRATE), scope, recorder, note, then);
+        finish(planner.replanAsync(scope, order, plan, migrates), scope, recorder, note, then);
     }
 
     /**
@@ -159,9 +167,9 @@ final class ReplanRunner {
 
     private CompletableFuture<Void> handOff(TypedScope scope, long order, long plan, Recorder recorder, long dueNs) {
         long theirDueNs = ring.nextSharesClock() ? dueNs : nextClock.toTheirs(dueNs);
-        return planner.proposeAsync(scope, order, plan, recorder.tag, theirDueNs)
-                .thenCompose(proposal ->
-                        scope.sendAsync(ring.nextHandOffs(), proposal).exceptionally(ReplanRunner::unlessUnknown));
+        return planner.proposeAsync(
+                        scope, order, plan, recorder.tag, theirDueNs, (tx, made) -> tx.send(ring.nextHandOffs(), made))
+                .handle((_, failure) -> failure == null ? null : unlessUnknown(failure));
     }
 
     /** If the message arrives, the next worker will note it. If not, the driver will find that it never ended. */

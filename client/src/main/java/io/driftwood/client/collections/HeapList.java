@@ -14,6 +14,7 @@ import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.Limit;
 import java.util.List;
 import java.util.Objects;
@@ -132,6 +133,23 @@ public final class HeapList<T> implements AutoCloseable {
                 .follow(page, offset(index), fetch.path(type))
                 .thenCompose(view ->
                         view == null ? CompletableFuture.completedFuture(null) : scope.snapshotAsync(view, type));
+    }
+
+    /** As part of a transaction, which then commits only if this element is still the same. */
+    public @Nullable Snapshot<T> read(TypedTransaction tx, long index, Fetch<T> fetch) {
+        return tx.raw().await(readAsync(tx, index, fetch));
+    }
+
+    /** It blocks as the other does, and to make the page if there is none, since its absence could not be validated. */
+    public CompletableFuture<@Nullable Snapshot<T>> readAsync(TypedTransaction tx, long index, Fetch<T> fetch) {
+        return tx.raw()
+                .followAsync(pageNear(index), offset(index), fetch.path(type))
+                .thenApply(view -> view == null ? null : tx.snapshot(view, type));
+    }
+
+    /** As part of a transaction. */
+    public void set(TypedTransaction tx, long index, @Nullable Handle<T> element) {
+        tx.raw().setRef(pageNear(index), offset(index), Handle.refOf(element));
     }
 
     /** Setting null needs no room. */

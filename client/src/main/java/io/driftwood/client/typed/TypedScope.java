@@ -125,6 +125,19 @@ public final class TypedScope implements AutoCloseable {
         return commit(batch, batch.compareAndSet(object, field, expected, value));
     }
 
+    public <T, V> CompletableFuture<Boolean> compareAndSetAsync(
+            Handle<T> object, Field<T, V> field, @Nullable V expected, @Nullable V value) {
+        TypedBatch batch = batch();
+        Result<Boolean> matched = batch.compareAndSet(object, field, expected, value);
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        var unused = batch.commitAsync().handle((done, failure) -> {
+            if (failure == null) return result.complete(matched.get());
+            return result.completeExceptionally(
+                    failure instanceof OutcomeUnknownException unknown ? unknown.map(late -> matched.get()) : failure);
+        });
+        return result;
+    }
+
     public <T> long getAndAdd(Handle<T> object, Field<T, Long> field, long delta) {
         TypedBatch batch = batch();
         return commit(batch, batch.getAndAdd(object, field, delta));

@@ -4,6 +4,7 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
+import io.driftwood.client.View;
 import io.driftwood.client.typed.Kind.Row;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,11 @@ public final class TypedTransaction {
 
     public <T> CompletableFuture<Snapshot<T>> readAsync(Handle<T> object, Fetch<T> fetch) {
         return schema.read(object, fetch, tx::readAsync);
+    }
+
+    /** What an untyped read of this transaction found. */
+    public <T> Snapshot<T> snapshot(View view, Class<T> type) {
+        return new Snapshot<>(schema::decode, Handle.of(type, view.ref()), view);
     }
 
     /** Makes an object, on the shard of what the transaction changes. Until the commit, its handle works only here. */

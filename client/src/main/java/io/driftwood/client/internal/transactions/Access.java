@@ -66,6 +66,19 @@ public sealed interface Access {
         }
     }
 
+    /** Only this field of the object was read. */
+    record ExpectRef(long object, int field, long value) implements Access {
+        @Override
+        public boolean writes() {
+            return false;
+        }
+
+        @Override
+        public void addTo(Request request, LongUnaryOperator resolve) {
+            begin(request, Op.EXPECT_REF, object).ops.i32(field).i64(value);
+        }
+    }
+
     record ExpectType(long object, int type) implements Access {
         @Override
         public boolean writes() {
