@@ -48,21 +48,6 @@ public final class AsyncScope {
         return batch.send(batch.create(batch.declare(), fields));
     }
 
-    public CompletableFuture<List<Ref>> reserve(Place... places) {
-        HandleOwner to = owner.forNext();
-        Where[] wheres = new Where[places.length];
-        for (int i = 0; i < wheres.length; i++) wheres[i] = places[i].where();
-        CallFuture<List<Ref>> promise = new CallFuture<>();
-        long deadlineNs = engine.deadline(timeoutNs);
-        engine.start(
-                () -> program.reserve(wheres, to.rootSet, deadlineNs, promise.after(ids -> handles(to, ids))), promise);
-        return promise;
-    }
-
-    public CompletableFuture<Void> fill(Ref blank, Draft fields) {
-        return single().fill(blank, fields).commitAsync();
-    }
-
     public CompletableFuture<Void> grow(Ref object, int refs, int longs, int blobs) {
         return single().grow(object, refs, longs, blobs).commitAsync();
     }

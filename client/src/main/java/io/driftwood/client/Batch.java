@@ -83,12 +83,6 @@ public final class Batch {
         return end();
     }
 
-    /** Gives a {@link Scope#reserve reserved} object its fields. */
-    public Batch fill(Ref blank, Draft fields) {
-        withParts(fields).writeTo(begin(Op.FILL).target(blank));
-        return end();
-    }
-
     /** Adds empty fields until the object has at least so many of each kind. */
     public Batch grow(Ref object, int refs, int longs, int blobs) {
         begin(Op.GROW).target(object).ops.i32(refs).i32(longs).i32(blobs);

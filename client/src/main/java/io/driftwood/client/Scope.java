@@ -71,20 +71,6 @@ public final class Scope implements AutoCloseable {
         return engine.await(blocking().allocate(place, fields));
     }
 
-    /**
-     * Takes one blank object for each place, so that others can point to them before they are {@link #fill filled}. A
-     * graph that spans shards can then be written in one round. Blanks come from a pool that fills itself ahead of need, so
-     * this normally takes no round trip. {@link Place#near} means where the neighbour was last seen.
-     */
-    public List<Ref> reserve(Place... places) {
-        return engine.await(blocking().reserve(places));
-    }
-
-    /** Gives a reserved object its fields. It can be done once. */
-    public void fill(Ref blank, Draft fields) {
-        engine.await(blocking().fill(blank, fields));
-    }
-
     /** Adds empty fields until the object has at least so many of each kind. */
     public void grow(Ref object, int refs, int longs, int blobs) {
         engine.await(blocking().grow(object, refs, longs, blobs));

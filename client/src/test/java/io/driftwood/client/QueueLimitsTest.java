@@ -37,8 +37,13 @@ class QueueLimitsTest {
 
     @Test
     void reservations() {
-        Place place = Place.onShard(1);
-        overflow(Limit.WAITING_RESERVATIONS, Limit.WAITING_RESERVATIONS.max(), () -> async.reserve(place));
+        overflow(
+                Limit.WAITING_RESERVATIONS,
+                Limit.WAITING_RESERVATIONS.max(),
+                () -> async.transactOnce(tx -> {
+                    tx.create(Place.onShard(2), Draft.of());
+                    return CompletableFuture.completedFuture(tx.create(Place.onShard(1), Draft.of()));
+                }));
     }
 
     @Test

@@ -14,6 +14,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.client.Stage.Sent;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Op;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -22,6 +23,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -101,16 +104,11 @@ class RootReportTest {
     @Test
     void aPoolIsReportedAndThenGivenUp() {
         Scope brief = stage.heap.scope();
-        var first = brief.async().reserve(Place.onShard(2));
-        Sent refill = stage.one(MessageType.WRITE);
-        int count = Bytes.u16(refill.requests().get(0), 1);
-        stage.reply(
-                refill,
-                outcome(
-                        Outcome.OK,
-                        LongStream.range(0, count).map(i -> id(2, (int) i)).toArray()));
-        var second = brief.async().reserve(Place.onShard(2), Place.onShard(2));
-        stage.none(MessageType.WRITE);
+        var first = createAwayFromHome(brief, 1);
+        int count = answerRefill(0);
+        answerCommit();
+        var second = createAwayFromHome(brief, 2);
+        answerCommit();
         assertEquals(id(2, 0), result(first).get(0).id());
         assertEquals(id(2, 2), result(second).get(1).id());
         brief.close();
@@ -119,6 +117,56 @@ class RootReportTest {
         stage.pass(1600);
         ask(2, OutageBoundary.NONE, 2);
         assertEquals(Set.of(), acknowledgeMarks());
+    }
+
+    @Test
+    void aPoolThatWasGivenUpTooSoonIsKeptForLongerNextTime() {
+        for (int round = 0; round < 4; round++) {
+            try (Scope brief = stage.heap.scope()) {
+                var made = createAwayFromHome(brief, 1);
+                if (round < 2) answerRefill(100 * round);
+                answerCommit();
+                assertEquals(1, result(made).size());
+            }
+            stage.pass(5000);
+        }
+        stage.pass(60_000);
+        ask(1, OutageBoundary.NONE, 2);
+        assertEquals(Set.of(), acknowledgeMarks());
+    }
+
+    /** A transaction whose home is shard 1 makes some objects on shard 2, which take blanks. */
+    private static CompletableFuture<List<Ref>> createAwayFromHome(Scope scope, int count) {
+        return scope.async().transactOnce(tx -> {
+            tx.create(Place.onShard(1), Draft.of());
+            return CompletableFuture.completedFuture(IntStream.range(0, count)
+                    .mapToObj(i -> tx.create(Place.onShard(2), Draft.of()))
+                    .toList());
+        });
+    }
+
+    private int answerRefill(int firstSlot) {
+        Sent refill = stage.one(MessageType.WRITE);
+        int count = Bytes.u16(refill.requests().get(0), 1);
+        stage.reply(
+                refill,
+                outcome(
+                        Outcome.OK,
+                        IntStream.range(0, count)
+                                .mapToLong(i -> id(2, firstSlot + i))
+                                .toArray()));
+        return count;
+    }
+
+    private void answerCommit() {
+        Sent write = stage.one(MessageType.WRITE);
+        if (write.group() == 2) {
+            assertEquals(Op.FILL, Op.read(Reader.of(write.requests().get(0))));
+            stage.reply(write, outcome(Outcome.OK));
+            write = stage.one(MessageType.WRITE);
+        }
+        assertEquals(1, write.group());
+        stage.reply(write, outcome(Outcome.OK, id(1, 1)));
     }
 
     @Test

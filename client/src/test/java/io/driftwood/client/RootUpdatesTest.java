@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Stage.Sent;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Outcome;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -77,10 +78,10 @@ class RootUpdatesTest {
         Ref[] refs = new Ref[20_000];
         for (int i = 0; i < refs.length; i++)
             refs[i] = requireNonNull(result(read).getRef(i));
-        var fill = scope.async().fill(far, Draft.of().refs(refs));
+        var made = scope.async().allocate(Place.near(far), Draft.of().refs(refs));
         brief.close();
-        stage.reply(stage.one(MessageType.WRITE), ok());
-        assertTrue(fill.isDone());
+        stage.reply(stage.one(MessageType.WRITE), Stage.outcome(Outcome.OK, id(2, 2)));
+        assertTrue(made.isDone());
         // An update that is sent early, to empty the list, must not take back what the last one said was held.
         for (Update early : updates(1)) assertTrue(early.exportAll() || early.held().length == 1);
         Update update = next(1);

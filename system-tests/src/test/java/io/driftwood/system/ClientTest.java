@@ -97,10 +97,14 @@ class ClientTest extends SmallCluster {
         try (Scope outer = heap.scope()) {
             Ref start;
             try (Scope scope = heap.scope()) {
-                List<Ref> ring = scope.reserve(node(0), node(1), node(2));
-                for (int i = 0; i < 3; i++)
-                    scope.fill(
-                            ring.get(i), Draft.of().refs(ring.get((i + 1) % 3)).longs(i));
+                List<Ref> ring = scope.transact(tx -> {
+                    List<Ref> made = List.of(tx.declare(node(0)), tx.declare(node(1)), tx.declare(node(2)));
+                    for (int i = 0; i < 3; i++)
+                        tx.define(
+                                made.get(i),
+                                Draft.of().refs(made.get((i + 1) % 3)).longs(i));
+                    return made;
+                });
                 start = outer.keep(ring.get(0));
                 id = ring.get(2).id();
             }

@@ -15,10 +15,8 @@ import io.driftwood.client.RefusedException;
 import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Field;
-import io.driftwood.client.typed.Graph;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
-import io.driftwood.client.typed.TypedBatch;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.Credentials;
@@ -173,22 +171,21 @@ class LateOutcomesTest extends SmallCluster {
         assertEquals(Optional.of(new Item(9)), outcomes.get(3).join());
     }
 
+    /** Until its deciding write has gone, a transaction can give up. After that its outcome is that of the whole. */
     @Test
-    void severalBatchesAreDoneOnlyWhenAllAreAndAGraphIsRefused() {
-        List<TypedBatch> batches = List.of(scope.batch(Place.onShard(1)), scope.batch(Place.onShard(2)));
-        for (TypedBatch batch : batches) batch.allocate(Item.class, new Item(1));
-        Graph graph = scope.graph();
-        graph.define(graph.declare(Item.class, 3), new Item(1));
+    void aTransactionIsRefusedBeforeItsDecidingWriteAndUnknownAfter() {
         List<CompletableFuture<?>> outcomes = outcomesOf(() -> {
-            CompletableFuture<Void> made = graph.commitAsync();
-            CompletableFuture<Void> all = TypedBatch.commitAll(batches);
-            assertRefused(made);
-            late.await(all);
+            CompletableFuture<?> spread = scope.transactAsync(tx -> CompletableFuture.completedFuture(
+                    List.of(tx.create(new Item(1), Place.onShard(2)), tx.create(new Item(2), Place.onShard(3)))));
+            CompletableFuture<?> single = scope.transactAsync(
+                    tx -> CompletableFuture.completedFuture(tx.create(new Item(3), Place.onShard(2))));
+            assertRefused(spread);
+            late.await(single);
         });
         deafShards.remove(1);
-        late.scope(PATIENCE).allocate(Place.onShard(1), Draft.of()); // Writes to a shard run in order.
+        late.scope(PATIENCE).allocate(Place.onShard(1), Draft.of());
         assertFalse(outcomes.getFirst().isDone());
         deafShards.clear();
-        outcomes.getFirst().join();
+        assertEquals(new Item(3), scope.get((Handle<?>) outcomes.getFirst().join()));
     }
 }

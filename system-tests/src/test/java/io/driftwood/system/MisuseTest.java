@@ -77,11 +77,11 @@ class MisuseTest extends SmallCluster {
                     () -> scope.set(crate, Crate.UNDER, crate),
                     () -> scope.compareAndSet(crate, Crate.WEIGHT, 5L, 99L),
                     () -> scope.getAndAdd(crate, Crate.WEIGHT, 1),
-                    () -> scope.batch().expect(crate, Crate.WEIGHT, 5L).commit(),
-                    () -> scope.batch()
-                            .set(box, Box.COUNT, 6L)
-                            .set(crate, Crate.WEIGHT, 99L)
-                            .commit());
+                    () -> scope.update(tx -> tx.get(crate)),
+                    () -> scope.update(tx -> {
+                        tx.set(box, Box.COUNT, 6L);
+                        tx.set(crate, Crate.WEIGHT, 99L);
+                    }));
             for (Executable call : calls) assertThrows(WrongTypeException.class, call);
             assertEquals(value, scope.get(box));
         }

@@ -15,16 +15,15 @@ import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Field;
-import io.driftwood.client.typed.Graph;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.Snapshot;
-import io.driftwood.client.typed.TypedBatch;
 import io.driftwood.client.typed.TypedScope;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 
 class TypedObjectsTest extends SmallCluster {
     record Everything(
@@ -74,8 +73,14 @@ class TypedObjectsTest extends SmallCluster {
             assertFalse(scope.compareAndSet(object, Everything.TEXT, "other", "wrong"));
             assertTrue(scope.compareAndSet(object, Everything.REAL, 0.25, 0.5));
             assertEquals(Long.MIN_VALUE, scope.getAndAdd(object, Everything.BIG, 1));
-            TypedBatch stale = scope.batch().expect(object, Everything.BIG, 0L).set(object, Everything.TEXT, "wrong");
-            assertThrows(ConflictException.class, stale::commit);
+            Executable stale = () -> scope.transactOnce(tx -> {
+                long big = tx.get(object).big();
+                scope.getAndAdd(object, Everything.BIG, 1);
+                tx.set(object, Everything.TEXT, "wrong");
+                return big;
+            });
+            assertThrows(ConflictException.class, stale);
+            scope.getAndAdd(object, Everything.BIG, -1);
             scope.setRoot("everything", object);
         }
         try (TypedScope scope = Schema.declare(other, Everything.class).scope()) {
@@ -154,12 +159,13 @@ class TypedObjectsTest extends SmallCluster {
         try (TypedScope scope = Schema.declare(heap, Signal.class).scope()) {
             List<Integer> shards =
                     heap.nodes().stream().map(node -> node.shards().getFirst()).toList();
-            Graph graph = scope.graph();
-            var ring = shards.stream()
-                    .map(shard -> graph.declare(Everything.class, shard))
-                    .toList();
-            for (int i = 0; i < 3; i++) graph.define(ring.get(i), Everything.of(ring.get((i + 1) % 3), i));
-            graph.commit();
+            List<Handle<Everything>> ring = scope.transact(tx -> {
+                var made = shards.stream()
+                        .map(shard -> tx.declare(Everything.class, Place.onShard(shard)))
+                        .toList();
+                for (int i = 0; i < 3; i++) tx.define(made.get(i), Everything.of(made.get((i + 1) % 3), i));
+                return made;
+            });
             scope.raw().migrate(ring.get(2).ref(), Place.onShard(shards.getFirst()));
 
             Snapshot<Everything> first =

@@ -159,11 +159,6 @@ public final class ProgramProtocol implements Actor {
         channels.keepInOrder(request, channel);
     }
 
-    /** Puts a blank object from each place in the set. */
-    public void reserve(Where[] places, RootSet rootSet, long deadlineNs, Caller<long[]> caller) {
-        if (isRunning(caller)) pools.reserve(places, rootSet, deadlineNs, caller);
-    }
-
     /** Gives the next message's image, with its references in the set, or no bytes if none came in time. */
     public void receive(long channel, RootSet rootSet, long untilNs, long timeoutNs, Caller<byte[]> caller) {
         if (isRunning(caller)) channels.receive(channel, rootSet, untilNs, timeoutNs, caller);

@@ -5,7 +5,6 @@ import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
-import io.driftwood.client.Result;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import java.time.Duration;
@@ -116,53 +115,28 @@ public final class TypedScope implements AutoCloseable {
     }
 
     public <T, V> void set(Handle<T> object, Field<T, V> field, @Nullable V value) {
-        batch().set(object, field, value).commit();
+        write(object, field).set(value);
     }
 
     /** Sets a field if it holds what is expected, and says whether it did. */
     public <T, V> boolean compareAndSet(Handle<T> object, Field<T, V> field, @Nullable V expected, @Nullable V value) {
-        TypedBatch batch = batch();
-        return commit(batch, batch.compareAndSet(object, field, expected, value));
+        FieldWrite write = write(object, field);
+        return write.commit(write.compareAndSet(expected, value));
     }
 
     public <T, V> CompletableFuture<Boolean> compareAndSetAsync(
             Handle<T> object, Field<T, V> field, @Nullable V expected, @Nullable V value) {
-        TypedBatch batch = batch();
-        Result<Boolean> matched = batch.compareAndSet(object, field, expected, value);
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        var unused = batch.commitAsync().handle((done, failure) -> {
-            if (failure == null) return result.complete(matched.get());
-            return result.completeExceptionally(
-                    failure instanceof OutcomeUnknownException unknown ? unknown.map(late -> matched.get()) : failure);
-        });
-        return result;
+        FieldWrite write = write(object, field);
+        return write.commitAsync(write.compareAndSet(expected, value));
     }
 
     public <T> long getAndAdd(Handle<T> object, Field<T, Long> field, long delta) {
-        TypedBatch batch = batch();
-        return commit(batch, batch.getAndAdd(object, field, delta));
+        FieldWrite write = write(object, field);
+        return write.commit(write.getAndAdd(delta));
     }
 
-    private static <R> R commit(TypedBatch batch, Result<R> result) {
-        try {
-            batch.commit();
-            return result.get();
-        } catch (OutcomeUnknownException e) {
-            throw e.map(done -> result.get());
-        }
-    }
-
-    public TypedBatch batch() {
-        return batch(Place.anywhere());
-    }
-
-    public TypedBatch batch(Place place) {
-        return new TypedBatch(schema, scope.batch(place));
-    }
-
-    /** Begins a set of new objects that spans shards. */
-    public Graph graph() {
-        return new Graph(schema, this);
+    private FieldWrite write(Handle<?> object, Field<?, ?> field) {
+        return new FieldWrite(schema, scope.batch(), object, field);
     }
 
     public <T> @Nullable Handle<T> getRoot(String name, Class<T> type) {

@@ -4,9 +4,12 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.Path;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.Transaction;
 import io.driftwood.simulator.world.World;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A job shaped like the freight planner's replan, for counting packets: read an order and its plan, make a ring of five
@@ -77,32 +80,19 @@ public final class ReplanWorkload {
         Place away = Place.onShard(
                 shards[(planner.id() * shards.length / count + planner.random.nextInt(3)) % shards.length]);
 
-        int[] unfilled = {PLAN_OBJECTS};
-        planner.start(new WorkloadCall<>("reserve", scope -> scope.async().reserve(home, home, home, away, away))
-                .whenDone(blanks -> {
-                    for (int i = 0; i < PLAN_OBJECTS; i++) {
-                        Ref blank = blanks.get(i);
-                        Ref first = blanks.getFirst();
-                        Draft fields = Draft.of()
-                                .refs(blanks.get((i + 1) % PLAN_OBJECTS))
-                                .longs(0, 0, 0, 0, 0, 0);
-                        Ref[] kept = new Ref[1];
-                        planner.start(new WorkloadCall<Void>(
-                                        "fill",
-                                        scope -> {
-                                            kept[0] = scope.keep(first);
-                                            return scope.async().fill(blank, fields);
-                                        },
-                                        blank)
-                                .whenDone(_ -> {
-                                    if (--unfilled[0] == 0) publish(planner, order, kept[0]);
-                                }));
-                    }
-                }));
+        Place[] places = {home, home, home, away, away};
+        planner.start(new WorkloadCall<>(
+                        "replan", scope -> scope.async().transactOnce(tx -> publish(tx, order, places)), order)
+                .whenDone(_ -> replans++));
     }
 
-    private void publish(SimulatedProgram planner, Ref order, Ref plan) {
-        planner.start(new WorkloadCall<>("publish", scope -> scope.async().setRef(order, 0, plan), order, plan)
-                .whenDone(_ -> replans++));
+    private static CompletableFuture<Ref> publish(Transaction tx, Ref order, Place[] places) {
+        List<Ref> plan = Arrays.stream(places).map(tx::declare).toList();
+        for (int i = 0; i < PLAN_OBJECTS; i++)
+            tx.define(
+                    plan.get(i),
+                    Draft.of().refs(plan.get((i + 1) % PLAN_OBJECTS)).longs(0, 0, 0, 0, 0, 0));
+        tx.setRef(order, 0, plan.getFirst());
+        return CompletableFuture.completedFuture(plan.getFirst());
     }
 }

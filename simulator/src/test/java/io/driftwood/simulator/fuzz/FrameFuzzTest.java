@@ -139,7 +139,8 @@ class FrameFuzzTest {
                         scope.getAndAdd(object, 0, 1),
                         scope.swapRoot("root", object),
                         scope.listRoots("", 5),
-                        scope.reserve(Place.anywhere()),
+                        scope.transact(tx -> CompletableFuture.completedFuture(
+                                tx.create(Place.onShard(1), Draft.of().refs(tx.create(Place.onShard(2), Draft.of()))))),
                         scope.migrate(object, Place.onNode(2)),
                         scope.issueTicket(object, Duration.ofSeconds(1)).thenCompose(scope::redeem),
                         scope.openChannel(Place.anywhere(), 4)

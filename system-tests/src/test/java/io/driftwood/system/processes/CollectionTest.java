@@ -65,17 +65,16 @@ class CollectionTest extends ClusterCase {
 
     /** A cycle in which every link leads to another shard. */
     private static Ref ring(Scope scope, List<Integer> shards, int length, int cargoBytes) {
-        List<Ref> links = scope.reserve(IntStream.range(0, length)
-                .mapToObj(i -> Place.onShard(shards.get(i % shards.size())))
-                .toArray(Place[]::new));
-        IntStream.range(0, length)
-                .mapToObj(i -> scope.async()
-                        .fill(
-                                links.get(i),
-                                Draft.of().refs(links.get((i + 1) % length)).bytes(cargo(i, cargoBytes))))
-                .toList()
-                .forEach(CompletableFuture::join);
-        return links.getFirst();
+        return scope.transact(tx -> {
+            List<Ref> links = IntStream.range(0, length)
+                    .mapToObj(i -> tx.declare(Place.onShard(shards.get(i % shards.size()))))
+                    .toList();
+            for (int i = 0; i < length; i++)
+                tx.define(
+                        links.get(i),
+                        Draft.of().refs(links.get((i + 1) % length)).bytes(cargo(i, cargoBytes)));
+            return links.getFirst();
+        });
     }
 
     private static byte[] cargo(int number, int bytes) {
