@@ -19,6 +19,7 @@ import java.util.Map;
 /**
  * Blank objects, reserved ahead on each shard where the program has lately wanted some. They are held like anything
  * else. A pool grows when someone has had to wait, shrinks when it is little used, and is given up when it is idle.
+ * One that is wanted again soon afterwards is kept for longer the next time, or a slow program would wait at every commit.
  */
 public final class BlankPools {
     private static final int MIN_STOCK = 8;
@@ -26,9 +27,12 @@ public final class BlankPools {
     /** A pool has up to twice this, which leaves room in a root update for what else is held (L2). */
     private static final int MAX_STOCK = 2048;
 
+    private static final int MAX_IDLE_STOCK = 128;
     private static final int MAX_AT_ONCE = 1024;
     private static final int MAX_WAITING = Limit.WAITING_RESERVATIONS.max();
     private static final long REVIEW_NS = 500 * MS;
+    private static final int MIN_KEPT_REVIEWS = 2;
+    private static final int MAX_KEPT_REVIEWS = 120;
     private static final long REFILL_NS = 2000 * MS;
 
     private final ProgramLoop loop;
@@ -117,6 +121,7 @@ public final class BlankPools {
         private int target = MIN_STOCK;
         private int usedLately;
         private int idleReviews;
+        private int keptReviews = MIN_KEPT_REVIEWS;
         private boolean refillDue;
 
         private Pool(int shard) {
@@ -125,6 +130,7 @@ public final class BlankPools {
 
         private void want(Order order, int index) {
             usedLately++;
+            if (idleReviews >= keptReviews) keptReviews = Math.min(MAX_KEPT_REVIEWS, 4 * idleReviews);
             if (available > 0) give(order, index);
             else if (waiting.size() < MAX_WAITING) waiting.add(new Wanted(order, index));
             else order.fail(CallFailure.refused("shard " + shard + ": " + Limit.WAITING_RESERVATIONS.reached()));
@@ -153,17 +159,23 @@ public final class BlankPools {
                 dispatcher.submit(new Refill(Math.min(wanted, MAX_AT_ONCE)), loop.now() + REFILL_NS);
         }
 
-        /** True if the pool has been given up. */
+        /** True if the pool is empty, and can be forgotten. */
         private boolean review() {
             waiting.removeIf(wanted -> wanted.order.failed);
             if (waiting.size() > coming) refill();
             if (usedLately < target) target = Math.max(MIN_STOCK, target / 2);
             idleReviews = usedLately == 0 ? idleReviews + 1 : 0;
             usedLately = 0;
-            if (idleReviews < 2 || coming > 0 || !waiting.isEmpty()) return false;
-            stock.forEach(roots::release);
-
-            return true;
+            if (coming > 0 || !waiting.isEmpty()) return false;
+            // A large stock is not worth its memory for long.
+            if (idleReviews >= (available > MAX_IDLE_STOCK ? MIN_KEPT_REVIEWS : keptReviews)) {
+                stock.forEach(roots::release);
+                stock.clear();
+                usedOfOldest = 0;
+                available = 0;
+                target = MIN_STOCK;
+            }
+            return idleReviews >= MAX_KEPT_REVIEWS;
         }
 
         private void failWaiting(CallFailure failure) {

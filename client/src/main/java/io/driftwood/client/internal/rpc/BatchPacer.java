@@ -30,9 +30,13 @@ final class BatchPacer {
         roundTripNs += (Math.min(sampleNs, MAX_SAMPLE_NS) - roundTripNs) / 16;
     }
 
+    boolean isBusy() {
+        return inFlight >= BUSY_REQUESTS;
+    }
+
     /** @param lingerNs what the program has asked for, or negative */
     long spacingNs(long lingerNs) {
-        if (inFlight < BUSY_REQUESTS) return 0;
+        if (!isBusy()) return 0;
         if (lingerNs >= 0) return lingerNs;
         return Math.max(0, Math.min(MAX_SPACING_NS, (roundTripNs - QUICK_NS) / 2));
     }

@@ -81,16 +81,17 @@ final class ClientReadQuorum {
 
     /**
      * Asks about a frame that is leaving now, and says whether an answer can be expected. It asks the followers to which
-     * a packet is going anyway. Failing that it asks one, unless packets are dear: the leader's probes share theirs.
+     * a packet is going anyway. Failing that it asks one, unless packets are dear, as they are for a busy
+     * program on a slow network: the leader's probes take a second round trip, but share theirs.
      */
-    boolean ask(long number, Link leader) {
+    boolean ask(long number, Link leader, boolean isBusy) {
         follow(locator.members());
         Member spare = null;
         boolean expected = false;
         for (int i = 0; i < members.size(); i++) {
             Member member = members.get(i);
             boolean rides = isSendingTo.test(member.node);
-            if (member.link == leader || (!rides && locator.isFar())) continue;
+            if (member.link == leader || (!rides && isBusy && locator.isFar())) continue;
             if (!isPrompt(member)) {
                 if (member.asked == 0 || loop.now() - member.askedNs > RETRY_NS) ask(member, number);
             } else if (rides) {

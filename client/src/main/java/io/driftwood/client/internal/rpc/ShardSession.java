@@ -245,7 +245,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
 
     private MessageType readType(RequestFrame frame, Link to) {
         if (frame.readsImmutable) return MessageType.IMMUTABLE_READ;
-        boolean isProvisional = frame.sendings == 0 && readQuorum.ask(frame.number, to);
+        boolean isProvisional = frame.sendings == 0 && readQuorum.ask(frame.number, to, sessions.pacer.isBusy());
         return isProvisional ? MessageType.PROVISIONAL_READ : MessageType.READ;
     }
 
