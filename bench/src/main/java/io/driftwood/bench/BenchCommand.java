@@ -1,5 +1,6 @@
 package io.driftwood.bench;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.driftwood.admin.CommandException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
@@ -115,7 +116,10 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private void check() {
-        stepTexts.forEach(BenchStep::parse);
+        for (String text : stepTexts) {
+            if (ScenarioStep.isOne(text)) ScenarioStep.parse(text);
+            else BenchStep.parse(text);
+        }
         require(
                 rate >= 0 && seconds >= 0 && warmUpS >= 0 && probeS > 0 && searchFrom >= 0,
                 "rates and times can't be negative");
@@ -135,7 +139,11 @@ public final class BenchCommand implements Callable<Integer> {
 
     private BenchReport measure(Job job, NodeKiller killer) throws InterruptedException {
         int nodes = job.nodes();
-        for (int i = 0; i < stepTexts.size(); i++) take(job, i + 1, BenchStep.parse(stepTexts.get(i)));
+        for (int i = 0; i < stepTexts.size(); i++) {
+            String text = stepTexts.get(i);
+            if (ScenarioStep.isOne(text)) take(job, i + 1, ScenarioStep.parse(text));
+            else take(job, i + 1, BenchStep.parse(text));
+        }
         if (!ramp.isEmpty()) {
             double passed = climb(job);
             fullRun(job, killer, rate > 0 ? rate : passed, false);
@@ -166,6 +174,13 @@ public final class BenchCommand implements Callable<Integer> {
                 besideJson(name + ".json"),
                 besideJson(name + ".svg"),
                 limitMs);
+    }
+
+    private void take(Job job, int number, ScenarioStep step) throws InterruptedException {
+        job.recover();
+        ObjectNode figures = job.run(step);
+        out.printf("Step %d: %s%n", number, figures);
+        TrialFigures.save(besideJson("-step-" + number + ".json"), figures.toPrettyString() + "\n");
     }
 
     /** Returns the last rate of the ramp that passed, or else its first. */

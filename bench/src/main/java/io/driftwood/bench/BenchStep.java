@@ -35,7 +35,7 @@ record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean h
         return new BenchStep(text, new LoadSpec(kind, rate, warmUpS), seconds, cycles, hurry);
     }
 
-    private static int number(String[] parts) {
+    static int number(String[] parts) {
         if (parts.length < 2 || !parts[1].matches("\\d{1,9}"))
             throw new CommandException("a step's " + parts[0] + " needs a whole number, as in " + parts[0] + "=10");
         return Integer.parseInt(parts[1]);

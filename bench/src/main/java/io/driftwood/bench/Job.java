@@ -1,5 +1,6 @@
 package io.driftwood.bench;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.driftwood.admin.CommandException;
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.bench.audit.Audit;
@@ -40,6 +41,8 @@ final class Job implements LoadDriver.Observer {
 
     private final JobOptions options;
     private final PrintWriter out;
+    private final List<String> seeds;
+    private final @Nullable Path credentials;
     private final Runnable checkNodes;
     private final Driftwood heap;
     private final PlannerProcesses planners;
@@ -57,12 +60,16 @@ final class Job implements LoadDriver.Observer {
     private Job(
             JobOptions options,
             PrintWriter out,
+            List<String> seeds,
+            @Nullable Path credentials,
             Runnable checkNodes,
             Driftwood heap,
             PlannerProcesses planners,
             StatusSampler monitor) {
         this.options = options;
         this.out = out;
+        this.seeds = seeds;
+        this.credentials = credentials;
         this.checkNodes = checkNodes;
         this.heap = heap;
         this.planners = planners;
@@ -110,7 +117,7 @@ final class Job implements LoadDriver.Observer {
                 Driftwood heap = Driftwood.connect(
                         PlannerProcesses.connection(seeds, credentials).name("bench"));
                 StatusSampler monitor = new StatusSampler(heap.operator())) {
-            Job job = new Job(options, out, killer::checkAlive, heap, planners, monitor);
+            Job job = new Job(options, out, seeds, credentials, killer::checkAlive, heap, planners, monitor);
             try (job.driver;
                     job.book) {
                 job.load();
@@ -142,7 +149,11 @@ final class Job implements LoadDriver.Observer {
         long beganNs = System.nanoTime();
         driver.load(progress());
         live = orders * FreightWorkload.OBJECTS_PER_ORDER + Audit.countTheRest(book) + options.chain;
-        if (options.chain > 0) Retry.run(() -> LongChain.add(heap, chainRoot(), options.chain, options.seed));
+        if (options.chain > 0) {
+            try (Driftwood builder = connectBuilder()) {
+                Retry.run(() -> LongChain.add(builder, chainRoot(), options.chain, options.seed));
+            }
+        }
         out.printf("Loaded %,d objects in %.1f s.%n", live, (System.nanoTime() - beganNs) / 1e9);
     }
 
@@ -160,10 +171,22 @@ final class Job implements LoadDriver.Observer {
         return trial;
     }
 
+    ObjectNode run(ScenarioStep step) throws InterruptedException {
+        return step.run(seeds, credentials, options.name);
+    }
+
+    /** A connection that makes objects keeps some blanks for a while, which would spoil the count at the end. */
+    private Driftwood connectBuilder() {
+        return Driftwood.connect(PlannerProcesses.connection(seeds, credentials).name("builder"));
+    }
+
     private Trial play(LoadSpec task, Predicate<SecondStats> goOn) throws InterruptedException {
         String root = options.name + "/shell-game";
         try {
-            Census laid = ShellGameLoad.lay(heap, root);
+            Census laid;
+            try (Driftwood builder = connectBuilder()) {
+                laid = ShellGameLoad.lay(builder, root);
+            }
             driver.joinGame(root);
             Trial trial = trial(task, live + laid.objects(), goOn);
             Census found = driver.leaveGame(laid);

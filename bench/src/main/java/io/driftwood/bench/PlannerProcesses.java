@@ -47,14 +47,18 @@ public final class PlannerProcesses implements AutoCloseable {
 
     /** One planner. The arguments are the seeds, the credentials' directory or "", the job, the clock, the linger. */
     public static void main(String[] args) throws InterruptedException {
+        endWithParentOrFailure();
+        Options options = connection(List.of(args[0].split(",", -1)), args[1].isEmpty() ? null : Path.of(args[1]));
+        options = options.linger(Duration.of(Integer.parseInt(args[4]), ChronoUnit.MICROS));
+        Worker.serve(options.name("planner-" + ProcessHandle.current().pid()), args[2], args[3]);
+    }
+
+    static void endWithParentOrFailure() {
         Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> {
             thrown.printStackTrace();
             System.exit(1);
         });
         Thread.ofPlatform().daemon().start(PlannerProcesses::endWithParent);
-        Options options = connection(List.of(args[0].split(",", -1)), args[1].isEmpty() ? null : Path.of(args[1]));
-        options = options.linger(Duration.of(Integer.parseInt(args[4]), ChronoUnit.MICROS));
-        Worker.serve(options.name("planner-" + ProcessHandle.current().pid()), args[2], args[3]);
     }
 
     /** The pipe closes however the parent ends. */
@@ -83,7 +87,7 @@ public final class PlannerProcesses implements AutoCloseable {
         }
     }
 
-    private static List<String> jvmOptions() {
+    static List<String> jvmOptions() {
         try (InputStream in = Objects.requireNonNull(PlannerProcesses.class.getResourceAsStream("/planner.options"))) {
             return new String(in.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()

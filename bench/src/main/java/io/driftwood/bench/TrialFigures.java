@@ -84,17 +84,20 @@ record TrialFigures(Trial trial, int nodes) {
     void write(ObjectNode json, Path jsonFile, Path chartFile, double limitMs) {
         json.set("timeline", MAPPER.valueToTree(trial.timeline()));
         String title = "%,.0f replans/s on %d nodes, p99 %.1f ms".formatted(trial.replansPerS(), nodes, trial.p99Ms());
+        save(jsonFile, json.toPrettyString() + "\n");
+        save(chartFile, TimelineChart.draw(title, trial.timeline(), limitMs));
+    }
+
+    static void save(Path file, String text) {
         try {
-            Files.createDirectories(jsonFile.toAbsolutePath().getParent());
-            Files.createDirectories(chartFile.toAbsolutePath().getParent());
-            Files.writeString(jsonFile, json.toPrettyString() + "\n");
-            Files.writeString(chartFile, TimelineChart.draw(title, trial.timeline(), limitMs));
+            Files.createDirectories(file.toAbsolutePath().getParent());
+            Files.writeString(file, text);
         } catch (IOException e) {
             throw new CommandException("cannot write the results: " + e);
         }
     }
 
-    private static double ratio(double amount, double per) {
+    static double ratio(double amount, double per) {
         return per == 0 ? 0 : round(amount / per);
     }
 

@@ -282,12 +282,6 @@ public final class AsyncScope {
         return new Location(Refs.shard(ref), engine.nodeOf(Refs.shard(ref)));
     }
 
-    private static List<Ref> handles(HandleOwner owner, long[] ids) {
-        Ref[] refs = new Ref[ids.length];
-        for (int i = 0; i < ids.length; i++) refs[i] = owner.handle(ids[i]);
-        return List.of(refs);
-    }
-
     private static Optional<Message> message(HandleOwner owner, byte[] image) {
         if (image.length == 0) return Optional.empty();
         return Optional.of(new Message(new View(owner, Refs.NULL, 0, image, 0, Path.NONE)));

@@ -32,7 +32,8 @@ class BenchTest extends SmallCluster {
         var joined = CompletableFuture.supplyAsync(() -> run(common + " --join"), Thread::startVirtualThread);
         String measure = " --remote-planners 1 --orders-per-node 1000 --chain 500 --rate 200 --warm-up 2 --seconds 3";
         String steps =
-                " --step rate=200,warm-up=0,seconds=1,scatter --step rate=1000,cycles=2,seconds=60,shell-game,hurry";
+                " --step rate=200,warm-up=0,seconds=1,scatter --step rate=1000,cycles=2,seconds=60,shell-game,hurry"
+                        + " --step long-route,warm-up=0,seconds=1 --step move-holds,callers=8,warm-up=0,seconds=1,kill";
         assertEquals(0, run(common + measure + steps + " --seed 1 --dir " + directory));
         assertEquals(0, joined.get());
 
@@ -54,6 +55,10 @@ class BenchTest extends SmallCluster {
                 .readTree(directory.resolve("bench-step-2.json").toFile());
         assertTrue(game.get("acknowledged").asLong() > 0
                 && game.get("marks_received_by_hub_shard").asLong() > 0);
+        for (int step : new int[] {3, 4}) {
+            Path file = directory.resolve("bench-step-" + step + ".json");
+            assertTrue(new ObjectMapper().readTree(file.toFile()).get("per_s").asDouble() > 0);
+        }
         DocumentBuilderFactory.newInstance()
                 .newDocumentBuilder()
                 .parse(directory.resolve("bench.svg").toFile());
