@@ -14,6 +14,7 @@ import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.raft.message.ReadIndexAckMessage;
 import io.driftwood.raft.message.TimeoutNowMessage;
 import io.driftwood.raft.microraft.Consensus;
+import io.driftwood.raft.pacing.SendSpacing;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ final class Leader implements Role {
 
     private long seenCommitIndex;
     private long waitingSinceNs;
-    private long proposedNs;
+    private final SendSpacing spacing = new SendSpacing();
     private boolean late;
 
     /** A configuration whose commitment the log does not show yet, or 0. */
@@ -116,7 +117,7 @@ final class Leader implements Role {
 
     /** Spacing out full entries too would hold a group to one for each round trip, however much it had to write. */
     boolean canPropose(boolean full) {
-        int window = full || context.nowNs() - proposedNs >= readIndex.spacingNs() ? settings.entriesInFlight() : 1;
+        int window = full || spacing.allows(context.nowNs(), readIndex.spacingNs()) ? settings.entriesInFlight() : 1;
         return serving != null
                 && transferee == null
                 && log.lastIndex() - log.commitIndex() < window
@@ -126,7 +127,7 @@ final class Leader implements Role {
 
     void append(int kind, byte[] bytes, int length) {
         if (log.commitIndex() == log.lastIndex()) waitingSinceNs = context.nowNs();
-        proposedNs = context.nowNs();
+        spacing.sent(context.nowNs(), readIndex.spacingNs());
         check(log.term() == term, "a leader appends only in its own term");
         consensus.propose(EntryTag.of(kind, log.lastIndex() + 1 - log.commitIndex()), bytes, length);
     }

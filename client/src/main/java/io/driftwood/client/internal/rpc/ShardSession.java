@@ -190,6 +190,8 @@ public final class ShardSession implements LeaderLocator.Pinger {
         if (queue.size() >= requestsPerFrame || queuedBytes >= FRAME_BYTES) return true;
         boolean together = locator.isCongested();
         if (together && lastNumber != lastOfEarlierTurns) return true;
+        // With few calls in flight, packets are few however they are sent.
+        if (!together && !sessions.pacer.isBusy()) return true;
         for (int i = frames.size() - 1; i >= 0; i--)
             if (together || frames.get(i).writes == writing)
                 return loop.now() - frames.get(i).sentNs >= locator.spacingNs();
