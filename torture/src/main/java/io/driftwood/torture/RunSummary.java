@@ -121,6 +121,8 @@ public final class RunSummary {
         all.put("faults", faults);
         all.put("cycles", null);
         all.put("longest_wait_one_node_paused_ms", null);
+        all.put("longest_transaction_wait_one_node_paused_ms", null);
+        all.put("longest_wait_mid_commit_ms", null);
         all.put("bystander_p99_ratio", null);
         all.putAll(checker.timing().report());
         all.put("outages", outages);

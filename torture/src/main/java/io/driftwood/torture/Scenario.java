@@ -20,6 +20,8 @@ enum Scenario {
     DEAD_PROGRAM,
     /** One node can't reach the coordinator, and reaches all else. */
     COORDINATOR_LINK_CUT,
+    /** Programs are paused and killed while they commit. */
+    MID_COMMIT,
     COORDINATOR_CUT,
     TICKETS,
     RESTORE,
@@ -42,7 +44,8 @@ enum Scenario {
             case ONE_NODE_PAUSED, ALONE -> 1;
             case OVERLAPPING -> 3;
             case SHARD_OUTAGE, PROGRAM_OUTAGE, MAINTENANCE, PROGRAM_HALF_CUT, DIRECTORY_OUTAGE, OUTSIDE_FAULTS -> 0;
-            case DEAD_PROGRAM, COORDINATOR_LINK_CUT, COORDINATOR_CUT, TICKETS, RESTORE, NEW_CREDENTIALS -> 0;
+            case MID_COMMIT, DEAD_PROGRAM, COORDINATOR_LINK_CUT, COORDINATOR_CUT, TICKETS, RESTORE, NEW_CREDENTIALS ->
+                0;
         };
     }
 

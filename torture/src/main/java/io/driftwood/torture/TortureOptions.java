@@ -62,6 +62,7 @@ public record TortureOptions(
                                         Scenario.DIRECTORY_OUTAGE,
                                         Scenario.DEAD_PROGRAM,
                                         Scenario.COORDINATOR_LINK_CUT,
+                                        Scenario.MID_COMMIT,
                                         Scenario.COORDINATOR_CUT,
                                         Scenario.TICKETS,
                                         Scenario.RESTORE,
@@ -94,6 +95,7 @@ public record TortureOptions(
         List<Scenario> scenarios = new ArrayList<>(List.of(
                 Scenario.ONE_NODE_PAUSED,
                 Scenario.OVERLAPPING,
+                Scenario.MID_COMMIT,
                 Scenario.SHARD_OUTAGE,
                 Scenario.ALONE,
                 Scenario.OVERLAPPING,

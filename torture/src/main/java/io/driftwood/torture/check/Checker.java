@@ -49,6 +49,7 @@ public final class Checker {
                 .ifPresent(violations::add);
         for (List<Call> calls : history.byKey(LoadNames.MAIL))
             ChannelCheck.check(calls).ifPresent(violations::add);
+        violations.addAll(LedgerCheck.check(history));
         violations.addAll(ShellCheck.check(history));
         return violations;
     }

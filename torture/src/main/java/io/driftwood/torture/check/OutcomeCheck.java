@@ -48,11 +48,16 @@ public final class OutcomeCheck {
             case FREED -> add(Promise.NEVER_FREED, "a held reference was reported freed", call);
             case WRONG -> {
                 if (call.load().equals(LoadNames.BATCH)) add(Promise.LINEARIZABLE, "a batch was seen in part", call);
+                else if (call.op().equals(LoadNames.WRITE_IMMUTABLE))
+                    add(Promise.IMMUTABLE, "an immutable object took a write", call);
+                else if (call.load().equals(LoadNames.TRANSACTION))
+                    add(Promise.TRANSACTIONS, "a transaction was seen in part: " + call.note(), call);
                 else add(Promise.NEVER_FREED, "an object did not hold what was put in it", call);
             }
             case ERROR -> add(Promise.OUTCOMES, "a call ended in an error that no promise allows", call);
             case UNKNOWN -> {
-                if (call.op().equals("read")) add(Promise.REFUSAL, "a read ended in \"unknown\"", call);
+                if (call.op().equals("read") || call.op().equals("survey"))
+                    add(Promise.REFUSAL, "a read ended in \"unknown\"", call);
             }
             case PENDING, DONE, REFUSED, EXPIRED -> {}
         }
@@ -60,7 +65,7 @@ public final class OutcomeCheck {
 
     private void deadline(Call call) {
         long overUs = call.waited() - DEADLINE_MS * 1000 - SLACK_US;
-        if (overUs <= 0 || !LoadNames.isOneRequest(call.load())) return;
+        if (overUs <= 0 || !LoadNames.isOneCall(call.load())) return;
         for (Call fault : faults) {
             boolean stopped = fault.op().contains("pause") && fault.key().equals(call.who());
             if (stopped && call.waitedDuring(fault.start(), fault.latest())) return;

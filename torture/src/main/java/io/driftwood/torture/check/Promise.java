@@ -17,7 +17,10 @@ public enum Promise {
     MAINTENANCE("planned work fails no call"),
     CREDENTIALS("current credentials admit, and no others"),
     HOSTILE_CLIENTS("no client ends a node, or keeps others out once it has gone"),
-    STATUS("the status advises no recovery of a group that is serving");
+    STATUS("the status advises no recovery of a group that is serving"),
+    TRANSACTIONS("transactions are strictly serializable"),
+    IMMUTABLE("an immutable object never changes"),
+    MID_COMMIT("a program that stops in mid-commit holds nobody up");
 
     private final String words;
 

@@ -5,23 +5,30 @@ import io.driftwood.torture.record.CallOutcome;
 import io.driftwood.torture.record.History;
 import io.driftwood.torture.record.LoadNames;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the two promises about time, and adds up the figures over a run. A wait over a limit is a violation unless
+ * Measures the promises about time, and adds up the figures over a run. A wait over a limit is a violation unless
  * the control shows that the machine itself was to blame; then it is counted apart, and never as kept.
  */
 public final class TimingCheck {
     private static final long FREEZE_LIMIT_US = 1_000_000;
+    private static final long LOCKED_FREEZE_LIMIT_US = 1_500_000;
     private static final double BYSTANDER_LIMIT = 2;
 
     private final PauseCheck probes = new PauseCheck();
     private final Histogram usual = new Histogram(3);
     private final Histogram bystanders = new Histogram(3);
     private long longestWaitUs;
+    private long longestLockedWaitUs;
+    private long longestMidCommitWaitUs;
+    private int strikes;
     private int pauses;
     private int pausesInconclusive;
 
@@ -34,26 +41,56 @@ public final class TimingCheck {
                 checkBystanders(history, calm, pause, stalls, violations);
             }
         }
+        for (Call strike : history.of(LoadNames.WATCH, "mid-commit"))
+            checkMidCommit(history, strike, stalls, violations);
         return violations;
     }
 
-    /** Every single request counts here, to whichever shard, and a refusal or an "unknown" is a wait too. */
+    /** Every call counts here, to whichever shard. One that can meet a lock may have to wait that out after the election. */
     private void checkFreeze(History history, Call pause, HostStalls stalls, List<Violation> violations) {
-        Call worst = null;
-        for (Call call : history.calls()) {
-            boolean single = LoadNames.isOneRequest(call.load()) && call.outcome() != CallOutcome.PENDING;
-            if (single && call.waitedDuring(pause.start(), pause.end())) {
-                if (worst == null || call.waited() > worst.waited()) worst = call;
-            }
+        for (boolean meetsLocks : List.of(false, true)) {
+            Call worst = slowest(history, pause, call -> call.load().equals(LoadNames.TRANSACTION) == meetsLocks);
+            if (worst == null) continue;
+            if (meetsLocks) longestLockedWaitUs = Math.max(longestLockedWaitUs, worst.waited());
+            else longestWaitUs = Math.max(longestWaitUs, worst.waited());
+            long limitUs = meetsLocks ? LOCKED_FREEZE_LIMIT_US : FREEZE_LIMIT_US;
+            if (worst.waited() > limitUs + stalls.eitherUs(worst.start(), worst.end()))
+                violations.add(new Violation(
+                        Promise.NO_FREEZE,
+                        "with one node paused, a call waited " + worst.waited() / 1000 + " ms",
+                        pause,
+                        worst));
         }
+    }
+
+    /** Every call counts, unless its own program was struck while it waited. */
+    private void checkMidCommit(History history, Call strike, HostStalls stalls, List<Violation> violations) {
+        List<Call> faults = history.of(LoadNames.FAULT);
+        Call worst = slowest(
+                history,
+                strike,
+                call -> faults.stream()
+                        .noneMatch(fault ->
+                                fault.key().equals(call.who()) && call.waitedDuring(fault.start(), fault.end())));
         if (worst == null) return;
-        longestWaitUs = Math.max(longestWaitUs, worst.waited());
+        strikes++;
+        longestMidCommitWaitUs = Math.max(longestMidCommitWaitUs, worst.waited());
         if (worst.waited() > FREEZE_LIMIT_US + stalls.eitherUs(worst.start(), worst.end()))
             violations.add(new Violation(
-                    Promise.NO_FREEZE,
-                    "with one node paused, a call waited " + worst.waited() / 1000 + " ms",
-                    pause,
+                    Promise.MID_COMMIT,
+                    "another program's call waited " + worst.waited() / 1000 + " ms",
+                    strike,
                     worst));
+    }
+
+    /** A refusal or an "unknown" is a wait too. */
+    private static @Nullable Call slowest(History history, Call during, Predicate<Call> counts) {
+        return history.calls().stream()
+                .filter(call -> call.waitedDuring(during.start(), during.end()))
+                .filter(call -> LoadNames.isOneCall(call.load()) && call.outcome() != CallOutcome.PENDING)
+                .filter(counts)
+                .max(Comparator.comparingLong(Call::waited))
+                .orElse(null);
     }
 
     /** The pause's note lists the shards that the node led. */
@@ -98,11 +135,16 @@ public final class TimingCheck {
         Map<String, Object> summary = new LinkedHashMap<>();
         if (pauses > 0) {
             summary.put("longest_wait_one_node_paused_ms", ms(longestWaitUs));
+            summary.put("longest_transaction_wait_one_node_paused_ms", ms(longestLockedWaitUs));
             double ratio = (double) bystanders.getValueAtPercentile(99) / usual.getValueAtPercentile(99);
             summary.put("bystander_p99_ratio", Math.round(ratio * 100) / 100.0);
             summary.put("bystander_usual_p99_ms", ms(usual.getValueAtPercentile(99)));
             summary.put("pauses_measured", pauses);
             summary.put("pauses_inconclusive", pausesInconclusive);
+        }
+        if (strikes > 0) {
+            summary.put("strikes_in_mid_commit", strikes);
+            summary.put("longest_wait_mid_commit_ms", ms(longestMidCommitWaitUs));
         }
         summary.putAll(probes.report());
         return summary;

@@ -47,6 +47,7 @@ public record FixtureManager(ClusterAccess access, Recorder recorder) {
         perform((session, scope) -> {
             ReplanLoad.create(session, root, orders);
             setRoot(session, scope, AtomicBatchLoad.name(root), AtomicBatchLoad.create(session, scope));
+            setRoot(session, scope, LedgerLoad.name(root), LedgerLoad.create(session, scope));
             setRoot(session, scope, CollectionsLoad.name(root), CollectionsLoad.create(session, scope));
             return setRoot(session, scope, root, Fixtures.create(session, scope).bundle(session, scope));
         });
@@ -70,6 +71,7 @@ public record FixtureManager(ClusterAccess access, Recorder recorder) {
             parts.add(() -> new RegisterLoad(session, recorder, fixtures, root).audit(scope));
             parts.add(() -> new ShellGame(session, fixtures).audit(scope));
             parts.add(() -> new AtomicBatchLoad(session, scope, root).audit(scope));
+            parts.add(() -> new LedgerLoad(session, scope, root).audit(scope));
             parts.add(() -> new CollectionsLoad(session, scope, root).audit(scope));
             parts.add(() -> ReplanLoad.open(session, root).audit());
             Stream.concat(fixtures.mailboxes().stream(), fixtures.vaults().stream())

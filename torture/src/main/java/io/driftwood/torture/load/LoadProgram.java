@@ -94,6 +94,7 @@ public final class LoadProgram {
             new ShellGame(session, fixtures).start(intensity);
             new GarbageLatencyLoad(session, poller).start(intensity);
             new AtomicBatchLoad(session, held, root).start(intensity);
+            new LedgerLoad(session, held, root).start(intensity);
             new CollectionsLoad(session, held, root).start(intensity);
         }
         System.out.println(ProgramProcess.STARTED);

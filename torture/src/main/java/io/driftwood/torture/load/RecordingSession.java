@@ -1,5 +1,6 @@
 package io.driftwood.torture.load;
 
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Batch;
 import io.driftwood.client.ClosedException;
 import io.driftwood.client.ConflictException;
@@ -162,6 +163,19 @@ final class RecordingSession implements AutoCloseable {
             if (!(unwrap(e) instanceof ConflictException)) throw failed(entry, e);
             entry.note("lost the race").end(CallOutcome.REFUSED, 0);
         }
+    }
+
+    /** Makes a write to an immutable object, which must end in the error that says so. */
+    void reject(Entry entry, Runnable write) {
+        try {
+            complete(entry, write);
+        } catch (RuntimeException e) {
+            if (!(unwrap(e) instanceof BadArgumentException error)
+                    || !String.valueOf(error.getMessage()).contains("immutable")) throw failed(entry, e);
+            entry.note("immutable").end(CallOutcome.REFUSED, 0);
+            return;
+        }
+        throw failed(entry, new WrongValueException("the write gave no error"));
     }
 
     private static void complete(Entry entry, Runnable call) {

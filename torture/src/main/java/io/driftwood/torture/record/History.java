@@ -5,7 +5,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,6 +25,7 @@ import java.util.stream.Stream;
 /** A record as the checks read it: the last word on each call, in order of their starts. */
 public record History(List<Call> calls) {
     private static final ObjectMapper JSON = new ObjectMapper();
+    private static final int TAIL_BYTES = 32 << 10;
 
     public History {
         calls = calls.stream().sorted(Comparator.comparingLong(Call::start)).toList();
@@ -43,8 +47,25 @@ public record History(List<Call> calls) {
     }
 
     private static Collection<Call> readFile(Path file) throws IOException {
+        return readLines(Files.newBufferedReader(file));
+    }
+
+    /** The last few hundred lines of a file that is being written, or nothing if there is none yet. */
+    public static History readTail(Path file) {
+        if (!Files.exists(file)) return new History(List.of());
+        try (InputStream bytes = Files.newInputStream(file)) {
+            bytes.skipNBytes(Math.max(0, Files.size(file) - TAIL_BYTES));
+            BufferedReader in = new BufferedReader(new InputStreamReader(bytes, StandardCharsets.UTF_8));
+            in.readLine(); // it may be the end of one
+            return new History(List.copyOf(readLines(in)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Collection<Call> readLines(BufferedReader in) throws IOException {
         Map<Long, Call> calls = new HashMap<>();
-        try (BufferedReader in = Files.newBufferedReader(file)) {
+        try (in) {
             for (String line = in.readLine(); line != null; line = in.readLine()) {
                 try {
                     Call call = parse(JSON.readTree(line));

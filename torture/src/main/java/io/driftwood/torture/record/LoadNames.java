@@ -22,6 +22,18 @@ public final class LoadNames {
     /** A {@code HeapList}, as a counter: {@code add} and {@code read}. A {@code get} checks what was just added. */
     public static final String LIST = "list";
 
+    /** Transactions, and plain calls on objects that they lock or deliver. Each may depend on several shards. */
+    public static final String TRANSACTION = "transaction";
+
+    /** The {@link #TRANSACTION} that must fail, since its object is immutable. */
+    public static final String WRITE_IMMUTABLE = "write-immutable";
+
+    /** What those calls saw and did: a {@code read}, or one attempt at a {@code write}. The key is a {@link Footprint}. */
+    public static final String LEDGER = "ledger";
+
+    /** {@code take} of the messages that transactions have sent. */
+    public static final String RECEIPT = "receipt";
+
     /** {@code send} and {@code take} on channels. */
     public static final String MAIL = "mail";
 
@@ -52,14 +64,14 @@ public final class LoadNames {
     /** What torture saw or did between faults, such as {@code calm}, {@code count} and {@code outage}. */
     public static final String WATCH = "watch";
 
-    private static final Set<String> NOT_CALLS = Set.of(LEASE, CONTROL, FAULT, WATCH);
-    private static final Set<String> SEVERAL_REQUESTS = Set.of(REPLAN, MAP, LIST);
+    private static final Set<String> NOT_CALLS = Set.of(LEDGER, LEASE, CONTROL, FAULT, WATCH);
+    private static final Set<String> SEVERAL_CALLS = Set.of(REPLAN, MAP, LIST);
 
     private LoadNames() {}
 
-    /** Whether a line of this load is one request. The others are several, each with its own deadline. */
-    public static boolean isOneRequest(String load) {
-        return callsCluster(load) && !SEVERAL_REQUESTS.contains(load);
+    /** Whether a line of this load is one call of the client. The others are several, each with its own deadline. */
+    public static boolean isOneCall(String load) {
+        return callsCluster(load) && !SEVERAL_CALLS.contains(load);
     }
 
     /** Whether lines of this load are calls to the cluster. */

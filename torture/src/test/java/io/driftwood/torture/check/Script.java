@@ -30,7 +30,7 @@ final class Script {
         String[] words = line.strip().split("[- ]+", 6);
         Map<String, String> named = new HashMap<>();
         for (String pair : words.length < 6 ? new String[0] : words[5].split(" ", -1))
-            named.put(pair.split("=", -1)[0], pair.split("=", -1)[1]);
+            named.put(pair.split("=", 2)[0], pair.split("=", 2)[1]);
         long start = EPOCH_US + Long.parseLong(words[0]) * 1000;
         long end = EPOCH_US + Long.parseLong(words[1]) * 1000;
         return new Call(

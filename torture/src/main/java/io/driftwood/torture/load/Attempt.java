@@ -1,0 +1,148 @@
+package io.driftwood.torture.load;
+
+import io.driftwood.client.Draft;
+import io.driftwood.client.Path;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.client.Transaction;
+import io.driftwood.client.View;
+import io.driftwood.torture.record.CallOutcome;
+import io.driftwood.torture.record.Footprint;
+import io.driftwood.torture.record.LoadNames;
+import io.driftwood.torture.record.Recorder.Entry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a transaction's body, which is a line of the ledger's record. It puts a version that is never repeated in
+ * each object that it writes, having read the one before. So the record shows the order of every object's writes.
+ */
+final class Attempt {
+    /** The long field of each of the ledger's objects that holds its version. */
+    static final int VERSION = 0;
+
+    final Transaction tx;
+    private final long version = RecordingSession.freshValue();
+    private final Map<String, Long> reads = new HashMap<>();
+    private final Set<String> writes = new HashSet<>();
+    private String channel = "";
+
+    private Attempt(Transaction tx) {
+        this.tx = tx;
+    }
+
+    /** Runs a transaction that writes. */
+    static <T> T commit(RecordingSession session, Scope scope, String op, Class<T> type, Function<Attempt, T> body) {
+        Series series = new Series(session);
+        Entry call = session.begin(LoadNames.TRANSACTION, op, "");
+        try {
+            T result = session.call(call, type, () -> scope.transact(tx -> series.run(tx, body)), _ -> 0)
+                    .orElseThrow();
+            series.end(CallOutcome.DONE);
+            return result;
+        } catch (RecordingSession.Failed failed) {
+            series.end(failed.outcome);
+            throw failed;
+        }
+    }
+
+    /** Runs one that also writes to an immutable object, and so must change nothing. */
+    static void reject(RecordingSession session, Scope scope, Entry call, Consumer<Attempt> body) {
+        Series series = new Series(session);
+        try {
+            session.reject(
+                    call,
+                    () -> scope.transact(tx -> series.run(tx, attempt -> {
+                        body.accept(attempt);
+                        return attempt;
+                    })));
+            series.end(CallOutcome.REFUSED);
+        } catch (RecordingSession.Failed failed) {
+            series.end(failed.outcome);
+            throw failed;
+        }
+    }
+
+    /** Runs one that only reads. Its line has the body's result beside what that must be. */
+    static void observe(RecordingSession session, Scope scope, String op, long expect, Function<Attempt, Long> body) {
+        record Seen(Footprint footprint, long result) {}
+        long startUs = session.recorder().clock().nowUs();
+        Function<Transaction, Seen> observing = tx -> {
+            Attempt attempt = new Attempt(tx);
+            long result = body.apply(attempt);
+            return new Seen(attempt.footprint(), result);
+        };
+        Entry call = session.begin(LoadNames.TRANSACTION, op, "");
+        Seen seen = session.call(call, Seen.class, () -> scope.transact(observing), Seen::result)
+                .orElseThrow();
+        session.begin(LoadNames.LEDGER, "read", seen.footprint().format())
+                .since(startUs)
+                .expect(expect)
+                .done(seen.result());
+    }
+
+    View read(Ref object) {
+        return read(List.of(object)).getFirst();
+    }
+
+    /** The reads overlap. */
+    List<View> read(List<Ref> objects) {
+        List<View> views = new ArrayList<>();
+        objects.stream()
+                .map(object -> tx.readAsync(object, Path.NONE))
+                .toList()
+                .forEach(read -> views.add(tx.await(read)));
+        views.forEach(view -> reads.putIfAbsent(view.ref().toString(), view.getLong(VERSION)));
+        return views;
+    }
+
+    /** Gives the object this attempt's version, and returns it for other changes. */
+    Ref write(View read) {
+        writes.add(read.ref().toString());
+        tx.setLong(read.ref(), VERSION, version);
+        return read.ref();
+    }
+
+    /** The message is the attempt's version. */
+    void send(Ref to) {
+        channel = to.toString();
+        tx.send(to, Draft.of().longs(version));
+    }
+
+    private Footprint footprint() {
+        return new Footprint(reads, writes, channel);
+    }
+
+    /** The attempts of one call. Each is announced before its commit is sent, and all but the last were refused. */
+    private static final class Series {
+        private final RecordingSession session;
+        private @Nullable Entry committing;
+
+        Series(RecordingSession session) {
+            this.session = session;
+        }
+
+        <T> T run(Transaction tx, Function<Attempt, T> body) {
+            end(CallOutcome.REFUSED);
+            Attempt attempt = new Attempt(tx);
+            T result = body.apply(attempt);
+            committing = session.begin(
+                            LoadNames.LEDGER, "write", attempt.footprint().format())
+                    .value(attempt.version)
+                    .announce();
+            return result;
+        }
+
+        void end(CallOutcome outcome) {
+            if (committing != null) committing.end(outcome, 0);
+            committing = null;
+        }
+    }
+}
