@@ -3,6 +3,8 @@ package io.driftwood.simulator.faults;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
+import io.driftwood.wire.message.DeliverAckMessage;
+import java.util.ArrayList;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.cluster.SimulatedOperator;
@@ -70,11 +72,13 @@ public final class FaultInjector {
     private final long longestNs;
     private final int stallPercent;
     private final int strandPercent;
+    private final int holdPercent;
     private final int sweepAmbushPercent;
     private final CommitWatch commits = new CommitWatch();
     /** How often a fault falls on each step. */
     private final Map<CommitStep, Integer> commitAmbushPercent = new EnumMap<>(CommitStep.class);
 
+    private final List<Runnable> atTrace = new ArrayList<>();
     private long nextCommitAmbushNs;
     private boolean raging;
     private @Nullable MessageType cue;
@@ -105,6 +109,7 @@ public final class FaultInjector {
         this.longestNs = random.oneOf(500, 1500, 3000) * MS;
         this.stallPercent = faults.contains(FaultKind.STALL) ? random.oneOf(0, 3, 10) : 0;
         this.strandPercent = faults.contains(FaultKind.STALL) ? random.oneOf(0, 5, 15) : 0;
+        this.holdPercent = faults.contains(FaultKind.STALL) ? random.oneOf(0, 10, 60) : 0;
         this.sweepAmbushPercent = random.oneOf(0, 0, 10, 30);
         for (CommitStep step : CommitStep.values()) commitAmbushPercent.put(step, random.oneOf(0, 0, 0, 3, 20));
         net.tapSends(this::watch);
@@ -144,6 +149,8 @@ public final class FaultInjector {
         if (step != null) world.count("commits: " + step);
         if (!raging) return;
         if (step != null && random.chance(commitAmbushPercent.getOrDefault(step, 0))) ambush(step, frame);
+        if (step == CommitStep.DELIVER && atTrace.size() < 2 && random.chance(holdPercent)) holdUntilTrace(frame);
+        if (type == MessageType.CYCLE) watchCycle();
         boolean isOfCycle = type == MessageType.CYCLE || type == MessageType.ROOTS || type == MessageType.SHARD_MARK;
         if (isOfCycle && active.size() < MAX_ACTIVE_FAULTS && random.chance(stallPercent))
             network.stall(random.spread(3 * MS, 100 * MS));
@@ -170,6 +177,10 @@ public final class FaultInjector {
         world.count("ambush: " + step);
         long durationNs = random.spread(20 * MS, longestNs);
         boolean stalls = faults.contains(FaultKind.STALL) && random.chance(60);
+        if (step == CommitStep.DELIVER_ACK && faults.contains(FaultKind.GROUP_OUTAGE) && random.chance(60)) {
+            network.leaveOnlyDeliveries(DeliverAckMessage.read(frame.body()).destination(), durationNs + 2 * SECOND);
+            return;
+        }
         if (stalls) network.stallLike(frame, durationNs);
         List<FaultKind> mishaps =
                 PROGRAM_MISHAPS.stream().filter(faults::contains).toList();
@@ -185,6 +196,21 @@ public final class FaultInjector {
         } else if (!stalls || random.chance(30)) {
             strikeAnEnd(frame);
         }
+    }
+
+    /** X3: the delivery lands just after its destination has begun to trace, and often before its source has. */
+    private void holdUntilTrace(FrameInFlight delivery) {
+        Runnable letGo = network.stallDeliveriesTo(delivery.group(), 2 * SECOND);
+        atTrace.add(() -> {
+            if (random.chance(75)) network.stallCyclesTo(delivery.from(), random.spread(60 * MS, 200 * MS));
+            world.after(random.below(30 * MS), letGo);
+        });
+    }
+
+    private void watchCycle() {
+        CycleStatus cycle = atTrace.isEmpty() ? null : cluster.cycle();
+        if (cycle == null || !cycle.phase().equals("TRACE")) return;
+        while (!atTrace.isEmpty()) atTrace.removeLast().run();
     }
 
     /** T4: the pins matter only if a move outlasts whole cycles, and the program that asked for it. */

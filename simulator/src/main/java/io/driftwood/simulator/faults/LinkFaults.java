@@ -104,6 +104,18 @@ final class LinkFaults {
         active.add(caught.type() + " of group " + caught.group() + " is held up", durationNs, net.stall(frames));
     }
 
+    /** Returns the way to let them go sooner. */
+    Runnable stallDeliveriesTo(int shard, long durationNs) {
+        Runnable letGo = net.stall(frame -> frame.type() == MessageType.DELIVER && frame.group() == shard);
+        active.add("deliveries to shard " + shard + " are held up", durationNs, letGo);
+        return letGo;
+    }
+
+    void stallCyclesTo(SimulatedHost host, long durationNs) {
+        Predicate<FrameInFlight> frames = frame -> frame.type() == MessageType.CYCLE && frame.to() == host;
+        active.add("CYCLE to " + host + " is held up", durationNs, net.stall(frames));
+    }
+
     void cut(Machine victim, long durationNs) {
         List<SimulatedHost> side = new ArrayList<>(List.of(victim.host()));
         for (SimulatedHost host : some(random.oneOf(0, 30, 30))) if (host != victim.host()) side.add(host);
@@ -175,6 +187,17 @@ final class LinkFaults {
 
     void silenceGroup(int group, long durationNs) {
         active.add("group " + group + " hears nothing", durationNs, net.drop(frame -> frame.group() == group));
+    }
+
+    /** Q3: the shard is absent, and nothing but its deliveries and their acknowledgements can be contact. */
+    void leaveOnlyDeliveries(int shard, long durationNs) {
+        Machine leader = cluster.leaderOf(shard);
+        Predicate<FrameInFlight> frames = frame -> switch (frame.type()) {
+            case REPLICATION, DELIVER, DELIVER_ACK -> false;
+            case CYCLE -> leader != null && (frame.from() == leader.host() || frame.to() == leader.host());
+            default -> frame.group() == shard;
+        };
+        active.add("shard " + shard + " hears only deliveries", durationNs, net.drop(frames));
     }
 
     /** The group works, and serves programs and other shards, but the coordinator cannot reach it. */
