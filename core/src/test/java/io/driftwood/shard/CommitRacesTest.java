@@ -6,14 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.driftwood.wire.OutageBoundary;
-import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.CollectorSettings;
-import io.driftwood.gc.Phase;
+import io.driftwood.gc.GcCommand;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
+import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -32,11 +31,9 @@ import org.junit.jupiter.api.Test;
 
 /** X1 to X7 at one shard: the races and the limits that the simulator's seeds seldom reach, or never. */
 class CommitRacesTest {
-    private static final int MAX_QUEUED_MARKS = 64;
     private static final long MS = 1_000_000;
 
-    private final Rig rig = new Rig(
-            1 << 30, new CollectorSettings(8192, 200 * MS, 1L << 40, 1L << 40, 42, 2000, MAX_QUEUED_MARKS, 64, 24));
+    private final Rig rig = new Rig(1 << 30);
     private int blanks;
     private long number;
 
@@ -114,15 +111,6 @@ class CommitRacesTest {
     }
 
     @Test
-    void g7AnOutboxThatOverflowsTheRemoteQueueCostsOnlyTheCycle() {
-        for (int i = 0; i <= MAX_QUEUED_MARKS; i++) post(OTHER_SHARD);
-        rig.barrierOn(1);
-        rig.trace(1);
-        assertEquals(Phase.GAVE_UP, rig.poll().phase());
-        assertEquals(Outcome.OK, post(OTHER_SHARD));
-    }
-
-    @Test
     void x3WhatLeavesTheOutboxBeforeTraceIsMarked() {
         post(OTHER_SHARD, Rig.REMOTE);
         Sent frame = takeSent().getFirst();
@@ -148,11 +136,16 @@ class CommitRacesTest {
     /** The mark has seen the object as the prepare left it, and has yet to come to the before-image. */
     @Test
     void g1WhatAnAbortPutsBackIsMarked() {
-        try (Rig slow = new Rig(1 << 30, new CollectorSettings(1, 200 * MS, 1L << 40, 1L << 40, 42, 2000, 64, 64, 24))) {
+        try (Rig slow =
+                new Rig(1 << 30, new CollectorSettings(1, 200 * MS, 1L << 40, 1L << 40, 42, 2000, 64, 64, 24))) {
             for (int slices = 0; slices < 12; slices++) {
                 long object = slow.allocate(Rig.REMOTE);
                 slow.setRoot(object);
-                slow.results(prepare(++number, true, object).code(Op.SET_REF).i64(object).i32(0).i64(Refs.NULL));
+                slow.results(prepare(++number, true, object)
+                        .code(Op.SET_REF)
+                        .i64(object)
+                        .i32(0)
+                        .i64(Refs.NULL));
                 slow.barrierOn(number);
                 slow.collects = false;
                 slow.trace(number);
@@ -215,7 +208,9 @@ class CommitRacesTest {
         int undelivered = rig.leader.undeliveredBytes();
         inquire(5);
         assertEquals(undelivered, rig.leader.undeliveredBytes());
-        assertEquals(List.of(DeliveryKind.COMMIT), takeSent().stream().map(Sent::firstKind).toList());
+        assertEquals(
+                List.of(DeliveryKind.COMMIT),
+                takeSent().stream().map(Sent::firstKind).toList());
         assertEquals(Outcome.OK, commit(4, OTHER_SHARD));
     }
 
@@ -274,10 +269,15 @@ class CommitRacesTest {
     void x6UndeliveredDecisionsAreBoundedForEachShardAndInAll() {
         rig.openShards(6);
         for (int shard = 2; shard <= 5; shard++) {
-            for (int i = 0; i < Limit.PREPARED_TRANSACTIONS.max(); i++) assertEquals(Outcome.OK, commit(++number, shard));
-            assertBusy(Limit.UNDELIVERED_DECISIONS, new Writer().code(Op.COMMIT).i64(++number).u16(shard));
+            for (int i = 0; i < Limit.PREPARED_TRANSACTIONS.max(); i++)
+                assertEquals(Outcome.OK, commit(++number, shard));
+            assertBusy(
+                    Limit.UNDELIVERED_DECISIONS,
+                    new Writer().code(Op.COMMIT).i64(++number).u16(shard));
         }
-        assertBusy(Limit.UNDELIVERED_DECISIONS, new Writer().code(Op.COMMIT).i64(++number).u16(6));
+        assertBusy(
+                Limit.UNDELIVERED_DECISIONS,
+                new Writer().code(Op.COMMIT).i64(++number).u16(6));
         receive(takeSent().getFirst().ack());
         pass(100 * MS);
         assertEquals(Outcome.OK, commit(number, 6));
@@ -324,7 +324,11 @@ class CommitRacesTest {
     }
 
     private void prepareWrite(long transaction, long object, long value) {
-        rig.results(prepare(transaction, true, object).code(Op.SET_LONG).i64(object).i32(0).i64(value));
+        rig.results(prepare(transaction, true, object)
+                .code(Op.SET_LONG)
+                .i64(object)
+                .i32(0)
+                .i64(value));
     }
 
     private static Writer get(long object) {

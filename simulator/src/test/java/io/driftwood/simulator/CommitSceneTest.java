@@ -98,7 +98,8 @@ class CommitSceneTest {
         }
 
         Runnable stallWritesTo(int shard) {
-            return net.stall(frame -> frame.from() == host && frame.type() == MessageType.WRITE && frame.group() == shard);
+            return net.stall(
+                    frame -> frame.from() == host && frame.type() == MessageType.WRITE && frame.group() == shard);
         }
     }
 
@@ -119,7 +120,9 @@ class CommitSceneTest {
         while (made.size() < count) {
             await(one.write(tx -> {
                 for (int i = 0; i < 20; i++)
-                    made.add(tx.create(Place.onShard(AWAY), Draft.of().longs(made.size() + 1).bytes(new byte[400])));
+                    made.add(tx.create(
+                            Place.onShard(AWAY),
+                            Draft.of().longs(made.size() + 1).bytes(new byte[400])));
                 tx.setRef(x, 0, made.getLast());
             }));
         }
@@ -154,7 +157,8 @@ class CommitSceneTest {
         await(commit);
         ask.run();
         for (int shard : List.of(HOME, AWAY)) {
-            SimulatedProcess leader = requireNonNull(requireNonNull(cluster.leaderOf(shard)).process());
+            SimulatedProcess leader =
+                    requireNonNull(requireNonNull(cluster.leaderOf(shard)).process());
             leader.pause();
             world.runFor(2 * SECOND);
             leader.resume();

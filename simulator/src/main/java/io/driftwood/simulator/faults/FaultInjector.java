@@ -3,8 +3,6 @@ package io.driftwood.simulator.faults;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
-import io.driftwood.wire.message.DeliverAckMessage;
-import java.util.ArrayList;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.cluster.SimulatedOperator;
@@ -21,6 +19,8 @@ import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.message.DeliverAckMessage;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
