@@ -525,3 +525,15 @@ tests for direct I/O, ended the node at once, where any other waits 20 s. Nothin
 
 Found by the same review, by reading. With every copy set aside, `recover` said that no node had any of the shard's data. The empty shard then counts as
 their replacement. It now says so before it is forced (`OperationsTest`).
+
+## A full outbox at TRACE stopped every member
+
+Found by the simulator, in 6 of the first 1,000 seeds that had transactions. TRACE queues the outbox's remote references as marks. When they overflowed
+the remote SATB queue the shard gave up the cycle (G7), and then broke an invariant by beginning to trace it, on every member alike. It now stops there
+(`TransactionRacesTest`). With production's bounds the queue must be nearly full already.
+
+## A refused transaction went on holding garbage
+
+Found by the simulator, as garbage that outlived three cycles while a program could not reach one shard. One participant had turned a commit down, and
+the request for the silent one stayed in the program's queue until its deadline, holding all that it named. Had the shard come back, it would also have
+taken locks for nothing. An abandoned commit now withdraws the requests that have not left, and tries none again (`CommitSceneTest`).

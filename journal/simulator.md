@@ -29,6 +29,26 @@ destination (seed 1,319), a stale read (1,175), old objects not seeded (399) and
 pin at the source was not, because the program that asks for a move holds the object until the move is over. A fault now
 holds up every move and closes the programs, and that caught it three times in 564 seeds.
 
+## Transactions
+
+- **One search, over several cells.** A check of dependencies between versions, as in Elle, takes polynomial time, but needs every value
+  to be new. With new values a second reading without locks is correct, so it could not see X8's bug. The registers' search now takes any state, and one
+  of the two ledgers holds only 0 and 1. Each attempt is a call of its own, and at most 7 writes are unanswered at once.
+- **What an attempt holds is excused, not trusted.** The books can't see an attempt let go. So what an open transaction has read or made is not counted
+  as garbage, and is not a root either: were it freed too soon, that would show when the commit stored it. While a shard is absent a failed attempt is
+  excused too, since a request that has left for that shard is never resolved (T1).
+- **The oracle takes the outbox's pins from the shadows**, which share the shard's code. A bug that loses a pin hides it from both. It is caught
+  when the delivery or the abort puts the reference back into a field.
+- **Two faults were made for two rules.** Ambushes alone caught neither the barrier at the end of transit nor Q3's acknowledgement in 300 seeds. One fault now holds
+  a delivery until TRACE and then holds TRACE back from its source. Another leaves an absent shard nothing but its deliveries.
+- **Three bugs are left to scripts** (`tools/bugs/scripted`). The barrier on a spent before-image needs an abort between two slices of a mark. The barrier on what an abort
+  overwrites needs an unlogged mark, the abort and a failover in one mark. Neither was tried with seeds. A shared lock on a frozen object needs the move to
+  end, and a write to land, between the rounds, and survived 300.
+- **One clause is needless for safety**: that *applying* an absent shard's delivery is contact (Q3). It survived 300 seeds, and we think that none can show it. The absent shard can
+  name a post-outage object only if a present party told it of one, by a write, a migration or a delivery. That party holds the object until it is answered, and
+  forgets the boundary before it lets go. Pre-outage objects are all roots. The line stays, since it costs nothing and keeps Q3 free of exceptions.
+  For a like reason no bug is planted in the export of a posted blank: whatever points to the blank exports it too, and otherwise it is garbage.
+
 ## Mistakes in the simulator itself
 
 - The search for a linearization took minutes on a few seeds, trying every subset of overlapping reads. A read that fits
