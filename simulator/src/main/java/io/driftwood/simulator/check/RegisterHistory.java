@@ -1,7 +1,7 @@
 package io.driftwood.simulator.check;
 
 /** The history of one 64-bit field, which starts at 0. */
-public final class RegisterHistory extends History<Long> {
+public final class RegisterHistory extends LinearizableHistory<Long> {
     public enum Kind {
         GET,
         SET,

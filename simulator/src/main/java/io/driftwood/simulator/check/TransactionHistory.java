@@ -10,7 +10,7 @@ import java.util.TreeMap;
  * The history of a few cells, which start at 0, taken as one state. So an order that explains it is strictly serializable.
  * Values may repeat, which a check of dependencies between versions could not allow, and X8 is about.
  */
-public final class TransactionHistory extends History<List<Long>> {
+public final class TransactionHistory extends LinearizableHistory<List<Long>> {
     /** One attempt at a transaction, or a plain call. Whatever it reads, it reads before it writes. */
     public final class Call extends Step {
         private final String who;

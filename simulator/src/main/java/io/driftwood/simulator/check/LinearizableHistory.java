@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
  *
  * @param <S> the state, which must be a value
  */
-public abstract class History<S> {
+public abstract class LinearizableHistory<S> {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final S initial;
@@ -58,7 +58,7 @@ public abstract class History<S> {
         }
     }
 
-    History(S initial) {
+    LinearizableHistory(S initial) {
         this.initial = initial;
     }
 
