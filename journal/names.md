@@ -32,7 +32,7 @@ about the changes. No class's name misled. These did, and are mended:
 - The glossary lacked over thirty words that the code uses, among them report, mark root, root update, detour, frozen, stretch, patience and inquiry.
   It gave one of the three senses of *home*, and one of the two of *fence*. They keep their senses, since each is natural where it is used.
 - `forEachMoving`, "the pins of objects in migration, which are few", had come to include the outbox and before-images, which may be many
-  and remote. It is `forEachTransitPin`. The stale comment had hidden [a bug](bugs.md#pins-that-overflowed-the-barriers-queue-at-trace-crashed-every-member).
+  and remote. It is `forEachTransitPin`. The stale comment had hidden [a bug](bugs.md#a-full-outbox-at-trace-stopped-every-member).
 - A field called `relay` was the broadcast tree, and not the relay of G11. `witness`, `lane`, `notice`, `vouch`, ARM, seeds and owed lived on
   in variables, comments, tests and the planted bugs.
 
