@@ -57,6 +57,7 @@ record BenchReport(
                 .put("node_cores", options.nodeCores)
                 .put("planner_cores", options.plannerCores)
                 .put("chain", options.chain)
+                .put("chain_shape", options.chainShape.name())
                 .set("workload", TrialFigures.MAPPER.valueToTree(workload));
         var search = json.putArray("search");
         for (Trial probe : earlier) {

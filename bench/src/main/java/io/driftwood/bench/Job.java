@@ -148,10 +148,12 @@ final class Job implements LoadDriver.Observer {
         out.printf("Loading %,d orders with %d planners, from seed %d.%n", orders, options.allPlanners(), options.seed);
         long beganNs = System.nanoTime();
         driver.load(progress());
-        live = orders * FreightWorkload.OBJECTS_PER_ORDER + Audit.countTheRest(book) + options.chain;
+        live = orders * FreightWorkload.OBJECTS_PER_ORDER
+                + Audit.countTheRest(book)
+                + options.chainShape.objects(options.chain);
         if (options.chain > 0) {
             try (Driftwood builder = connectBuilder()) {
-                Retry.run(() -> LongChain.add(builder, chainRoot(), options.chain, options.seed));
+                Retry.run(() -> LongChain.add(builder, chainRoot(), options.chainShape, options.chain, options.seed));
             }
         }
         out.printf("Loaded %,d objects in %.1f s.%n", live, (System.nanoTime() - beganNs) / 1e9);

@@ -3,6 +3,7 @@ package io.driftwood.bench;
 import io.driftwood.admin.CommandException;
 import io.driftwood.admin.Units;
 import io.driftwood.admin.local.ClusterPlan;
+import io.driftwood.bench.audit.LongChain;
 import io.driftwood.freight.FreightWorkload;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,6 +49,12 @@ final class JobOptions {
 
     @Option(names = "--chain", paramLabel = "N", description = "Adds a chain of N objects with 30%% of links remote.")
     long chain;
+
+    @Option(
+            names = "--chain-shape",
+            paramLabel = "SHAPE",
+            description = "One of ${COMPLETION-CANDIDATES}. Default: ONE_WAY.")
+    LongChain.Shape chainShape = LongChain.Shape.ONE_WAY;
 
     @Option(names = "--seed", paramLabel = "S", description = "Of the data and the load. Default: a new one.")
     long seed = ThreadLocalRandom.current().nextLong(1_000_000_000_000L);

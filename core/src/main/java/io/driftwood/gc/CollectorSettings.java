@@ -12,6 +12,7 @@ package io.driftwood.gc;
  * @param maxRemoteSatb the bound on a shard's remote SATB queue (G7); a sixteenth of it is sent early (G9)
  * @param filterSize entries in each half of a leader's filter of marks; a power of two
  * @param directShards the most shards that the coordinator asks itself, without a tree
+ * @param deepHops a mark that has gone from shard to shard so many times in a row looks for shortcuts (S1); at most 255
  */
 public record CollectorSettings(
         int sliceWork,
@@ -22,10 +23,11 @@ public record CollectorSettings(
         int minGarbage,
         int maxRemoteSatb,
         int filterSize,
-        int directShards) {
+        int directShards,
+        int deepHops) {
     /** Cycles and sweeps are paced for a mark, or a cycle, that takes this many times as long as the last. */
     public static final double MARGIN = 1.25;
 
-    public static final CollectorSettings DEFAULT =
-            new CollectorSettings(8192, 200_000_000, 2_000_000_000L, 1_000_000_000L, 42, 2_000, 2 << 20, 1 << 12, 24);
+    public static final CollectorSettings DEFAULT = new CollectorSettings(
+            8192, 200_000_000, 2_000_000_000L, 1_000_000_000L, 42, 2_000, 2 << 20, 1 << 12, 24, 64);
 }

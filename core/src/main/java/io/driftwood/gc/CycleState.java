@@ -97,6 +97,11 @@ public final class CycleState {
         return present.get(shard);
     }
 
+    /** One of the shards that take part, the same on each of them for the same number. */
+    public int presentShard(long number) {
+        return present.stream().skip(number % present.cardinality()).findFirst().orElseThrow();
+    }
+
     public void fence(ExpiredPrograms more) {
         expired = expired.and(more);
     }

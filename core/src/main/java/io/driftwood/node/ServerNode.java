@@ -210,7 +210,7 @@ public final class ServerNode implements Actor {
                 proxy.deliver(onward.program(), from, onward.inner());
             }
             case DETOUR_BACK -> proxy.answer(DetourBackMessage.read(body));
-            case SHARD_MARK, SHARD_MARK_ACK, MOVE, MOVE_ACK, DELIVER, DELIVER_ACK, INQUIRE -> {
+            case SHARD_MARK, SHARD_MARK_ACK, SHORTCUT, MOVE, MOVE_ACK, DELIVER, DELIVER_ACK, INQUIRE -> {
                 Shard shard = groups == null ? null : groups.ledShard(group);
                 if (shard != null) shard.fromNode(type, from, body);
                 else membership.redirect(from, group);

@@ -264,7 +264,8 @@ final class RequestHandler {
         if (!log.admitsTask(Priority.SYSTEM)) return;
         referrers.reported(program, mark.cycle(), mark.refs());
         var ack = new MarkAckMessage(mark.cycle(), mark.token());
-        collector.receiveMarks(mark.cycle(), mark.refs(), mark.refs().length, () -> from.send(ack.frame(out, shard)));
+        collector.receiveMarks(
+                mark.cycle(), mark.refs(), mark.refs().length, 0, () -> from.send(ack.frame(out, shard)));
     }
 
     private void updateRoots(int program, Link from, RootUpdateMessage update) {

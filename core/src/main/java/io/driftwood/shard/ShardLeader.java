@@ -20,6 +20,7 @@ import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.wire.message.InquireMessage;
 import io.driftwood.wire.message.ShardMarkAckMessage;
 import io.driftwood.wire.message.ShardMarkMessage;
+import io.driftwood.wire.message.ShortcutMessage;
 import io.driftwood.wire.message.WhoLeadsMessage;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntHashSet;
@@ -96,6 +97,7 @@ final class ShardLeader {
                 var ack = ShardMarkAckMessage.read(peek);
                 collector.marksAcknowledged(ack.destination(), ack.cycle(), ack.token());
             }
+            case SHORTCUT -> collector.receiveShortcuts(ShortcutMessage.read(peek), peek);
             case MOVE -> {
                 MoveMessage move = MoveMessage.read(peek);
                 move.checkRest(peek);
@@ -118,7 +120,8 @@ final class ShardLeader {
         if (!log.admitsTask(Priority.SYSTEM)) return;
         int source = marks.source();
         var ack = new ShardMarkAckMessage(state.heap.shard(), marks.cycle(), marks.token());
-        collector.receiveMarks(marks.cycle(), marks.refs(), marks.count(), () -> from.send(ack.frame(out, source)));
+        collector.receiveMarks(
+                marks.cycle(), marks.refs(), marks.count(), marks.hops(), () -> from.send(ack.frame(out, source)));
     }
 
     /** X2. Locks and outboxes wait for this, so it goes ahead of programs' requests. */

@@ -137,7 +137,7 @@ class CommitRacesTest {
     @Test
     void g1WhatAnAbortPutsBackIsMarked() {
         try (Rig slow =
-                new Rig(1 << 30, new CollectorSettings(1, 200 * MS, 1L << 40, 1L << 40, 42, 2000, 64, 64, 24))) {
+                new Rig(1 << 30, new CollectorSettings(1, 200 * MS, 1L << 40, 1L << 40, 42, 2000, 64, 64, 24, 64))) {
             for (int slices = 0; slices < 12; slices++) {
                 long object = slow.allocate(Rig.REMOTE);
                 slow.setRoot(object);

@@ -15,7 +15,8 @@ class LocalRestTest {
     private static final long REST_NS = 4_000L * OBJECTS;
 
     private final Rig rig = new Rig(
-            1 << 30, new CollectorSettings(8192, 200_000_000, 2_000_000_000L, 1000, 42, 2_000, 2 << 20, 1 << 12, 24));
+            1 << 30,
+            new CollectorSettings(8192, 200_000_000, 2_000_000_000L, 1000, 42, 2_000, 2 << 20, 1 << 12, 24, 64));
     private final long[] chain = new long[OBJECTS];
     private final long restingSinceNs;
     private long cycle;

@@ -97,7 +97,7 @@ class RacesTest {
         rig.leader.fromNode(MessageType.MOVE, rig.otherShard, Reader.of(save.toArray()));
         rig.barrierOn(1);
         rig.trace(1);
-        Writer mark = new Writer().u16(Rig.OTHER_SHARD).i64(1).i64(1).longs(new long[] {object});
+        Writer mark = new Writer().u16(Rig.OTHER_SHARD).i64(1).i64(1).u8(0).longs(new long[] {object});
         rig.leader.fromNode(MessageType.SHARD_MARK, rig.otherShard, Reader.of(mark.toArray()));
         rig.setRef(rig.leader.pins()[0], 0, Refs.NULL);
         rig.failOver();

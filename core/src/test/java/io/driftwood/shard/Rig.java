@@ -236,6 +236,7 @@ final class Rig implements AutoCloseable {
             if (MessageType.read(frame) != MessageType.SHARD_MARK) continue;
             frame.skip(4);
             Writer ack = new Writer().u16(OTHER_SHARD).i64(frame.i64()).i64(frame.i64());
+            frame.skip(1);
             for (long ref : frame.longs()) marks.add(ref);
             fromOtherShard(MessageType.SHARD_MARK_ACK, ack);
         }

@@ -27,7 +27,8 @@ class SlicesTest {
     private static final long MINUTE_NS = 60_000_000_000L;
 
     /** A slice takes one word of roots, one client root or one pin. */
-    private final Rig rig = new Rig(1 << 30, new CollectorSettings(1, 1000, 1000, 1000, 42, 1 << 20, 1 << 20, 4, 24));
+    private final Rig rig =
+            new Rig(1 << 30, new CollectorSettings(1, 1000, 1000, 1000, 42, 1 << 20, 1 << 20, 4, 24, 64));
 
     @AfterEach
     void close() {

@@ -22,7 +22,8 @@ class TransactionRacesTest {
     private static final int MAX_REMOTE_SATB = 64;
 
     private final Rig rig = new Rig(
-            1 << 30, new CollectorSettings(8192, 200_000_000, 1L << 40, 1L << 40, 42, 2000, MAX_REMOTE_SATB, 64, 24));
+            1 << 30,
+            new CollectorSettings(8192, 200_000_000, 1L << 40, 1L << 40, 42, 2000, MAX_REMOTE_SATB, 64, 24, 64));
 
     @AfterEach
     void close() {

@@ -53,6 +53,7 @@ public enum MessageType implements Coded {
     DELIVER(38, Sender.NODE),
     DELIVER_ACK(39, Sender.NODE),
     INQUIRE(40, Sender.NODE),
+    SHORTCUT(50, Sender.NODE),
     CYCLE(24, Sender.NODE),
 
     // Families of messages, each with a second code: within a Raft group, and between nodes and the directory

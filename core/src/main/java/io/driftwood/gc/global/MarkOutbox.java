@@ -115,12 +115,12 @@ final class MarkOutbox {
         return unacknowledged >= MAX_REFS;
     }
 
-    void add(long ref) {
+    void add(long ref, int hops) {
         int shard = Refs.shard(ref);
         Destination to = shard < byShard.length ? byShard[shard] : null;
         if (to == null) to = addDestination(shard);
         MarkBatch batch = to.unsent.peekLast();
-        if (batch == null || batch.refs == BATCH_REFS) batch = addBatch(to);
+        if (batch == null || batch.refs == BATCH_REFS) batch = addBatch(to, hops);
         ShardMarkMessage.add(batch.frame, ref);
         if (++batch.refs == BATCH_REFS) noteIfFilled(to);
         unacknowledged++;
@@ -135,10 +135,10 @@ final class MarkOutbox {
         return to;
     }
 
-    private MarkBatch addBatch(Destination to) {
+    private MarkBatch addBatch(Destination to, int hops) {
         long token = nextToken++;
         Writer frame = spareFrames.isEmpty() ? new Writer(256) : spareFrames.removeLast();
-        MarkBatch batch = new MarkBatch(token, ShardMarkMessage.begin(frame, to.shard, source, cycle, token));
+        MarkBatch batch = new MarkBatch(token, ShardMarkMessage.begin(frame, to.shard, source, cycle, token, hops));
         to.unsent.add(batch);
         enqueue(to);
         return batch;

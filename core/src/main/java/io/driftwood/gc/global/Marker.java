@@ -15,8 +15,10 @@ import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ShortcutMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  * leader finds it all again, and a mark for an object that is marked already needs no place in the log.
  */
 public final class Marker implements Tracer.Policy {
+    private static final int MAX_HOPS = 255;
+    private static final int MAX_ROUNDS = 16;
+    private static final int RESENDS_PER_ROUND = 5;
+
     private final Heap heap;
     private final CycleState state;
     private final RootProvider roots;
@@ -49,6 +55,10 @@ public final class Marker implements Tracer.Policy {
     private long satbQueued;
 
     private long satbDue;
+    /** S1: how many hops, at the least, the mark took to bring what is grey here. */
+    private int hops;
+    /** Null unless the current mark has turned out to be deep. */
+    private @Nullable ShortcutFinder shortcuts;
 
     public Marker(Heap heap, CycleState state, RootProvider roots, GcLog log, GcContext context, GcCounters counters) {
         this.heap = heap;
@@ -64,6 +74,8 @@ public final class Marker implements Tracer.Policy {
 
     /** At TRACE, or when a new leader finds a mark under way. */
     public void begin() {
+        endShortcuts();
+        hops = 0;
         outbox = new MarkOutbox(
                 heap.shard(), state.cycle(), context, counters, context.loop().nanoTime());
         filter.clear();
@@ -87,6 +99,7 @@ public final class Marker implements Tracer.Policy {
     }
 
     public void end() {
+        endShortcuts();
         outbox = null;
         drainer.end();
     }
@@ -140,13 +153,17 @@ public final class Marker implements Tracer.Policy {
     /** The filter and the outbox are this leader's alone, so a repeat that is dropped still waits for the first (G4). */
     @Override
     public void remote(long ref) {
-        if (outbox != null && state.takesPart(Refs.shard(ref)) && !filter.isRepeat(ref)) outbox.add(ref);
+        if (outbox != null && state.takesPart(Refs.shard(ref)) && !filter.isRepeat(ref)) outbox.add(ref, hops);
     }
 
     /** Does a slice of marking if there is any to do, and sends what is ready. Returns whether it did a slice. */
     public boolean slice(int budget, long nowNs, Alarm alarm) {
         boolean drained = drainer.slice(nowNs, alarm);
-        return mark(budget, nowNs, alarm) || drained;
+        boolean marked = mark(budget, nowNs, alarm);
+        if (!isTracing()) endShortcuts();
+        if (shortcuts == null) return marked || drained;
+        if (marked) shortcuts.noteMarking();
+        return shortcuts.slice(budget, nowNs, alarm) || marked || drained;
     }
 
     private boolean mark(int budget, long nowNs, Alarm alarm) {
@@ -164,7 +181,11 @@ public final class Marker implements Tracer.Policy {
         return scans;
     }
 
-    public boolean canScan() {
+    public boolean hasWork() {
+        return canScan() || (shortcuts != null && shortcuts.hasWork());
+    }
+
+    private boolean canScan() {
         return outbox != null && isTracing() && !outbox.isFull() && (tracer.hasGrey() || satbQueued < satbDue);
     }
 
@@ -172,13 +193,15 @@ public final class Marker implements Tracer.Policy {
      * G4. Tracing starts at once, so a chain across shards advances at the speed of the network. Only the
      * acknowledgement waits for the log: until then the sender is not passive, and will tell the next leader.
      */
-    public void receive(long cycle, long[] refs, int count, Runnable acknowledge) {
+    public void receive(long cycle, long[] refs, int count, int hopsSoFar, Runnable acknowledge) {
         if (count > MessageType.MAX_REFS) throw new MalformedException("too many marks in one frame");
         if (cycle != state.cycle() || !state.phase().isMarking()) return;
         Writer record = GcLogRecord.MARK_ROOTS.begin(log, 8 + 4 * count);
         if (record == null) return;
         record.i64(cycle);
         boolean tracing = isTracing();
+        boolean wasIdle = !tracer.hasGrey();
+        int emptyLength = record.length();
         Bitmap known = tracing ? tracer.marked() : state.markRoots();
         for (int left = count; left > 0; ) {
             int news = 0;
@@ -194,9 +217,52 @@ public final class Marker implements Tracer.Policy {
                 if (tracing) tracer.shade(Refs.slot(arrivals[i]));
             }
         }
+        if (tracing && record.length() > emptyLength) noteHop(hopsSoFar, wasIdle);
         log.endRecord();
         counters.marksReceived += count;
         log.afterApply(acknowledge);
+    }
+
+    /** S1. A shard that is still busy starts the count afresh, so a mark that is only large is never taken for a deep one. */
+    private void noteHop(int hopsSoFar, boolean wasIdle) {
+        hops = Math.min(hopsSoFar + 1, wasIdle ? MAX_HOPS : hops);
+        if (shortcuts == null) {
+            if (hops >= context.settings().deepHops()) beginRound(1);
+            return;
+        }
+        // The probes are long over, and still the mark goes on: some were lost, or their hub was. A new round starts
+        // from
+        // nothing, so a mark that is still being helped along is given much longer.
+        long patienceNs = (hops == MAX_HOPS ? 1L : 8L)
+                        * RESENDS_PER_ROUND
+                        * context.settings().resendNs()
+                << shortcuts.round;
+        if (shortcuts.round < MAX_ROUNDS && context.loop().nanoTime() - shortcuts.busyAtNs > patienceNs)
+            beginRound(shortcuts.round + 1);
+    }
+
+    /** A shard joins a round when it first hears of it. */
+    public void receiveShortcuts(ShortcutMessage head, Reader items) {
+        if (head.cycle() != state.cycle() || !isTracing() || head.round() < 1 || head.round() > MAX_ROUNDS) return;
+        if (shortcuts == null || shortcuts.round < head.round()) beginRound(head.round());
+        if (shortcuts != null && shortcuts.round == head.round()) shortcuts.receive(items);
+    }
+
+    private void beginRound(int round) {
+        endShortcuts();
+        shortcuts =
+                new ShortcutFinder(round, heap, tracer.marked(), state, context, new ShortcutHub(this::markByShortcut));
+    }
+
+    /** S3. G8 holds for this as for any mark from elsewhere, only if it goes through the log. */
+    private void markByShortcut(long ref) {
+        if (heap.isLocal(ref)) receive(state.cycle(), new long[] {ref}, 1, 0, () -> {});
+        else remote(ref);
+    }
+
+    private void endShortcuts() {
+        if (shortcuts != null) shortcuts.close();
+        shortcuts = null;
     }
 
     public void acknowledged(int destination, long cycle, long token) {
@@ -208,6 +274,6 @@ public final class Marker implements Tracer.Policy {
     }
 
     public long residentBytes() {
-        return tracer.residentBytes();
+        return tracer.residentBytes() + (shortcuts == null ? 0 : shortcuts.residentBytes());
     }
 }

@@ -58,7 +58,7 @@ final class SatbDrainer {
         boolean queues = queued < end && !marks.isFull();
         for (long stop = Math.min(end, queued + SLICE_REFS); queues && queued < stop; queued++) {
             long ref = state.remoteSatb().get(queued);
-            if (!filter.isRepeat(ref)) marks.add(ref);
+            if (!filter.isRepeat(ref)) marks.add(ref, 0);
         }
         // Not before: a mark that is only on its way dies with this leader, and the next one must find it queued.
         if (queued == end && marks.isEmpty()) return proposeTrim();

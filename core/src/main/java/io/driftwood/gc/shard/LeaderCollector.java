@@ -19,7 +19,9 @@ import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.ShortcutMessage;
 import java.util.function.Consumer;
 
 /** The collector's work that only a shard's leader does. It lasts for one term. */
@@ -131,8 +133,12 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     }
 
     /** G4: takes marks, from a program or a shard. */
-    public void receiveMarks(long cycle, long[] refs, int count, Runnable acknowledge) {
-        marker.receive(cycle, refs, count, acknowledge);
+    public void receiveMarks(long cycle, long[] refs, int count, int hops, Runnable acknowledge) {
+        marker.receive(cycle, refs, count, hops, acknowledge);
+    }
+
+    public void receiveShortcuts(ShortcutMessage head, Reader items) {
+        marker.receiveShortcuts(head, items);
     }
 
     public void marksAcknowledged(int destination, long cycle, long token) {
@@ -181,6 +187,6 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     }
 
     private boolean goesOn(long startNs) {
-        return (marker.canScan() || local.isTracing()) && loop.nanoTime() - startNs < SLICE_NS;
+        return (marker.hasWork() || local.isTracing()) && loop.nanoTime() - startNs < SLICE_NS;
     }
 }

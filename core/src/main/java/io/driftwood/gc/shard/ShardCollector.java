@@ -50,6 +50,7 @@ public final class ShardCollector {
     }
 
     public void stopLeading() {
+        if (leader != null) leader.marker.end();
         leader = null;
         barrier.setListener(null);
     }

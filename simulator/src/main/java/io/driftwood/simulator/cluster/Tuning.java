@@ -59,7 +59,8 @@ public record Tuning(
                 random.oneOf(1, 4, 20),
                 random.oneOf(10, 1 << 20, 1 << 20, 1 << 20, 1 << 20),
                 random.oneOf(2, 4, 64),
-                random.oneOf(1, 24, 24));
+                random.oneOf(1, 24, 24),
+                random.oneOf(1, 2, 4, 64));
         ReplicationSettings usual = ReplicationSettings.DEFAULT;
         var replication = new ReplicationSettings(
                 usual.heartbeatNs(),
