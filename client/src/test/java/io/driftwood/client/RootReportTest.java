@@ -19,7 +19,6 @@ import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -203,7 +202,7 @@ class RootReportTest {
     }
 
     @Test
-    void whatItOwesASilentShardGoesByTheCoordinatorAndNewRequestsDoNot() {
+    void whatItOwesAShardThatItCannotReachGoesThroughAnotherNode() {
         Ref far = stage.lend(scope, id(3, 1));
         stage.down.add(3);
         var swap = scope.async().swapRef(far, 0, null);
@@ -212,41 +211,21 @@ class RootReportTest {
         var later = scope.async().setRef(far, 0, a);
         ask(1, OutageBoundary.NONE, 1, 2, 3);
         acknowledgeMarks();
-        stage.none(MessageType.DETOUR);
+        stage.reachableByRelay.add(3);
         stage.pass(420);
-        List<Sent> carried = detoured();
-        assertEquals(
-                List.of(MessageType.MARK, MessageType.WRITE),
-                carried.stream().map(Sent::type).toList());
-        assertEquals(stuck.number(), carried.get(1).number());
+        List<Sent> writes = stage.take(MessageType.WRITE);
+        assertEquals(stuck.number(), writes.get(0).number());
+        assertEquals(2, writes.stream().map(Sent::number).distinct().count());
 
-        Writer swapped = outcome(Outcome.OK, id(3, 4));
-        stage.deliver(1, back(MessageType.REPLY).i64(stuck.number()).raw(swapped.array(), 0, swapped.length()));
-        assertEquals(id(3, 4), result(swap).id());
-        stage.deliver(1, back(MessageType.MARK_ACK).raw(carried.get(0).body(), 0, 16));
+        acknowledgeMarks();
         stage.none(MessageType.REPORTED);
-        stage.pass(10);
-        stage.deliver(1, back(MessageType.MARK_ACK).raw(detoured().get(0).body(), 0, 16));
+        stage.reply(stuck, outcome(Outcome.OK, id(3, 4)));
+        assertEquals(id(3, 4), result(swap).id());
+        stage.none(MessageType.REPORTED);
+        assertEquals(Set.of(id(3, 4)), acknowledgeMarks());
         stage.one(MessageType.REPORTED);
-        stage.pass(5000);
-        stage.none(MessageType.DETOUR);
-        failure(RefusedException.class, later);
-    }
-
-    private List<Sent> detoured() {
-        List<Sent> carried = new ArrayList<>();
-        for (Sent detour : stage.take(MessageType.DETOUR)) {
-            Reader in = detour.in();
-            MessageType type = MessageType.read(in);
-            int shard = in.u16();
-            in.skip(12);
-            carried.add(new Sent(detour.node(), type, shard, in.rest()));
-        }
-        return carried;
-    }
-
-    private static Writer back(MessageType type) {
-        return frame(MessageType.DETOUR_BACK, 0).i32(Stage.PROGRAM).code(type).u16(3);
+        stage.reply(writes.get(writes.size() - 1), ok());
+        assertNull(result(later));
     }
 
     private long boundaryAfter(long cycle) {

@@ -16,8 +16,11 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.PingMessage;
+import io.driftwood.wire.message.PongMessage;
+import io.driftwood.wire.message.RelayMessage;
+import io.driftwood.wire.message.RelayedMessage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +42,9 @@ final class Stage implements Loop {
 
     final Driftwood heap;
     final Set<Integer> down = new HashSet<>();
+    /** Those that are down only to the client itself. */
+    final Set<Integer> reachableByRelay = new HashSet<>();
+
     final int[] leaders = {1, 1, 2, 3};
     private final Actor actor;
     private final List<Wire> nodes = List.of(new Wire(1), new Wire(2), new Wire(3));
@@ -246,19 +252,38 @@ final class Stage implements Loop {
             Reader in = new Reader().wrap(bytes, offset, length);
             MessageType type = MessageType.read(in);
             int group = in.u16();
+            if (type != MessageType.RELAY) return arrive(node, type, group, in, !down.contains(node));
+            int to = RelayMessage.read(in).to();
+            if (down.contains(node) || !reachableByRelay.contains(to)) return true;
+            return arrive(to, MessageType.read(in), in.u16(), in, true);
+        }
+
+        private boolean arrive(int at, MessageType type, int group, Reader in, boolean isAnswered) {
+            if (type == MessageType.PING) {
+                PingMessage ping = PingMessage.read(in);
+                if (isAnswered) answer(at, new PongMessage(ping.link(), ping.sentNs(), 0).frame(new Writer(), 0));
+                return true;
+            }
             if (type.sender() == MessageType.Sender.PROGRAM) in.skip(12);
-            Sent frame = new Sent(node, type, group, Arrays.copyOfRange(bytes, in.position(), offset + length));
+            Sent frame = new Sent(at, type, group, in.rest());
             boolean isPing = type == MessageType.READ && frame.requests().isEmpty();
             if (!isPing && type != MessageType.RENEW) return sent.add(frame);
-            if (down.contains(node) || group >= leaders.length) return true;
-            Writer answer = leaders[group] != node
+            if (!isAnswered || group >= leaders.length) return true;
+            Writer answer = leaders[group] != at
                     ? frame(MessageType.REDIRECT, group)
                             .i64(leaders[group] == group ? 1 : 2)
                             .i32(leaders[group])
                     : frame(isPing ? MessageType.REPLY : MessageType.RENEWED, group)
                             .i64(isPing ? frame.number() : 1);
-            schedule(MS, () -> Objects.requireNonNull(actor).receive(this, Reader.of(answer.toArray())));
+            answer(at, answer);
             return true;
+        }
+
+        private void answer(int from, Writer frame) {
+            Writer whole = from == node
+                    ? frame
+                    : new RelayedMessage(from, node, "", Reader.of(frame.toArray())).frame(new Writer(), 0);
+            schedule(MS, () -> Objects.requireNonNull(actor).receive(this, Reader.of(whole.toArray())));
         }
 
         @Override

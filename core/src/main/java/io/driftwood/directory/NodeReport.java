@@ -1,6 +1,7 @@
 package io.driftwood.directory;
 
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.routing.Detour;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ProcessStats;
 import io.driftwood.wire.Reader;
@@ -14,6 +15,7 @@ import java.util.List;
  * @param node as it would like to be listed; the id is 0 until it has one
  * @param uptimeNs orders the reports of one incarnation
  * @param diskProblem why it can't write or read, as the rest of a sentence that begins with its name; or empty
+ * @param detours who reaches it only through another node
  */
 public record NodeReport(
         NodeEntry node,
@@ -22,7 +24,8 @@ public record NodeReport(
         long mapVersion,
         ProcessStats process,
         String diskProblem,
-        List<MemberReport> members) {
+        List<MemberReport> members,
+        List<Detour> detours) {
 
     public record MemberReport(int node, MemberStatus status, ShardStats stats) {
         void write(Writer out) {
@@ -66,7 +69,7 @@ public record NodeReport(
         node.write(out);
         out.i64(incarnation).i64(uptimeNs).i64(mapVersion);
         process.write(out);
-        out.string(diskProblem).list(members, MemberReport::write);
+        out.string(diskProblem).list(members, MemberReport::write).list(detours, Detour::write);
     }
 
     public static NodeReport read(Reader in) {
@@ -77,6 +80,7 @@ public record NodeReport(
                 in.i64(),
                 ProcessStats.read(in),
                 in.string(),
-                in.list(MemberReport::read));
+                in.list(MemberReport::read),
+                in.list(Detour::read));
     }
 }

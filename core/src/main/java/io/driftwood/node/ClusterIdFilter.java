@@ -1,5 +1,6 @@
 package io.driftwood.node;
 
+import io.driftwood.platform.Grouping;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Network;
 import io.driftwood.wire.Bytes;
@@ -32,6 +33,11 @@ final class ClusterIdFilter implements Network {
         Link link = network.link(address);
         TaggedLink tagged = outgoing.get(link);
         return tagged != null ? tagged : outgoing.computeIfAbsent(link, TaggedLink::new);
+    }
+
+    @Override
+    public Grouping grouping() {
+        return network.grouping();
     }
 
     /** The link to answer a node on. */
@@ -73,6 +79,18 @@ final class ClusterIdFilter implements Network {
         @Override
         public boolean send(byte[] frame, int offset, int length) {
             return send(new Writer(length + BYTES).raw(frame, offset, length));
+        }
+
+        @Override
+        public boolean sendLater(Writer frame) {
+            boolean sent = link.sendLater(frame.i64(cluster));
+            frame.truncate(frame.length() - BYTES);
+            return sent;
+        }
+
+        @Override
+        public void flush() {
+            link.flush();
         }
 
         @Override

@@ -97,7 +97,8 @@ final class ClusterMembership {
                 self.map().version(),
                 host.stats(),
                 Objects.requireNonNullElse(self.storage.trouble(), ""),
-                groups == null ? List.of() : groups.report());
+                groups == null ? List.of() : groups.report(),
+                self.router.detours());
     }
 
     void tick() {

@@ -88,6 +88,7 @@ final class HostedGroups {
         }
         boolean busy = replication.endTurn();
         // So that this turn's replies, appends and acknowledgements do not wait for the collector.
+        self.router.flush();
         self.loop.sendNow();
         machines = replication.machines();
         for (int i = 0; i < machines.size(); i++) if (machines.get(i) instanceof Shard shard) busy |= shard.slice();

@@ -124,7 +124,9 @@ final class LeaderlessAdmin {
             if (self.loop.nanoTime() - applicant.heardAtNs > freshNs || map.nodeAt(node.address()) != null) continue;
             node = new NodeEntry(++highest, node.address(), node.host(), node.memoryLimitBytes(), false);
             nodes.add(node);
-            reports.put(node.id(), new NodeReport(node, applicant.incarnation, 0, 0, ProcessStats.NONE, "", List.of()));
+            reports.put(
+                    node.id(),
+                    new NodeReport(node, applicant.incarnation, 0, 0, ProcessStats.NONE, "", List.of(), List.of()));
         }
         return map.withNodes(nodes, highest);
     }

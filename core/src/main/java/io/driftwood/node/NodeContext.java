@@ -5,7 +5,10 @@ import static io.driftwood.wire.Invariants.check;
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.Network;
+import io.driftwood.routing.FrameHandler;
+import io.driftwood.routing.NodeRouter;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
@@ -27,7 +30,10 @@ final class NodeContext {
     final NodeSettings settings;
     final Loop loop;
     final Storage storage;
+    /** Its links are direct, and outside the budget of packets: for replication, and for finding the cluster. */
     final ClusterIdFilter network;
+
+    final NodeRouter router;
     final Routes routes;
     final Bootstrap bootstrap;
     final long incarnation;
@@ -37,12 +43,20 @@ final class NodeContext {
     private @Nullable String fault;
     private int id;
 
-    NodeContext(NodeSettings settings, Loop loop, Network unfiltered, Storage storage) {
+    NodeContext(
+            NodeSettings settings,
+            Loop loop,
+            Network unfiltered,
+            Storage storage,
+            MemoryBudget memory,
+            FrameHandler relayed) {
         this.settings = settings;
         this.loop = loop;
         this.storage = storage;
         network = new ClusterIdFilter(unfiltered);
-        routes = new Routes(network);
+        router = new NodeRouter(
+                loop, network, memory, (program, key) -> keys != null && keys.isValid(program, key), relayed);
+        routes = new Routes(router);
         incarnation = loop.random().nextLong(1, 1L << 53);
         bootstrap = new Bootstrap(asSeed(0));
         byte[] saved = storage.record(RECORD);
@@ -124,11 +138,13 @@ final class NodeContext {
         identity = next;
         mapFrame = null;
         network.setCluster(map().cluster());
+        router.update(map());
         routes.update(map());
         NodeEntry listed = map().nodeAt(settings.address());
         if (listed == null) return;
         check(id == 0 || id == listed.id(), "a node keeps its id while it runs");
         id = listed.id();
+        router.identify(id);
     }
 
     void sendMap(Link to) {
@@ -136,11 +152,11 @@ final class NodeContext {
         to.send(mapFrame);
     }
 
+    /** N1: replication is never relayed. */
     @Nullable
     Link linkTo(int node) {
-        if (!identity.isNone()) return routes.toNode(node);
-        String seed = bootstrap.addressOf(node);
-        return seed == null ? null : network.link(seed);
+        String address = identity.isNone() ? bootstrap.addressOf(node) : routes.address(node);
+        return address == null ? null : network.link(address);
     }
 
     long keyOf(int program) {

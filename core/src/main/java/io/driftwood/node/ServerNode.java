@@ -14,6 +14,7 @@ import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.routing.Router;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardObserver;
 import io.driftwood.storage.Disk;
@@ -30,9 +31,6 @@ import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.AskMessage;
-import io.driftwood.wire.message.DetourBackMessage;
-import io.driftwood.wire.message.DetourMessage;
-import io.driftwood.wire.message.DetourOnwardMessage;
 import io.driftwood.wire.message.GetMapMessage;
 import io.driftwood.wire.message.JoinMessage;
 import io.driftwood.wire.message.ProgramHeader;
@@ -49,7 +47,6 @@ public final class ServerNode implements Actor {
 
     private final NodeContext self;
     private final ClusterMembership membership;
-    private final FrameProxy proxy;
     private final ProgramHeader header = new ProgramHeader();
     private final TermCheckMessage termCheck = new TermCheckMessage();
     private boolean stopping;
@@ -63,9 +60,9 @@ public final class ServerNode implements Actor {
      */
     public ServerNode(
             NodeSettings settings, Loop loop, Network network, Disk disk, HostProcess host, ShardObserver observer) {
-        self = new NodeContext(settings, loop, network, Storage.open(disk, loop, settings.storage()));
+        self = new NodeContext(
+                settings, loop, network, Storage.open(disk, loop, settings.storage()), host.budget(), this::handle);
         membership = new ClusterMembership(self, host, observer);
-        proxy = new FrameProxy(self, membership, this::fromProgram);
     }
 
     public void start() {
@@ -87,25 +84,34 @@ public final class ServerNode implements Actor {
         if (closed) return;
         MessageType type = MessageType.read(frame);
         int group = frame.u16();
-        switch (type.sender()) {
-            case PROGRAM -> fromProgram(type, group, from, frame);
-            case ANYONE -> fromAnyone(type, group, from, frame);
-            case NODE -> {
-                if (from.role() != Link.Role.NODE) throw new MalformedException("only a node may send " + type);
-                long cluster = ClusterIdFilter.stripClusterId(frame);
-                Link sender = self.network.toSender(from);
-                if (cluster == self.map().cluster()) fromNode(type, group, sender, frame);
-                else membership.receiveForeign(type, cluster, sender, frame);
+        boolean isFromNode = from.role() == Link.Role.NODE;
+        boolean isOfNodes = type.sender() == MessageType.Sender.NODE;
+        if (isOfNodes && !isFromNode) throw new MalformedException("only a node may send " + type);
+        Link sender = from;
+        if (isOfNodes || (isFromNode && Router.takes(type))) {
+            long cluster = ClusterIdFilter.stripClusterId(frame);
+            sender = self.network.toSender(from);
+            if (cluster != self.map().cluster()) {
+                membership.receiveForeign(type, cluster, sender, frame);
+                return;
             }
+        }
+        if (Router.takes(type)) self.router.receive(type, sender, frame);
+        else handle(type, group, type == MessageType.REPLICATION ? sender : self.router.answering(sender), frame);
+    }
+
+    /** Takes a frame, direct or relayed, from a party that may send its type. */
+    private void handle(MessageType type, int group, Link from, Reader body) {
+        switch (type.sender()) {
+            case PROGRAM -> fromProgram(type, group, from, body);
+            case ANYONE -> fromAnyone(type, group, from, body);
+            case NODE -> fromNode(type, group, from, body);
         }
     }
 
     private void fromProgram(MessageType type, int group, Link from, Reader body) {
         int program = header.read(body).program();
-        boolean forDirectory = type == MessageType.RENEW
-                || type == MessageType.LEAVE
-                || type == MessageType.REPORTED
-                || type == MessageType.DETOUR;
+        boolean forDirectory = type == MessageType.RENEW || type == MessageType.LEAVE || type == MessageType.REPORTED;
         if (forDirectory != (group == Refs.DIRECTORY)) throw new MalformedException(type + " is not for that group");
         ProgramKeys keys = self.keys();
         if (keys != null && !keys.isValid(program, header.key()))
@@ -114,8 +120,6 @@ public final class ServerNode implements Actor {
         Shard shard = groups == null ? null : groups.ledShard(group);
         Coordinator coordinator = forDirectory ? membership.coordinator() : null;
         if (shard != null) shard.fromProgram(type, program, from, body);
-        else if (keys != null && type == MessageType.DETOUR)
-            proxy.forward(program, from, DetourMessage.read(body).inner());
         else if (coordinator != null) coordinator.fromProgram(type, program, from, body);
         else membership.redirect(from, group);
     }
@@ -205,11 +209,6 @@ public final class ServerNode implements Actor {
                 if (member != null && member.leaderNode() != 0)
                     from.send(new RedirectMessage(member.term(), member.leaderNode()).frame(new Writer(), group));
             }
-            case DETOUR_ONWARD -> {
-                DetourOnwardMessage onward = DetourOnwardMessage.read(body);
-                proxy.deliver(onward.program(), from, onward.inner());
-            }
-            case DETOUR_BACK -> proxy.answer(DetourBackMessage.read(body));
             case SHARD_MARK, SHARD_MARK_ACK, SHORTCUT, MOVE, MOVE_ACK, DELIVER, DELIVER_ACK, INQUIRE -> {
                 Shard shard = groups == null ? null : groups.ledShard(group);
                 if (shard != null) shard.fromNode(type, from, body);
@@ -221,8 +220,8 @@ public final class ServerNode implements Actor {
 
     @Override
     public void disconnected(Link link) {
-        proxy.disconnected(link);
         Link known = self.network.disconnected(link);
+        self.router.disconnected(known);
         HostedGroups groups = membership.groups();
         if (groups != null && !closed) groups.replication.disconnected(known);
     }
@@ -232,6 +231,7 @@ public final class ServerNode implements Actor {
         if (closed) return false;
         HostedGroups groups = membership.groups();
         boolean busy = groups != null && groups.endTurn();
+        self.router.flush();
         self.storage.flush();
         return busy;
     }
@@ -339,6 +339,11 @@ public final class ServerNode implements Actor {
     public List<MemberStatus> members() {
         HostedGroups groups = membership.groups();
         return groups == null ? List.of() : groups.replication.status();
+    }
+
+    /** How many frames it has been asked to pass on for others. */
+    public long framesRelayed() {
+        return self.router.framesRelayed();
     }
 
     public Storage storage() {

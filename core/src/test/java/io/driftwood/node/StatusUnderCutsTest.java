@@ -18,6 +18,30 @@ import org.junit.jupiter.api.Test;
 /** Links are cut and every node runs on. Whatever a status says is compared with how things really are. */
 class StatusUnderCutsTest {
     @Test
+    void oneCutLinkIsNamedForAsLongAsItLastsAndCyclesGoOn() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            int coordinator = cluster.status().coordinator();
+            int other = coordinator % 3 + 1;
+            cluster.cut(cluster.coordinator(), cluster.addressOf(other));
+            cluster.run(5000 * MS);
+            long cycles = cluster.status().fullCycles();
+            assertTrue(cluster.command(AdminCommand.COLLECT, "").ok());
+            cluster.await("a full cycle", () -> cluster.status().fullCycles() > cycles);
+            String link = "The link between node %d and node %d is down"
+                    .formatted(Math.min(coordinator, other), Math.max(coordinator, other));
+            for (int look = 0; look < 100; look++) {
+                cluster.run(97 * MS);
+                String problems = cluster.status().problems().toString();
+                assertTrue(problems.contains(link), problems);
+                assertFalse(problems.matches(".*(no leader|recover|has not heard).*"), problems);
+            }
+            cluster.heal();
+            cluster.run(4000 * MS);
+            assertEquals(List.of(), cluster.status().problems());
+        }
+    }
+
+    @Test
     void aShardWhoseLeaderOnlyTheCoordinatorCannotHearIsHealthy() {
         try (TestCluster cluster = TestCluster.of(3)) {
             int coordinator = cluster.status().coordinator();
@@ -26,6 +50,7 @@ class StatusUnderCutsTest {
                     .findFirst()
                     .orElseThrow();
             cluster.cut(cluster.coordinator(), cluster.addressOf(shard.leader()));
+            cluster.losesRelayedFrames = true;
             cluster.start("spare");
             cluster.run(2500 * MS);
             ClusterStatus status = cluster.status();

@@ -52,6 +52,8 @@ final class TestCluster implements AutoCloseable {
     private long order;
     long mostDelayNs = MS;
 
+    /** As if no third node could help across a cut. */
+    boolean losesRelayedFrames;
     /** Sees every frame that one node sends to another. */
     Consumer<byte[]> tap = _ -> {};
 
@@ -88,6 +90,7 @@ final class TestCluster implements AutoCloseable {
                     _ -> new Pipe(Link.Role.NODE, frame -> {
                         framesSent++;
                         tap.accept(frame);
+                        if (losesRelayedFrames && MessageType.of(frame[0]) == MessageType.RELAY) return;
                         Running peer = running.get(to);
                         if (peer != null && !cuts.contains(List.of(address, to)))
                             peer.deliver(peer.link(address), frame);
@@ -203,6 +206,10 @@ final class TestCluster implements AutoCloseable {
     void cut(String one, String other) {
         cuts.add(List.of(one, other));
         cuts.add(List.of(other, one));
+    }
+
+    void heal() {
+        cuts.clear();
     }
 
     void pause(String address, long forNs) {

@@ -3,11 +3,13 @@ package io.driftwood.simulator;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.US;
 
+import io.driftwood.platform.Grouping;
 import io.driftwood.simulator.cluster.Tuning;
 import io.driftwood.simulator.faults.FaultKind;
 import io.driftwood.simulator.workload.WorkloadMix;
 import io.driftwood.simulator.world.SeededRandom;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -15,6 +17,7 @@ import java.util.Set;
  *
  * @param stormNs how long the faults go on
  * @param stormWhileForming whether they begin before the cluster has formed
+ * @param groupings each process takes one of these
  */
 record SeedPlan(
         int nodes,
@@ -23,7 +26,11 @@ record SeedPlan(
         boolean stormWhileForming,
         Set<FaultKind> faults,
         Tuning tuning,
-        WorkloadMix mix) {
+        WorkloadMix mix,
+        List<Grouping> groupings) {
+    private static final List<List<Grouping>> GROUPINGS =
+            List.of(List.of(Grouping.MEASURED), List.of(Grouping.ALWAYS), List.of(Grouping.MEASURED, Grouping.ALWAYS));
+
     /** @param allowed a choice of a few kinds is taken whole, and of many is thinned out */
     static SeedPlan draw(SeededRandom random, Set<FaultKind> allowed) {
         Set<FaultKind> faults = EnumSet.noneOf(FaultKind.class);
@@ -39,18 +46,20 @@ record SeedPlan(
                 random.chance(8),
                 faults,
                 Tuning.draw(random),
-                WorkloadMix.draw(random));
+                WorkloadMix.draw(random),
+                random.pick(GROUPINGS));
     }
 
     @Override
     public String toString() {
-        return "%d nodes, latency %d us, a storm of %d ms with %s%n%s%n%s"
+        return "%d nodes, latency %d us, a storm of %d ms with %s%n%s%n%s%ngrouping %s"
                 .formatted(
                         nodes,
                         latencyNs / US,
                         stormNs / MS,
                         faults.stream().map(FaultKind::word).toList(),
                         tuning,
-                        mix);
+                        mix,
+                        groupings);
     }
 }

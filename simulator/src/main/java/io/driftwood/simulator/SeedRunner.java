@@ -40,7 +40,7 @@ public final class SeedRunner {
             "failed: ChannelFullException",
             "failed: ExpiredException",
             "failed: HeapFullException",
-            "frames: answered by a detour",
+            "frames: answered through a relay",
             "frames: answered provisionally",
             "freed: by a local collection",
             "freed: in a clean outage",

@@ -56,6 +56,7 @@ public final class Simulation {
         this.world = world;
         plan = SeedPlan.draw(random.split(), faults);
         net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(plan.latencyNs()));
+        net.groupings(plan.groupings());
         shadows = new ShadowShards(world, plan.tuning().collector());
         cluster = new Cluster(world, net, random.split(), plan.tuning(), shadows, plan.nodes());
         workload = new Workload(world, net, random.split(), cluster, shadows, plan.mix());
@@ -92,8 +93,9 @@ public final class Simulation {
         if (plan.faults().contains(FaultKind.PROGRAM_HALF_CUT)) halfCut(FaultKind.PROGRAM_HALF_CUT, "a shard");
         if (plan.faults().contains(FaultKind.PROGRAM_COORDINATOR_CUT))
             halfCut(FaultKind.PROGRAM_COORDINATOR_CUT, "the coordinator");
+        if (plan.faults().contains(FaultKind.LINK_CUT)) cutOneLink();
         if (plan.faults().contains(FaultKind.DEPOSED_LEADER)) readFromDeposedLeader();
-        collectUnderLoad();
+        collectUnderLoad("cycles do not complete under load");
         audit();
         if (world.violation() == null) workload.checkHistories();
         collectTheRest();
@@ -158,7 +160,7 @@ public final class Simulation {
         heal();
     }
 
-    /** G10, G11: nobody is absent, so these are full cycles, and the usual bound holds. */
+    /** N6: nobody is absent, so these are full cycles, and the usual bound holds. */
     private void halfCut(FaultKind kind, String lost) {
         if (world.violation() != null || workload.programs().isEmpty()) return;
         SimulatedProgram program = injector.anyProgram();
@@ -167,6 +169,15 @@ public final class Simulation {
         injector.beginHalfCut(kind, program);
         cluster.onCycle(watch);
         await("cycles stop for a program that can't reach " + lost, () -> evictTheDead() && watch.hasSeenEnough());
+        cluster.onCycle(_ -> {});
+        heal();
+    }
+
+    /** N6, between two nodes. */
+    private void cutOneLink() {
+        if (world.violation() != null || !injector.beginLinkCut()) return;
+        world.log("ONE LINK IS CUT");
+        collectUnderLoad("cycles stop for one cut link");
         cluster.onCycle(_ -> {});
         heal();
     }
@@ -185,12 +196,12 @@ public final class Simulation {
         staleRead.close();
     }
 
-    private void collectUnderLoad() {
+    private void collectUnderLoad(String complaint) {
         ReclamationCheck reclamation = new ReclamationCheck(world, oracle, "complete");
         cluster.onCycle(full -> {
             if (full) reclamation.cycleCompleted(oracle.garbageButBlanks(new LongArrayList()));
         });
-        await("cycles do not complete under load", () -> evictTheDead() && reclamation.cycles() >= PROMISED_CYCLES);
+        await(complaint, () -> evictTheDead() && reclamation.cycles() >= PROMISED_CYCLES);
     }
 
     private void audit() {

@@ -33,17 +33,18 @@ class ArchitectureTest {
     private static final Map<String, String> MAY_USE = Map.ofEntries(
             Map.entry("wire", ""),
             Map.entry("platform", ""),
+            Map.entry("routing", ""),
             Map.entry("transport", ""),
-            Map.entry("client", "transport"),
+            Map.entry("client", "routing transport"),
             Map.entry("heap", ""),
             Map.entry("storage", ""),
             Map.entry("raft", "storage"),
             Map.entry("gc", "heap"),
             Map.entry("shard", "heap gc raft"),
-            Map.entry("directory", "gc raft"),
-            Map.entry("node", "gc directory raft shard storage"),
+            Map.entry("directory", "gc raft routing"),
+            Map.entry("node", "gc directory raft routing shard storage"),
             Map.entry("server", "directory node raft shard storage transport"),
-            Map.entry("simulator", "client gc directory heap node raft shard storage"),
+            Map.entry("simulator", "client gc directory heap node raft routing shard storage"),
             Map.entry("freight", "client"),
             Map.entry("torture", "client freight"),
             Map.entry("admin", "client server transport"),
@@ -51,8 +52,8 @@ class ArchitectureTest {
             Map.entry("cli", "admin bench client directory node server simulator storage torture transport"),
             Map.entry("build", ""));
 
-    private static final Pattern PROTOCOL = Pattern.compile(
-            "io\\.driftwood\\." + "(wire|platform|heap|storage|raft|gc|shard|directory|node|client\\.internal)\\..*");
+    private static final Pattern PROTOCOL = Pattern.compile("io\\.driftwood\\."
+            + "(wire|platform|routing|heap|storage|raft|gc|shard|directory|node|client\\.internal)\\..*");
 
     private static final int MAX_CYCLE_CLASSES = 5;
 

@@ -1,5 +1,6 @@
 package io.driftwood.transport;
 
+import io.driftwood.wire.Writer;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -36,6 +37,17 @@ final class DialedLink extends SocketLink {
     @Override
     public boolean send(byte[] frame, int offset, int length) {
         return twin == null ? super.send(frame, offset, length) : twin.send(frame, offset, length);
+    }
+
+    @Override
+    public boolean sendLater(Writer frame) {
+        return twin == null ? super.sendLater(frame) : twin.sendLater(frame);
+    }
+
+    @Override
+    public void flush() {
+        super.flush();
+        if (twin != null) twin.flush();
     }
 
     @Override

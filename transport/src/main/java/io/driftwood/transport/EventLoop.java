@@ -1,6 +1,7 @@
 package io.driftwood.transport;
 
 import io.driftwood.platform.Actor;
+import io.driftwood.platform.Grouping;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
@@ -12,6 +13,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -216,6 +218,13 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
             links.put(address, link);
         }
         return link;
+    }
+
+    /** The property is for tests and experiments: docs/routing.md. */
+    @Override
+    public Grouping grouping() {
+        return Grouping.valueOf(
+                System.getProperty("driftwood.grouping", "measured").toUpperCase(Locale.ROOT));
     }
 
     /** Runs the task in a coming turn, or never if the loop stops first. Callers bound how many they have waiting. */

@@ -3,6 +3,7 @@ package io.driftwood.transport;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Use;
+import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /** A link as its actor sees it. Sending only queues: the loop writes at the end of the turn. */
@@ -29,12 +30,27 @@ abstract class SocketLink implements Link {
 
     @Override
     public boolean send(byte[] frame, int offset, int length) {
+        boolean isQueued = queue(frame, offset, length);
+        if (isQueued) needsAttention();
+        return isQueued;
+    }
+
+    @Override
+    public boolean sendLater(Writer frame) {
+        return queue(frame.array(), 0, frame.length());
+    }
+
+    @Override
+    public void flush() {
+        if (sendBuffer.bytes() > 0) needsAttention();
+    }
+
+    private boolean queue(byte[] frame, int offset, int length) {
         if (length == 0 || length > MAX_FRAME_BYTES || isGone() || !sendBuffer.hasRoomFor(length)) {
             context.counters.framesDropped++;
             return false;
         }
         sendBuffer.add(frame, offset, length);
-        needsAttention();
         return true;
     }
 

@@ -50,6 +50,14 @@ public interface Link {
         return send(frame.array(), 0, frame.length());
     }
 
+    /** As {@link #send}, but it need not leave until {@link #flush}, or until another frame does. */
+    default boolean sendLater(Writer frame) {
+        return send(frame);
+    }
+
+    /** Has all that is queued leave at the end of this turn. */
+    default void flush() {}
+
     /** Whether the link is connected now. Asking an outgoing link that is not starts a connection, as sending does. */
     boolean isConnected();
 

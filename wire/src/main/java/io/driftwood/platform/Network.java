@@ -4,4 +4,8 @@ package io.driftwood.platform;
 public interface Network {
     /** The one outgoing link to {@code host:port}. It connects when first used, and again after any failure. */
     Link link(String address);
+
+    default Grouping grouping() {
+        return Grouping.MEASURED;
+    }
 }

@@ -36,14 +36,18 @@ public enum MessageType implements Coded {
     ASK(20, Sender.ANYONE),
     ANSWER(21, Sender.NODE),
 
-    // Finding a leader, and getting around a broken link
+    // Finding a leader
     GET_MAP(11, Sender.ANYONE),
     MAP(12, Sender.NODE),
     REDIRECT(3, Sender.NODE),
     WHO_LEADS(33, Sender.NODE),
-    DETOUR(29, Sender.PROGRAM),
-    DETOUR_ONWARD(30, Sender.NODE),
-    DETOUR_BACK(31, Sender.NODE),
+
+    // Routing
+    PING(48, Sender.ANYONE),
+    PONG(49, Sender.NODE),
+    RELAY(29, Sender.ANYONE),
+    RELAYED(30, Sender.NODE),
+    UNREACHABLE(31, Sender.NODE),
 
     // Between shards, and from the coordinator to them. The classes of the last three are with the code that runs them.
     SHARD_MARK(25, Sender.NODE),

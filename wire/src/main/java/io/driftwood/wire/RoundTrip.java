@@ -54,8 +54,13 @@ public final class RoundTrip {
         return nearNs;
     }
 
+    /** Very long, until there is a sample. */
+    public long floorNs() {
+        return Math.min(earlierFloorNs, laterFloorNs);
+    }
+
     public boolean isFar() {
-        return count != 0 && Math.min(earlierFloorNs, laterFloorNs) > nearNs;
+        return count != 0 && floorNs() > nearNs;
     }
 
     /** Far, and so slow that the time is probably spent in queues of packets. */

@@ -88,6 +88,10 @@ public final class Routes {
         return route == null ? 0 : route.term;
     }
 
+    public @Nullable String address(int node) {
+        return addresses.get(node);
+    }
+
     public @Nullable Link toNode(int node) {
         String address = addresses.get(node);
         return address == null ? null : network.link(address);

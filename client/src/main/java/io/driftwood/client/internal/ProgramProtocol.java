@@ -14,8 +14,6 @@ import io.driftwood.client.internal.routing.CoordinatorLocator;
 import io.driftwood.client.internal.routing.ForwardingCache;
 import io.driftwood.client.internal.routing.LeaderLocators;
 import io.driftwood.client.internal.routing.ShardSelector;
-import io.driftwood.client.internal.routing.ViaCoordinatorLink;
-import io.driftwood.client.internal.routing.ViaPeerLink;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.rpc.AdminClient;
 import io.driftwood.client.internal.rpc.Dispatcher;
@@ -29,13 +27,13 @@ import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
+import io.driftwood.routing.ProgramRouter;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.AnswerMessage;
-import io.driftwood.wire.message.DetourBackMessage;
 import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.JoinRefusedMessage;
 import io.driftwood.wire.message.JoinedMessage;
@@ -61,10 +59,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProgramProtocol implements Actor {
     private final ProgramLoop loop;
+    private final ProgramRouter router;
     private final ClusterMapCache maps;
     private final ShardSelector selector;
-    private final ViaPeerLink viaPeer;
-    private final ViaCoordinatorLink viaCoordinator;
     private final ShardSessions sessions;
     private final Dispatcher dispatcher;
     private final Migrator migrator;
@@ -85,15 +82,14 @@ public final class ProgramProtocol implements Actor {
         loop = new ProgramLoop(platform);
         var encoder = new MessageEncoder();
 
-        maps = new ClusterMapCache(loop, encoder, network, seeds);
+        router = new ProgramRouter(platform, network, this::handle, this::rerouted);
+        maps = new ClusterMapCache(loop, encoder, router, seeds);
         var locators = new LeaderLocators(loop, maps);
         var forwarding = new ForwardingCache();
         selector = new ShardSelector(loop, maps, locators, forwarding);
-        viaPeer = new ViaPeerLink(loop, encoder, maps.routes());
-        var coordinator = new CoordinatorLocator(maps.routes(), viaPeer);
-        viaCoordinator = new ViaCoordinatorLink(loop, encoder, coordinator);
+        var coordinator = new CoordinatorLocator(maps.routes());
 
-        sessions = new ShardSessions(loop, encoder, locators, viaCoordinator);
+        sessions = new ShardSessions(loop, encoder, locators);
         roots = new ProgramRoots(loop, encoder, sessions);
         dispatcher = new Dispatcher(loop, sessions, selector, forwarding, roots);
         migrator = new Migrator(loop, dispatcher, selector, forwarding);
@@ -193,8 +189,10 @@ public final class ProgramProtocol implements Actor {
     public void receive(Link from, Reader frame) {
         if (isRunning()) sessions.midTurn();
         else readClock();
-        MessageType type = MessageType.read(frame);
-        int group = frame.u16();
+        router.receive(from, frame);
+    }
+
+    private void handle(MessageType type, int group, Link from, Reader frame) {
         if (type == MessageType.EXPIRED) {
             expired(ExpiredMessage.read(frame));
         } else if (group == Refs.DIRECTORY || type == MessageType.MAP) {
@@ -211,6 +209,7 @@ public final class ProgramProtocol implements Actor {
                 boolean first = maps.isEmpty();
                 ClusterMap map = MapMessage.read(in).map();
                 if (!maps.received(map)) return;
+                router.update(map);
                 selector.update(map);
                 onMap.accept(map);
                 lease.mapChanged();
@@ -221,7 +220,10 @@ public final class ProgramProtocol implements Actor {
                 lease.redirected();
                 admin.redirected();
             }
-            case JOINED -> lease.joined(from, JoinedMessage.read(in));
+            case JOINED -> {
+                JoinedMessage joined = JoinedMessage.read(in);
+                if (lease.joined(from, joined)) router.identify(joined.program(), joined.key());
+            }
             case JOIN_REFUSED -> lease.refused(JoinRefusedMessage.read(in));
             case RENEWED -> {
                 lease.heard(from);
@@ -230,32 +232,9 @@ public final class ProgramProtocol implements Actor {
             case ROOTS -> {
                 if (id() != 0 && isRunning()) roots.report().asked(from, RootsMessage.read(in));
             }
-            case DETOUR_BACK -> {
-                DetourBackMessage back = DetourBackMessage.read(in);
-                if (back.program() == id()) unwrap(from, back.inner());
-            }
             case ANSWER -> admin.answered(AnswerMessage.read(in));
             default -> throw new MalformedException("the directory does not send " + type + " to a program");
         }
-    }
-
-    private void unwrap(Link from, Reader in) {
-        MessageType type = MessageType.read(in);
-        int group = in.u16();
-        if (type == MessageType.EXPIRED) expired(ExpiredMessage.read(in));
-        else if (group != Refs.DIRECTORY) byDetour(type, sessions.find(group), in);
-        else if (type != MessageType.RENEWED) fromDirectory(type, viaPeer, in);
-        else {
-            // Not the lease's business: the coordinator itself is as silent as before.
-            viaPeer.heard(from);
-            maps.heardOf(from, RenewedMessage.read(in).mapVersion());
-        }
-    }
-
-    /** A redirect is left to the coordinator, which finds the leader by itself. */
-    private void byDetour(MessageType type, @Nullable ShardSession session, Reader in) {
-        boolean isAnswer = type == MessageType.REPLY || type == MessageType.MARK_ACK;
-        if (isAnswer && session != null && isRunning()) fromShard(type, session, viaCoordinator, in);
     }
 
     private void fromShard(MessageType type, ShardSession session, Link from, Reader in) {
@@ -276,12 +255,22 @@ public final class ProgramProtocol implements Actor {
 
     @Override
     public void disconnected(Link link) {
-        if (isRunning()) sessions.disconnected(link);
+        Link lost = router.disconnected(link);
+        if (lost != null && isRunning()) sessions.disconnected(lost);
+    }
+
+    private void rerouted(Link link) {
+        if (isRunning()) sessions.rerouted(link);
     }
 
     @Override
     public boolean endTurn() {
-        if (!isRunning()) return false;
+        boolean more = isRunning() && sendRequests();
+        router.flush();
+        return more;
+    }
+
+    private boolean sendRequests() {
         sessions.midTurn();
         loop.runBeforeFlush();
         channels.beforeFlush();

@@ -155,10 +155,6 @@ public final class Coordinator {
         }
     }
 
-    public void sendToProgram(int program, Writer frame) {
-        leases.send(program, frame);
-    }
-
     public void handle(AdminRequest request) {
         switch (request.command()) {
             case STATUS, NODE_STATUS, PROGRAMS -> statusService.handle(request);

@@ -9,6 +9,7 @@ import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.NodeReport.MemberReport;
 import io.driftwood.directory.ProgramTable;
 import io.driftwood.directory.placement.PlacementPlanner;
+import io.driftwood.routing.Detour;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
@@ -18,9 +19,11 @@ import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -81,6 +84,7 @@ final class ProblemList {
                             + StatusFormat.duration(NANOSECONDS.toMillis(liveness.graceNs())) + ".");
         }
         nodes.forEach(this::ofNode);
+        ofLinks(nodes);
         groups.forEach(this::ofMembers);
         ofStranded(nodes);
         ofHosts(groups, nodes);
@@ -133,6 +137,22 @@ final class ProblemList {
                     + (timed ? " for " + StatusFormat.duration(node.silentMs()) : "") + "." + aboutSilent(node));
         } else if (report != null && !report.diskProblem().isEmpty() && liveness.isHeard(node.id())) {
             add(StatusFormat.capital(name) + " " + report.diskProblem());
+        }
+    }
+
+    /** N6. Each of two nodes may report the same link. */
+    private void ofLinks(List<ClusterStatus.Node> nodes) {
+        Set<List<Integer>> named = new HashSet<>();
+        for (ClusterStatus.Node node : nodes) {
+            NodeReport report = liveness.report(node.id());
+            if (report == null || !liveness.isHeard(node.id())) continue;
+            for (Detour detour : report.detours()) {
+                int first = Math.min(detour.party(), node.id());
+                int second = Math.max(detour.party(), node.id());
+                if (!named.add(List.of(first, second))) continue;
+                add("The link between " + (first < 0 ? "program " + -first : "node " + first) + " and node " + second
+                        + " is down. They reach each other through node " + detour.relay() + ".");
+            }
         }
     }
 

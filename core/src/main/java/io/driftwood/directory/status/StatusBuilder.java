@@ -150,7 +150,9 @@ public final class StatusBuilder {
         else state = liveness.stateOf(id) == Liveness.DEAD ? NodeState.DEAD : NodeState.SILENT;
         NodeReport report = liveness.report(id);
         return node(
-                node, state, report != null ? report : new NodeReport(node, 0, 0, 0, ProcessStats.NONE, "", List.of()));
+                node,
+                state,
+                report != null ? report : new NodeReport(node, 0, 0, 0, ProcessStats.NONE, "", List.of(), List.of()));
     }
 
     private ClusterStatus.Node node(NodeEntry node, NodeState state, NodeReport report) {

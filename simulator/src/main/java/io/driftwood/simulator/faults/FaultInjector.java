@@ -143,7 +143,7 @@ public final class FaultInjector {
 
     private void watch(FrameInFlight frame) {
         MessageType type = frame.type();
-        if (type == MessageType.DETOUR_BACK) world.count("frames: answered by a detour");
+        if (type == MessageType.REPLY && frame.isRelayed()) world.count("frames: answered through a relay");
         if (type == MessageType.PROVISIONAL_REPLY) world.count("frames: answered provisionally");
         CommitStep step = commits.stepOf(frame);
         if (step != null) world.count("commits: " + step);
@@ -268,7 +268,7 @@ public final class FaultInjector {
                     ZOMBIE,
                     PROGRAM_HALF_CUT,
                     PROGRAM_COORDINATOR_CUT -> strikeProgram(fault, durationNs);
-            case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY, DEPOSED_LEADER -> false;
+            case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY, DEPOSED_LEADER, LINK_CUT -> false;
         };
     }
 
@@ -295,7 +295,10 @@ public final class FaultInjector {
         switch (fault) {
             case PROGRAM_PAUSE -> machines.pause(program.toString(), program.process(), durationNs);
             case PROGRAM_CUT -> network.isolate(program, durationNs);
-            case PROGRAM_HALF_CUT -> network.hideFromShards(program, durationNs + SECOND);
+            case PROGRAM_HALF_CUT -> {
+                if (random.chance(50)) network.hideFromShards(program, durationNs + SECOND);
+                else network.cutFromSomeNodes(program, durationNs + SECOND);
+            }
             case PROGRAM_COORDINATOR_CUT -> network.cutFromCoordinator(program, durationNs + SECOND);
             case PROGRAM_DEATH -> program.die(random.chance(50));
             case PROGRAM_CLOSE -> program.close();
@@ -335,8 +338,13 @@ public final class FaultInjector {
 
     /** Until {@link #heal}. */
     public void beginHalfCut(FaultKind kind, SimulatedProgram program) {
-        if (kind == FaultKind.PROGRAM_HALF_CUT) network.hideFromShards(program, 3600 * SECOND);
+        if (kind == FaultKind.PROGRAM_HALF_CUT) network.cutFromSomeNodes(program, 3600 * SECOND);
         else network.cutFromCoordinator(program, 3600 * SECOND);
+    }
+
+    /** Until {@link #heal}. Returns false if some two nodes would then have no third. */
+    public boolean beginLinkCut() {
+        return network.cutOneLink(anyVictim(), 3600 * SECOND);
     }
 
     /** Either may be 0. */

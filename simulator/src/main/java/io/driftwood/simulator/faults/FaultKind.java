@@ -55,7 +55,9 @@ public enum FaultKind {
     /** A program is cut off from the coordinator's node alone. After the storm, full cycles must go on in spite of it. */
     PROGRAM_COORDINATOR_CUT,
     /** Files can't be opened or read on several nodes at once, often while one of them or all are starting. */
-    READ_ERRORS;
+    READ_ERRORS,
+    /** After the storm: one link between two nodes is cut, one way or both, and full cycles must go on in spite of it. */
+    LINK_CUT;
 
     /** As on the command line, such as {@code power-cut}. */
     public String word() {
@@ -70,7 +72,7 @@ public enum FaultKind {
     /** Whether it strikes at a moment, rather than lasting for a whole part of the run. */
     public boolean isStrike() {
         return switch (this) {
-            case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY, DEPOSED_LEADER -> false;
+            case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY, DEPOSED_LEADER, LINK_CUT -> false;
             default -> true;
         };
     }

@@ -151,8 +151,8 @@ final class LinkFaults {
     /** It neither reports nor hears of its expiry. Some shards, or all, still hear it. */
     void hideFromDirectory(SimulatedProgram program, long durationNs) {
         SimulatedHost host = program.host();
-        Predicate<FrameInFlight> frames =
-                frame -> (frame.from() == host || frame.to() == host) && frame.group() == Refs.DIRECTORY;
+        Predicate<FrameInFlight> frames = frame ->
+                (frame.from() == host || frame.to() == host) && frame.group() == Refs.DIRECTORY && !frame.isRouting();
         active.add(program + " is cut off from the directory", durationNs, net.drop(frames));
     }
 
@@ -169,16 +169,40 @@ final class LinkFaults {
                 program + describe(ways) + (only == 0 ? "any shard" : "shard " + only), durationNs, net.drop(frames));
     }
 
+    /** One way or both: from a shard's leader, or from every node but one. */
+    void cutFromSomeNodes(SimulatedProgram program, long durationNs) {
+        int[] open = cluster.openShards();
+        Machine leader = open.length == 0 || random.chance(25) ? null : cluster.leaderOf(random.oneOf(open));
+        List<SimulatedHost> lost = new ArrayList<>(leader == null ? runningHosts() : List.of(leader.host()));
+        if (leader == null && !lost.isEmpty()) lost.remove(random.nextInt(lost.size()));
+        cut(program.host(), lost, durationNs);
+    }
+
+    boolean cutOneLink(Machine victim, long durationNs) {
+        List<SimulatedHost> others = new ArrayList<>(runningHosts());
+        if (!others.remove(victim.host()) || others.size() < 2) return false;
+        cut(victim.host(), List.of(random.pick(others)), durationNs);
+        return true;
+    }
+
+    private List<SimulatedHost> runningHosts() {
+        return cluster.machines().stream()
+                .filter(machine -> machine.node() != null && machine.node().id() != 0)
+                .map(Machine::host)
+                .toList();
+    }
+
+    private void cut(SimulatedHost host, List<SimulatedHost> lost, long durationNs) {
+        int ways = random.oneOf(1, 2, 3, 3);
+        BiPredicate<SimulatedHost, SimulatedHost> frames = (from, to) ->
+                (from == host && lost.contains(to) && ways != 2) || (to == host && lost.contains(from) && ways != 1);
+        active.add(host + describe(ways) + lost, durationNs, net.cut(frames));
+    }
+
     /** One way or both, and so also from the shards that the node leads. */
     void cutFromCoordinator(SimulatedProgram program, long durationNs) {
         Machine coordinator = cluster.leaderOf(Refs.DIRECTORY);
-        if (coordinator == null) return;
-        SimulatedHost host = program.host();
-        SimulatedHost node = coordinator.host();
-        int ways = random.oneOf(1, 2, 3, 3);
-        BiPredicate<SimulatedHost, SimulatedHost> frames =
-                (from, to) -> (from == host && to == node && ways != 2) || (from == node && to == host && ways != 1);
-        active.add(program + describe(ways) + coordinator, durationNs, net.cut(frames));
+        if (coordinator != null) cut(program.host(), List.of(coordinator.host()), durationNs);
     }
 
     private static String describe(int ways) {

@@ -1,30 +1,56 @@
 package io.driftwood.simulator.world;
 
+import io.driftwood.platform.Link;
+import io.driftwood.routing.Router;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.message.RelayMessage;
+import io.driftwood.wire.message.RelayedMessage;
 import java.util.HexFormat;
 
-/** A frame on its way. Do not change the bytes. */
+/** A frame on one hop of its way. Its type, group and body are those inside any envelope. Do not change the bytes. */
 public record FrameInFlight(SimulatedHost from, SimulatedHost to, byte[] bytes) {
 
     private static final int HEADER_BYTES = 3;
 
+    public boolean isRelayed() {
+        return start() != 0;
+    }
+
+    /** Whether it only tests or reports on a route, and so is of no group. */
+    public boolean isRouting() {
+        return Router.takes(type());
+    }
+
+    private int start() {
+        MessageType outer = MessageType.of(bytes[0]);
+        if (outer != MessageType.RELAY && outer != MessageType.RELAYED) return 0;
+        Reader in = new Reader().wrap(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+        return (outer == MessageType.RELAY
+                        ? RelayMessage.read(in).inner()
+                        : RelayedMessage.read(in).inner())
+                .position();
+    }
+
     public MessageType type() {
-        return MessageType.of(bytes[0]);
+        return MessageType.of(bytes[start()]);
     }
 
     public int group() {
-        return Bytes.u16(bytes, 1);
+        return Bytes.u16(bytes, start() + 1);
     }
 
     public Reader body() {
-        return new Reader().wrap(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+        int at = start() + HEADER_BYTES;
+        int clusterIdBytes = from.role == Link.Role.NODE && to.role == Link.Role.NODE ? Long.BYTES : 0;
+        return new Reader().wrap(bytes, at, bytes.length - at - clusterIdBytes);
     }
 
     @Override
     public String toString() {
         String body = HexFormat.of().formatHex(bytes, HEADER_BYTES, Math.min(bytes.length, 64));
-        return from + " -> " + to + " " + type() + " group " + group() + ", " + bytes.length + " bytes: " + body;
+        return from + " -> " + to + (isRelayed() ? " relayed " : " ") + type() + " group " + group() + ", "
+                + bytes.length + " bytes: " + body;
     }
 }

@@ -2,6 +2,7 @@ package io.driftwood.simulator.world;
 
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +25,7 @@ final class SimulatedLink implements Link {
     private final List<byte[]> queue = new ArrayList<>();
     private @Nullable SimulatedLink otherEnd;
     private int queuedBytes;
+    private boolean isDue;
     private boolean connected;
     private boolean connecting;
 
@@ -46,9 +48,26 @@ final class SimulatedLink implements Link {
 
     @Override
     public boolean send(byte[] frame, int offset, int length) {
+        boolean isQueued = queue(frame, offset, length);
+        flush();
+        return isQueued;
+    }
+
+    @Override
+    public boolean sendLater(Writer frame) {
+        return queue(frame.array(), 0, frame.length());
+    }
+
+    @Override
+    public void flush() {
+        if (isDue || queue.isEmpty()) return;
+        isDue = true;
+        owner.transmitLater(this);
+    }
+
+    private boolean queue(byte[] frame, int offset, int length) {
         if (length > MAX_FRAME_BYTES) throw new AssertionError("a frame is too long");
         if (!isConnected() && !outgoing) return false;
-        if (queue.isEmpty()) owner.flushLater(this);
         queue.add(Arrays.copyOfRange(frame, offset, offset + length));
         queuedBytes += length;
         return true;
@@ -68,7 +87,8 @@ final class SimulatedLink implements Link {
         return queuedBytes;
     }
 
-    void flush() {
+    void transmit() {
+        isDue = false;
         peer.net.transmit(this, queue);
         queue.clear();
         queuedBytes = 0;

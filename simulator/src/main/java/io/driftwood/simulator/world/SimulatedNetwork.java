@@ -1,5 +1,6 @@
 package io.driftwood.simulator.world;
 
+import io.driftwood.platform.Grouping;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.MessageType;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ public final class SimulatedNetwork {
     private final List<BiPredicate<SimulatedHost, SimulatedHost>> cuts = new ArrayList<>();
     private final List<Stall> stalls = new ArrayList<>();
     private NetworkProfile profile;
+    private List<Grouping> groupings = List.of(Grouping.MEASURED);
     private Consumer<FrameInFlight> onSend = frame -> {};
     private Consumer<FrameInFlight> onArrival = frame -> {};
 
@@ -52,6 +54,15 @@ public final class SimulatedNetwork {
 
     public void profile(NetworkProfile next) {
         profile = next;
+    }
+
+    /** Each process that starts from now on takes one of these. Left to measure, a little cluster would never group. */
+    public void groupings(List<Grouping> choices) {
+        groupings = choices;
+    }
+
+    Grouping drawGrouping(SeededRandom luck) {
+        return groupings.size() == 1 ? groupings.getFirst() : luck.pick(groupings);
     }
 
     /** The tap sees each frame as it leaves, in time to stall it. */

@@ -1,6 +1,7 @@
 package io.driftwood.simulator.world;
 
 import io.driftwood.platform.Actor;
+import io.driftwood.platform.Grouping;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
@@ -77,6 +78,11 @@ public final class SimulatedProcess implements Loop, Network {
         return links.computeIfAbsent(address, to -> SimulatedLink.outgoing(this, host.net.host(to)));
     }
 
+    @Override
+    public Grouping grouping() {
+        return host.net.drawGrouping(random);
+    }
+
     /** Runs the task as part of a turn: now, or when a pause ends, or never if the process has died. */
     public void run(Runnable task) {
         if (!alive) return;
@@ -107,13 +113,13 @@ public final class SimulatedProcess implements Loop, Network {
         }
         inTurn = false;
         boolean more = actor().endTurn();
-        for (SimulatedLink link : unflushed) link.flush();
+        for (SimulatedLink link : unflushed) link.transmit();
         unflushed.clear();
         if (more) beginTurn();
         afterTurn.run();
     }
 
-    void flushLater(SimulatedLink link) {
+    void transmitLater(SimulatedLink link) {
         unflushed.add(link);
     }
 

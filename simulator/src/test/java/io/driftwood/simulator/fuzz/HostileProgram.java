@@ -108,7 +108,7 @@ final class HostileProgram implements Actor {
     /** A frame of any type, with this program's key in front of any bytes. */
     void strike(byte[] bytes) {
         if (bytes.length < 2) return;
-        MessageType type = MessageType.of((byte) ((bytes[0] & 0xFF) % MessageType.values().length));
+        MessageType type = MessageType.values()[(bytes[0] & 0xFF) % MessageType.values().length];
         Writer out =
                 type.sender() == MessageType.Sender.PROGRAM ? signed(type, bytes[1] & 3) : new Writer().begin(type, 0);
         broadcast(out.raw(bytes, 2, bytes.length - 2).toArray());

@@ -16,7 +16,7 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
 /**
- * G10: a busy program is cut off from one shard's nodes, and still reaches the coordinator. It is not silent, so no cycle
+ * N6: a busy program is cut off from one shard's nodes, and still reaches the coordinator. It is not silent, so no cycle
  * may go on without it, and none may wait for the cut to heal.
  */
 public record ProgramLinkCut(Testbed testbed, StatusPoller poller, Recorder recorder, SplittableRandom random) {
@@ -33,7 +33,7 @@ public record ProgramLinkCut(Testbed testbed, StatusPoller poller, Recorder reco
         cut(program, List.of(random.nextInt(2)));
     }
 
-    /** G11: the same, from the coordinator's own node, both ways and then each way. It must not expire either. */
+    /** The same, from the coordinator's own node, both ways and then each way. It must not expire either. */
     public void fromCoordinator(ProgramProcess program) {
         for (List<Integer> directions : List.of(List.of(0, 1), List.of(0), List.of(1))) {
             ClusterStatus status = poller.last();

@@ -113,7 +113,7 @@ public final class Lease {
 
     /** Says what the state calls for. */
     private void speak() {
-        coordinator.tryToReach(this::speakTo, state != State.JOINING);
+        coordinator.tryToReach(this::speakTo);
     }
 
     private void speakTo(Link node) {
@@ -146,8 +146,9 @@ public final class Lease {
         if (next != null && ++redirects <= 3) speakTo(next);
     }
 
-    public void joined(Link from, JoinedMessage joined) {
-        if (joined.nonce() != nonce || state != State.JOINING) return;
+    /** Returns whether the program has now joined, with that id and key. */
+    public boolean joined(Link from, JoinedMessage joined) {
+        if (joined.nonce() != nonce || state != State.JOINING) return false;
         roots.report().joined(joined.boundary());
         id = joined.program();
         encoder.identify(id, joined.key());
@@ -156,6 +157,7 @@ public final class Lease {
         heard(from);
         speak();
         mapChanged();
+        return true;
     }
 
     /** It goes on asking until its deadline: room may be made, and another copy of its JOIN may be let in. */

@@ -6,21 +6,13 @@ import io.driftwood.wire.Routes;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The search for the coordinator, by the lease's messages: first the supposed one, then every member of the directory,
- * and then by way of another node (G11).
- */
+/** The search for the coordinator, by the lease's messages: first the supposed one, then every member of the directory. */
 public final class CoordinatorLocator {
-    /** So many tries take longer than a failover, and less than it takes to be absent. */
-    private static final int TRIES_BEFORE_RELAY = 4;
-
     private final Routes routes;
-    private final ViaPeerLink viaPeer;
     private int unanswered;
 
-    public CoordinatorLocator(Routes routes, ViaPeerLink viaPeer) {
+    public CoordinatorLocator(Routes routes) {
         this.routes = routes;
-        this.viaPeer = viaPeer;
     }
 
     /** The supposed coordinator. */
@@ -28,20 +20,13 @@ public final class CoordinatorLocator {
         return routes.toLeader(Refs.DIRECTORY);
     }
 
-    /** The best way to it. */
-    @Nullable
-    Link best() {
-        boolean isCutOff = unanswered > TRIES_BEFORE_RELAY && viaPeer.works();
-        return isCutOff ? viaPeer : direct();
-    }
-
-    /** How many tries there have been since it last answered directly. */
+    /** How many tries there have been since it last answered. */
     public int unanswered() {
         return unanswered;
     }
 
-    /** One try: to the coordinator, and by more ways the longer it has been silent. */
-    public void tryToReach(Consumer<Link> send, boolean mayGoViaPeer) {
+    /** One try: to the coordinator, and to the other members if it did not answer the last. */
+    public void tryToReach(Consumer<Link> send) {
         Link coordinator = direct();
         if (coordinator == null) return;
         send.accept(coordinator);
@@ -50,8 +35,6 @@ public final class CoordinatorLocator {
             Link member = routes.toNode(node);
             if (member != null && member != coordinator) send.accept(member);
         }
-        // Last, since the coordinator answers by the way that it heard last, and the direct one may be only inward.
-        if (mayGoViaPeer && unanswered > TRIES_BEFORE_RELAY) send.accept(viaPeer.choose());
     }
 
     /** Only the coordinator answers. */

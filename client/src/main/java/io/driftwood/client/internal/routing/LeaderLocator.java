@@ -90,13 +90,8 @@ public final class LeaderLocator {
         return loop.now() - sentNs > patienceNs() << Math.min(sendings, 4);
     }
 
-    /** How long a short frame waits after an unanswered one of its kind, so that a slow network gets fewer packets. */
-    public long spacingNs() {
-        return isCongested() ? roundTripNs() : roundTrip.excessNs() / 2;
-    }
-
-    /** Then the round trip is mostly queues of packets, and one packet at a time for each shard is quicker than several. */
-    public boolean isCongested() {
+    /** Then the round trip is mostly queues of packets, to which repeating anything adds. */
+    private boolean isCongested() {
         return roundTrip.isCongested() && hasManyShards();
     }
 
@@ -164,6 +159,11 @@ public final class LeaderLocator {
         all.silent++;
         nextSearchNs = loop.now() + crowdingNs();
         pinger.tickSoon();
+    }
+
+    /** There is a new way to the supposed leader. */
+    public void searchNow() {
+        nextSearchNs = loop.now();
     }
 
     /** Many silent shards mean an overloaded network more often than as many failovers, and searching adds to it. */

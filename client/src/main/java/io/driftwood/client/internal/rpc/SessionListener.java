@@ -20,7 +20,7 @@ public interface SessionListener {
     /** Whatever was sent by these links is lost. */
     default void forget(Predicate<Link> gone) {}
 
-    /** Whether it has something that must reach the shard, by way of the coordinator if need be (G10). */
+    /** Whether it has something that must reach the shard. */
     default boolean hasWork() {
         return false;
     }

@@ -47,9 +47,6 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private static final int MAX_LINK_BYTES = 2 << 20;
     private static final long GIVE_AWAY_NS = 600 * MS;
 
-    /** Longer than a failover takes. */
-    private static final long DETOUR_NS = 500 * MS;
-
     public final int shard;
     public final LeaderLocator locator;
 
@@ -168,7 +165,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
         }
         for (SessionListener listener : listeners) listener.flush(leader);
         long before = lastNumber;
-        while ((isDue(reads, false, before) || isDue(immutableReads, false, before)) && hasRoomToRead(leader)) {
+        while ((!reads.isEmpty() || !immutableReads.isEmpty()) && hasRoomToRead(leader)) {
             // Both kinds leave together, and so in one packet.
             if (!reads.isEmpty()) send(pack(reads, false), leader);
             if (!immutableReads.isEmpty() && hasRoom(leader)) send(pack(immutableReads, false), leader);
@@ -176,26 +173,9 @@ public final class ShardSession implements LeaderLocator.Pinger {
         // R6: once a write has gone, it can no longer be refused. So it waits for a connection.
         if (!writes.isEmpty() && !leader.isConnected()) locator.check();
         else
-            while (isDue(writes, true, before) && writesInFlight < WRITE_WINDOW && hasRoom(leader))
+            while (!writes.isEmpty() && writesInFlight < WRITE_WINDOW && hasRoom(leader))
                 send(pack(writes, true), leader);
         if (lastNumber != before) for (SessionListener listener : listeners) listener.framesSent(leader);
-    }
-
-    /**
-     * Whether these should go now, or gather company until the last frame of their kind is answered or a while old. On a
-     * congested network they wait for a frame of either kind, so that reads and writes leave in one packet.
-     */
-    private boolean isDue(ArrayDeque<Request> queue, boolean writing, long lastOfEarlierTurns) {
-        if (queue.isEmpty()) return false;
-        if (queue.size() >= requestsPerFrame || queuedBytes >= FRAME_BYTES) return true;
-        boolean together = locator.isCongested();
-        if (together && lastNumber != lastOfEarlierTurns) return true;
-        // With few calls in flight, packets are few however they are sent.
-        if (!together && !sessions.pacer.isBusy()) return true;
-        for (int i = frames.size() - 1; i >= 0; i--)
-            if (together || frames.get(i).writes == writing)
-                return loop.now() - frames.get(i).sentNs >= locator.spacingNs();
-        return true;
     }
 
     private boolean hasRoomToRead(Link leader) {
@@ -260,10 +240,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     /** Sends again what this leader has not been sent, or has not answered in a long time. */
     private void resend() {
         Link leader = locator.leader();
-        if (leader != null) resend(leader);
-    }
-
-    private void resend(Link leader) {
+        if (leader == null) return;
         boolean gap = false;
         for (RequestFrame frame : frames) {
             if (frame.earlyReply != null) continue;
@@ -389,7 +366,6 @@ public final class ShardSession implements LeaderLocator.Pinger {
     }
 
     public void heard(Link from) {
-        if (from == sessions.viaCoordinator) return; // The shard itself is as silent as before.
         boolean wasSilent = locator.isSilent();
         locator.heard(from, !frames.isEmpty() || anyListener(SessionListener::awaitsAnswer));
         gaveAway = false;
@@ -416,6 +392,14 @@ public final class ShardSession implements LeaderLocator.Pinger {
         if (broken.contains(locator.leader()) && (hasRequests() || locator.needsWatching())) locator.doubt();
     }
 
+    /** N5: in order, since a shard drops a WRITE that has overtaken the one before it. */
+    void rerouted(Set<Link> changed) {
+        forget(changed::contains);
+        if (!changed.contains(locator.leader())) return;
+        if (locator.isSilent()) locator.searchNow();
+        else resend();
+    }
+
     private void forget(Predicate<Link> gone) {
         for (RequestFrame frame : frames) if (frame.sentTo != null && gone.test(frame.sentTo)) frame.sentTo = null;
         for (SessionListener listener : listeners) listener.forget(gone);
@@ -433,10 +417,6 @@ public final class ShardSession implements LeaderLocator.Pinger {
             for (Request request : takeQueued(Request::canGoAnywhere))
                 sessions.handler().dispatch(request);
         }
-        if (locator.silentNs() > DETOUR_NS && holdsUpReport() && sessions.viaCoordinator.isFree()) {
-            for (SessionListener listener : listeners) listener.flush(sessions.viaCoordinator);
-            resend(sessions.viaCoordinator);
-        }
         checkDeadlines();
         return hasRequests() || anyListener(SessionListener::hasWork) || locator.needsWatching();
     }
@@ -448,10 +428,6 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private boolean anyListener(Predicate<SessionListener> test) {
         for (SessionListener listener : listeners) if (test.test(listener)) return true;
         return false;
-    }
-
-    private boolean holdsUpReport() {
-        return anyListener(SessionListener::hasWork) || frames.stream().anyMatch(frame -> frame.inReport);
     }
 
     /** R6: reads and unsent writes are refused; sent writes are unknown, and stay. */

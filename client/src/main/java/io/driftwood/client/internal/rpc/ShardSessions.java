@@ -6,7 +6,6 @@ import io.driftwood.client.internal.common.ByShard;
 import io.driftwood.client.internal.common.MessageEncoder;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.routing.LeaderLocators;
-import io.driftwood.client.internal.routing.ViaCoordinatorLink;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Invariants;
 import io.driftwood.wire.Reader;
@@ -37,20 +36,18 @@ public final class ShardSessions {
     private final List<ShardSession> watched = new ArrayList<>();
     private final BitSet destinations = new BitSet();
     private final Set<Link> broken = new LinkedHashSet<>();
+    private final Set<Link> rerouted = new LinkedHashSet<>();
     private @Nullable OutcomeHandler handler;
     private boolean ticking;
     private boolean inTurn;
     private long lookedNs;
 
-    final ViaCoordinatorLink viaCoordinator;
     final BatchPacer pacer = new BatchPacer();
 
     /** For one request's part of a reply. */
     final Reader result = new Reader();
 
-    public ShardSessions(
-            ProgramLoop loop, MessageEncoder encoder, LeaderLocators locators, ViaCoordinatorLink viaCoordinator) {
-        this.viaCoordinator = viaCoordinator;
+    public ShardSessions(ProgramLoop loop, MessageEncoder encoder, LeaderLocators locators) {
         this.loop = loop;
         this.encoder = encoder;
         this.locators = locators;
@@ -101,7 +98,7 @@ public final class ShardSessions {
 
     public void flush() {
         inTurn = false;
-        if (!broken.isEmpty()) forgetBrokenLinks();
+        if (!broken.isEmpty() || !rerouted.isEmpty()) reviewLinks();
         destinations.clear();
         for (int i = 0; i < ready.size(); i++)
             destinations.set(ready.get(i).locator.leaderNode() & NODE_MASK);
@@ -117,10 +114,20 @@ public final class ShardSessions {
         broken.add(link);
     }
 
-    private void forgetBrokenLinks() {
+    /** Likewise. Routes also change after the sessions have been flushed, so this asks for another turn. */
+    public void rerouted(Link link) {
+        if (rerouted.isEmpty()) loop.after(0, () -> {});
+        rerouted.add(link);
+    }
+
+    private void reviewLinks() {
         // A session that is not watched has nothing in flight.
-        for (int i = 0; i < watched.size(); i++) watched.get(i).disconnected(broken);
+        for (int i = 0; i < watched.size(); i++) {
+            watched.get(i).disconnected(broken);
+            if (!rerouted.isEmpty()) watched.get(i).rerouted(rerouted);
+        }
         broken.clear();
+        rerouted.clear();
     }
 
     void watch(ShardSession session) {

@@ -1,0 +1,57 @@
+package io.driftwood.routing;
+
+import io.driftwood.platform.Grouping;
+
+/**
+ * N3: whether a process sends through relay groups. A relay costs a round trip more, and saves waiting for a turn among
+ * very many links. So it pays only where packets are scarce, and this process has many of them for many nodes.
+ */
+final class GroupingRule {
+    /** Each change has requests sent again, so a load near the threshold must not make one in every period. */
+    private static final int PERIODS_TO_BEGIN = 2;
+
+    private static final int PERIODS_TO_END = 8;
+    private static final int MARGIN_TO_END = 2;
+    /** The rest of the budget is for answering and relaying. */
+    private static final int BUDGET_SHARE = 4;
+    /** There and back, a relayed frame waits among as many links as this many groups have nodes. */
+    private static final int GROUPS_WAITED_FOR = 4;
+
+    private static final int LARGE_FRAME_BYTES = 4 << 10;
+    private static final int BULK_BYTES = 256 << 10;
+
+    private final Grouping grouping;
+    private boolean isOn;
+    private int periodsAgainst;
+    private long busyFrames;
+
+    GroupingRule(Grouping grouping) {
+        this.grouping = grouping;
+        isOn = grouping == Grouping.ALWAYS;
+    }
+
+    boolean isOn() {
+        return isOn;
+    }
+
+    /** Takes what was sent in a period, and to how many nodes. */
+    void review(long frames, int nodes, long periodNs, long packetNs, long roundTripNs) {
+        if (grouping != Grouping.MEASURED) return;
+        double groupSize = Math.sqrt(nodes);
+        busyFrames = (long) (frames / Math.max(1, groupSize));
+        long costNs = isOn ? MARGIN_TO_END * packetNs : packetNs;
+        boolean isScarce = frames * costNs > periodNs / BUDGET_SHARE;
+        boolean isQuicker = (nodes - GROUPS_WAITED_FOR * groupSize) * costNs > roundTripNs;
+        periodsAgainst = (isScarce && isQuicker) == isOn ? 0 : periodsAgainst + 1;
+        if (periodsAgainst < (isOn ? PERIODS_TO_END : PERIODS_TO_BEGIN)) return;
+        isOn = !isOn;
+        periodsAgainst = 0;
+    }
+
+    /** A link that carries as much as a whole group's would, or whose frames fill packets, gains nothing by sharing. */
+    boolean wantsRelay(RoutedLink link) {
+        if (!isOn || grouping == Grouping.ALWAYS) return isOn;
+        boolean isBusy = link.frames > (link.relay() == null ? busyFrames / MARGIN_TO_END : busyFrames);
+        return !isBusy && link.bytes < Math.max(BULK_BYTES, (long) LARGE_FRAME_BYTES * link.frames);
+    }
+}

@@ -1,0 +1,6 @@
+package io.driftwood.routing;
+
+/** Whether a key is that of a program of this cluster. */
+public interface KeyCheck {
+    boolean isValid(int program, long key);
+}

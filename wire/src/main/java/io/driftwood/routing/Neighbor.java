@@ -1,0 +1,198 @@
+package io.driftwood.routing;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.RoundTrip;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.PingMessage;
+import io.driftwood.wire.message.PongMessage;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of the platform's links, whose frames wait for its turn (N2). If we dialed it, pings go with them, to time it and
+ * to notice its silence (N4). A link that is not in use is not pinged.
+ */
+final class Neighbor implements Link {
+    /** So much is worth a packet of its own. */
+    private static final int FULL_BYTES = 32 << 10;
+
+    private static final long PING_NS = 100_000_000;
+    private static final long RELAY_PING_NS = 10_000_000;
+    private static final long MIN_PATIENCE_NS = 20_000_000;
+    private static final int PATIENCE_ROUND_TRIPS = 4;
+    private static final long MAX_SAMPLE_NS = 250_000_000;
+    /** For how long after its last use a silent link is still pinged. */
+    private static final long IN_USE_NS = 1_000_000_000;
+
+    final Link link;
+    /** Its place among those that we dialed, or -1. */
+    int number = -1;
+    /** The node at the far end of a link that we dialed, or 0 if the map has none at that address. */
+    int node;
+    /** How many of our routes lead through it to other nodes. */
+    int routesThrough;
+
+    // Kept by Neighbors.
+    boolean isInLine;
+    boolean isWatched;
+    long lastPeriod = -1;
+
+    // Kept by Relay.
+    boolean isSender;
+    boolean isDestination;
+    int program;
+
+    private final Consumer<Neighbor> joinLine;
+    private final RoundTrip roundTrip = RoundTrip.toMember();
+    /** With the time that pongs wait for their turn. */
+    private long answerNs;
+
+    private int heldBytes;
+    private boolean isUsed;
+    private long usedNs;
+    private boolean isUsedSincePing;
+    private long pingedNs;
+    private boolean isAwaited;
+    private long awaitedSinceNs;
+    private boolean isSilent;
+    private @Nullable PingMessage owed;
+    private long owedSinceNs;
+
+    Neighbor(Link link, Consumer<Neighbor> joinLine, long nowNs) {
+        this.link = link;
+        this.joinLine = joinLine;
+        pingedNs = nowNs - PING_NS;
+        usedNs = nowNs - IN_USE_NS;
+    }
+
+    @Override
+    public boolean send(Writer frame) {
+        use();
+        boolean isQueued = link.sendLater(frame);
+        heldBytes += frame.length();
+        if (heldBytes >= FULL_BYTES) flushLink();
+        return isQueued;
+    }
+
+    @Override
+    public boolean send(byte[] frame, int offset, int length) {
+        return send(new Writer(length + Long.BYTES).raw(frame, offset, length));
+    }
+
+    /** Has it pinged, as if something had been sent. */
+    void use() {
+        isUsed = true;
+        if (!isInLine) joinLine.accept(this);
+    }
+
+    void pinged(PingMessage ping, long nowNs) {
+        owed = ping;
+        owedSinceNs = nowNs;
+        if (!isInLine) joinLine.accept(this);
+    }
+
+    /** Sends all that has gathered. Returns false if there was nothing: it may have left with replication's frames. */
+    boolean takeTurn(Writer out, long nowNs) {
+        if (owed != null)
+            link.sendLater(new PongMessage(owed.link(), owed.sentNs(), nowNs - owedSinceNs).frame(out, Refs.DIRECTORY));
+        owed = null;
+        if (isUsed) usedNs = nowNs;
+        isUsedSincePing |= isUsed;
+        isUsed = false;
+        if (number >= 0 && (isUsedSincePing || isAwaited) && isPingDue(nowNs)) ping(out, nowNs);
+        boolean hasFrames = link.queuedBytes() > 0;
+        flushLink();
+        return hasFrames;
+    }
+
+    private void flushLink() {
+        heldBytes = 0;
+        link.flush();
+    }
+
+    private boolean isPingDue(long nowNs) {
+        long usualNs = routesThrough > 0 ? RELAY_PING_NS : PING_NS;
+        return nowNs - pingedNs >= Math.max(usualNs, Math.min(unansweredNs(nowNs) / 4, IN_USE_NS / 2));
+    }
+
+    private void ping(Writer out, long nowNs) {
+        link.sendLater(new PingMessage(number, nowNs, false).frame(out, Refs.DIRECTORY));
+        pingedNs = nowNs;
+        isUsedSincePing = false;
+        if (!isAwaited) awaitedSinceNs = nowNs;
+        isAwaited = true;
+    }
+
+    void ponged(PongMessage pong, PacketBudget budget, long nowNs) {
+        long tookNs = nowNs - pong.sentNs();
+        // It may answer an earlier process, whose clock was not ours, or have been on its way since before a cut.
+        if (tookNs < nowNs - pingedNs || tookNs > 2 * IN_USE_NS || pong.heldNs() < 0) return;
+        isSilent = false;
+        isAwaited = pong.sentNs() != pingedNs;
+        awaitedSinceNs = nowNs;
+        answerNs += (Math.min(tookNs, MAX_SAMPLE_NS) - answerNs) / 8;
+        long roundTripNs = Math.max(0, tookNs - pong.heldNs());
+        roundTrip.add(roundTripNs, MAX_SAMPLE_NS);
+        if (roundTrip.isFar()) budget.measured(roundTripNs, roundTrip.floorNs(), nowNs);
+    }
+
+    /** Whether it is so near that its packets cost too little to count. */
+    boolean isNear() {
+        return roundTrip.floorNs() <= roundTrip.nearNs();
+    }
+
+    /** Whether {@link #tick} has anything to do. The last frames through a relay must be followed by a ping too. */
+    boolean needsWatching() {
+        return isAwaited || (isUsedSincePing && routesThrough > 0);
+    }
+
+    /** Returns whether it has just fallen silent. */
+    boolean tick(long usualRoundTripNs, long nowNs) {
+        long patienceNs = Math.max(MIN_PATIENCE_NS, PATIENCE_ROUND_TRIPS * Math.max(answerNs, usualRoundTripNs));
+        boolean fellSilent = !isSilent && unansweredNs(nowNs) > patienceNs;
+        isSilent |= fellSilent;
+        if (isSilent && nowNs - usedNs > IN_USE_NS) isAwaited = false;
+        if (needsWatching() && isPingDue(nowNs) && !isInLine) joinLine.accept(this);
+        return fellSilent;
+    }
+
+    void disconnected() {
+        isSilent = true;
+    }
+
+    /** Whether it has lost its connection or kept a ping waiting, and has answered none since. */
+    boolean isSilent() {
+        return isSilent;
+    }
+
+    /** For how long it has been pinged in vain. */
+    long unansweredNs(long nowNs) {
+        return isAwaited ? nowNs - awaitedSinceNs : 0;
+    }
+
+    @Override
+    public Role role() {
+        return link.role();
+    }
+
+    @Override
+    public String token() {
+        return link.token();
+    }
+
+    @Override
+    public boolean isConnected() {
+        return link.isConnected();
+    }
+
+    @Override
+    public int queuedBytes() {
+        return link.queuedBytes();
+    }
+
+    @Override
+    public String toString() {
+        return link.toString();
+    }
+}

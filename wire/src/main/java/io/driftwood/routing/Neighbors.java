@@ -1,0 +1,117 @@
+package io.driftwood.routing;
+
+import io.driftwood.platform.Alarm;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.PongMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** N2: a process's links, which take turns at its one budget of packets. While a link waits, its frames gather. */
+final class Neighbors {
+    /** To wake the loop for each packet would cost as much as the packets. */
+    private static final long MIN_WAIT_NS = 300_000;
+
+    final PacketBudget budget;
+
+    private final Loop loop;
+    private final Alarm alarm;
+    private final IdentityHashMap<Link, Neighbor> byLink = new IdentityHashMap<>();
+    private final List<Neighbor> dialed = new ArrayList<>();
+    private final ArrayDeque<Neighbor> line = new ArrayDeque<>();
+    private final ArrayDeque<Neighbor> nearLine = new ArrayDeque<>();
+    private final List<Neighbor> watched = new ArrayList<>();
+    private final Writer out = new Writer();
+    private long period;
+    private int linksInPeriod;
+
+    Neighbors(Loop loop) {
+        this.loop = loop;
+        alarm = new Alarm(loop);
+        budget = new PacketBudget(loop.nanoTime());
+    }
+
+    Neighbor of(Link link) {
+        Neighbor neighbor = byLink.get(link);
+        if (neighbor != null) return neighbor;
+        neighbor = new Neighbor(link, this::joinLine, loop.nanoTime());
+        byLink.put(link, neighbor);
+        return neighbor;
+    }
+
+    Neighbor ofDialed(Link link) {
+        Neighbor neighbor = of(link);
+        if (neighbor.number >= 0) return neighbor;
+        neighbor.number = dialed.size();
+        dialed.add(neighbor);
+        return neighbor;
+    }
+
+    /** A link that we dialed will connect again. Any other is gone for good. */
+    @Nullable
+    Neighbor disconnected(Link link) {
+        Neighbor neighbor = byLink.get(link);
+        if (neighbor == null) return null;
+        neighbor.disconnected();
+        if (neighbor.number < 0) byLink.remove(link);
+        return neighbor;
+    }
+
+    private void joinLine(Neighbor neighbor) {
+        neighbor.isInLine = true;
+        (neighbor.isNear() ? nearLine : line).add(neighbor);
+    }
+
+    void flush(long nowNs) {
+        while (!nearLine.isEmpty()) giveTurn(nearLine.remove(), nowNs);
+        while (!line.isEmpty() && budget.waitNs(nowNs) <= 0) {
+            Neighbor next = line.remove();
+            if (next.lastPeriod != period) linksInPeriod++;
+            next.lastPeriod = period;
+            if (giveTurn(next, nowNs)) budget.spend(nowNs);
+        }
+        if (!line.isEmpty()) alarm.ringWithin(Math.max(MIN_WAIT_NS, budget.waitNs(nowNs)), nowNs);
+    }
+
+    private boolean giveTurn(Neighbor neighbor, long nowNs) {
+        neighbor.isInLine = false;
+        boolean hasSent = neighbor.takeTurn(out, nowNs);
+        if (!neighbor.isWatched && neighbor.needsWatching()) {
+            neighbor.isWatched = true;
+            watched.add(neighbor);
+        }
+        return hasSent;
+    }
+
+    void endPeriod() {
+        budget.shareAmong(linksInPeriod);
+        linksInPeriod = 0;
+        period++;
+    }
+
+    void ponged(PongMessage pong, long nowNs) {
+        if (pong.link() >= 0 && pong.link() < dialed.size())
+            dialed.get(pong.link()).ponged(pong, budget, nowNs);
+    }
+
+    /** Those that owe an answer, or are due a ping. */
+    List<Neighbor> watched() {
+        return watched;
+    }
+
+    void tick(Consumer<Neighbor> fellSilent, long nowNs) {
+        int kept = 0;
+        for (int i = 0; i < watched.size(); i++) {
+            Neighbor neighbor = watched.get(i);
+            if (neighbor.tick(budget.roundTripNs(), nowNs)) fellSilent.accept(neighbor);
+            neighbor.isWatched = neighbor.needsWatching();
+            if (neighbor.isWatched) watched.set(kept++, neighbor);
+        }
+        watched.subList(kept, watched.size()).clear();
+    }
+}

@@ -1,0 +1,103 @@
+package io.driftwood.routing;
+
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget;
+import io.driftwood.platform.Network;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.message.PingMessage;
+import io.driftwood.wire.message.PongMessage;
+import io.driftwood.wire.message.RelayMessage;
+import io.driftwood.wire.message.RelayedMessage;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A node's router. It also answers pings, relays for others, and answers a frame by the way that it came. */
+public final class NodeRouter extends Router {
+    /** A party on a detour says so twice a second. */
+    private static final long DETOUR_SHOWN_NS = 1_500_000_000L;
+
+    private static final int MAX_DETOURS_SHOWN = 16;
+
+    private final FrameHandler handler;
+    private final Relay relay;
+    private final ReturnLinks returnLinks;
+    private final Map<Integer, Sighting> detours = new TreeMap<>();
+
+    private record Sighting(Detour detour, long atNs) {}
+
+    /** A node's protocols all repeat themselves on timers, so they are not told of a change of route. */
+    public NodeRouter(Loop loop, Network network, MemoryBudget memory, KeyCheck keys, FrameHandler handler) {
+        super(loop, network, link -> {});
+        this.handler = handler;
+        relay = new Relay(routes, envelopes, keys, memory);
+        returnLinks = new ReturnLinks(envelopes, relay);
+    }
+
+    public void identify(int node) {
+        envelopes.identify(node, 0);
+    }
+
+    /** The link on which to answer what came on one of the platform's, within the budget. */
+    public Link answering(Link link) {
+        return neighbors.of(link);
+    }
+
+    /** Takes a frame of its own. The caller has checked that the sender may send that type. */
+    public void receive(MessageType type, Link from, Reader body) {
+        switch (type) {
+            case PING -> neighbors.of(from).pinged(PingMessage.read(body), loop.nanoTime());
+            case RELAY -> relay.forward(neighbors.of(from), RelayMessage.read(body));
+            default -> receiveFromNode(type, from, body);
+        }
+    }
+
+    @Override
+    void deliver(MessageType type, int group, Link through, RelayedMessage message) {
+        Neighbor back = neighbors.of(through);
+        if (type == MessageType.PING) {
+            answer(PingMessage.read(message.inner()), back, message);
+            return;
+        }
+        // N7: the relay vouches for who sent it, and not for what it says. A program shows its token when it joins.
+        boolean isForged = type.sender() == MessageType.Sender.NODE && message.from() <= 0;
+        if (isForged || takes(type) || type == MessageType.JOIN || type == MessageType.REPLICATION)
+            throw new MalformedException(type + " is not relayed");
+        handler.handle(type, group, returnLinks.to(message.from(), back, message.token()), message.inner());
+    }
+
+    private void answer(PingMessage ping, Neighbor back, RelayedMessage message) {
+        if (relay.hasRoom(back, 0))
+            envelopes.sendThrough(back, message.from(), new PongMessage(ping.link(), ping.sentNs(), 0));
+        if (ping.isDetour() && (detours.size() < MAX_DETOURS_SHOWN || detours.containsKey(message.from())))
+            detours.put(message.from(), new Sighting(new Detour(message.from(), message.relay()), loop.nanoTime()));
+    }
+
+    /** Who reaches this node only through another. */
+    public List<Detour> detours() {
+        long nowNs = loop.nanoTime();
+        detours.values().removeIf(sighting -> nowNs - sighting.atNs > DETOUR_SHOWN_NS);
+        return detours.values().stream().map(Sighting::detour).toList();
+    }
+
+    /** How many frames it has been asked to pass on. */
+    public long framesRelayed() {
+        return relay.frames;
+    }
+
+    public void disconnected(Link link) {
+        Neighbor neighbor = neighbors.disconnected(link);
+        if (neighbor == null) return;
+        relay.disconnected(neighbor);
+        lost(neighbor);
+    }
+
+    @Override
+    void lost(Neighbor neighbor) {
+        super.lost(neighbor);
+        relay.lost(neighbor);
+    }
+}

@@ -1,0 +1,82 @@
+package io.driftwood.routing;
+
+import java.util.Arrays;
+
+/**
+ * N2: how many packets a process may send. As in TCP Vegas, it aims to keep a few packets in the network's queues, and
+ * takes the queueing delay to be how far round trips are above their least. The rate is then Little's law.
+ *
+ * <p>The delay may be of others' making, and then sending less would not shorten it. So however many links there are,
+ * each gets a turn within twice that delay.
+ */
+final class PacketBudget {
+    private static final int QUEUED_PACKETS = 16;
+    private static final long MAX_QUEUEING_NS = 25_000_000;
+    /** Without a sample for this long, nothing is known and nothing waits. */
+    private static final long STALE_NS = 1_000_000_000;
+
+    private final Median queueing = new Median();
+    private final Median roundTrip = new Median();
+    private long measuredNs;
+    private long paidToNs;
+    private int links;
+
+    /** Of the latest samples, so that one slow neighbor does not slow the links to all the others. */
+    private static final class Median {
+        final long[] samples = new long[15];
+        final long[] sorted = new long[samples.length];
+        int next;
+
+        void add(long sample) {
+            samples[next] = sample;
+            next = (next + 1) % samples.length;
+            System.arraycopy(samples, 0, sorted, 0, samples.length);
+            Arrays.sort(sorted);
+        }
+
+        long get() {
+            return sorted[sorted.length / 2];
+        }
+    }
+
+    PacketBudget(long nowNs) {
+        measuredNs = nowNs;
+        paidToNs = nowNs;
+    }
+
+    void measured(long roundTripNs, long floorNs, long nowNs) {
+        queueing.add(Math.min(roundTripNs - floorNs, MAX_QUEUEING_NS));
+        roundTrip.add(roundTripNs);
+        measuredNs = nowNs;
+    }
+
+    /** How many links have been taking turns. */
+    void shareAmong(int count) {
+        links = count;
+    }
+
+    long roundTripNs() {
+        return roundTrip.get();
+    }
+
+    /** The time between packets that the network can bear, or 0 if they are not scarce. */
+    long packetNs(long nowNs) {
+        return queueingNs(nowNs) / QUEUED_PACKETS;
+    }
+
+    private long queueingNs(long nowNs) {
+        return nowNs - measuredNs < STALE_NS ? queueing.get() : 0;
+    }
+
+    /** How long until a packet may go. Not positive if one may now. */
+    long waitNs(long nowNs) {
+        return paidToNs - nowNs;
+    }
+
+    /** A process that has been quiet has saved up for a burst, so a light load never waits. */
+    void spend(long nowNs) {
+        long queueingNs = queueingNs(nowNs);
+        long gapNs = queueingNs / Math.max(QUEUED_PACKETS, links / 2);
+        paidToNs = nowNs + Math.max(paidToNs - nowNs, -queueingNs) + gapNs;
+    }
+}

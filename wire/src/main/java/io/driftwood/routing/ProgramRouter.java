@@ -1,0 +1,54 @@
+package io.driftwood.routing;
+
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.Network;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.message.RelayedMessage;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A program's router. Whichever way a frame comes from a node, it is from the link that leads to that node. */
+public final class ProgramRouter extends Router {
+    private final FrameHandler handler;
+
+    /** @param rerouted N5: what is unanswered on this link may be lost or overtaken, and is best sent again */
+    public ProgramRouter(Loop loop, Network network, FrameHandler handler, Consumer<Link> rerouted) {
+        super(loop, network, rerouted);
+        this.handler = handler;
+    }
+
+    /** Until it has joined, a program's frames all go direct. */
+    public void identify(int program, long key) {
+        envelopes.identify(-program, key);
+    }
+
+    /** Takes any frame, and hands on those that are not its own. */
+    public void receive(Link from, Reader frame) {
+        MessageType type = MessageType.read(frame);
+        int group = frame.u16();
+        if (takes(type)) receiveFromNode(type, from, frame);
+        else handle(type, group, Objects.requireNonNullElse(routes.find(from), from), frame);
+    }
+
+    @Override
+    void deliver(MessageType type, int group, Link relay, RelayedMessage message) {
+        Link from = routes.to(message.from());
+        if (from != null) handle(type, group, from, message.inner());
+    }
+
+    private void handle(MessageType type, int group, Link from, Reader body) {
+        if (from instanceof RoutedLink route) route.bytes += body.remaining();
+        handler.handle(type, group, from, body);
+    }
+
+    /** Returns the link that the protocols have lost with it, if any. */
+    public @Nullable Link disconnected(Link link) {
+        Neighbor neighbor = neighbors.disconnected(link);
+        if (neighbor != null) lost(neighbor);
+        RoutedLink route = routes.find(link);
+        return route != null && route.relay() == null ? route : null;
+    }
+}

@@ -1,0 +1,101 @@
+package io.driftwood.routing;
+
+import io.driftwood.platform.Link;
+import io.driftwood.platform.MemoryBudget;
+import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.message.RelayMessage;
+import io.driftwood.wire.message.RelayedMessage;
+import io.driftwood.wire.message.UnreachableMessage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A node's passing on of others' frames. It uses only direct links, so a frame is relayed once at most. */
+final class Relay {
+    /** The rest of a link's queue is for replication. */
+    private static final int MAX_QUEUED_BYTES = 4 << 20;
+
+    private final RouteTable routes;
+    private final Envelopes envelopes;
+    private final KeyCheck keys;
+    /** It holds nothing: frames wait in the links' own queues, which count against this share. */
+    private final Account output;
+
+    private final List<Neighbor> senders = new ArrayList<>();
+    /** One for each connection at most. */
+    private final Map<Integer, Neighbor> programs = new HashMap<>();
+
+    long frames;
+
+    Relay(RouteTable routes, Envelopes envelopes, KeyCheck keys, MemoryBudget memory) {
+        this.routes = routes;
+        this.envelopes = envelopes;
+        this.keys = keys;
+        output = memory.open(MemoryBudget.Use.NODE_OUTPUT);
+    }
+
+    void forward(Neighbor sender, RelayMessage message) {
+        Reader inner = message.inner();
+        if (!inner.hasMore()) throw new MalformedException("there is nothing to relay");
+        if (envelopes.self() == 0) return;
+        if (sender.role() != Link.Role.NODE) admit(sender, message);
+        // The coordinator counts programs by their tokens.
+        boolean isRenewal = inner.array()[inner.position()] == MessageType.RENEW.code();
+        var onward = new RelayedMessage(message.from(), envelopes.self(), isRenewal ? sender.token() : "", inner);
+        frames++;
+        if (message.to() < 0) {
+            Neighbor program = programs.get(-message.to());
+            if (program != null) envelopes.send(program, onward);
+            return;
+        }
+        if (!sender.isSender) senders.add(sender);
+        sender.isSender = true;
+        if (!toNode(message.to(), onward))
+            envelopes.send(sender, new UnreachableMessage(envelopes.self(), message.to()));
+    }
+
+    /** N7: or a program could speak as a node, or have another program's answers sent to itself. */
+    private void admit(Neighbor sender, RelayMessage message) {
+        int program = -message.from();
+        if (program <= 0 || !keys.isValid(program, message.key()))
+            throw new MalformedException("that is not the key of program " + program + " in this cluster");
+        if (message.to() <= 0) throw new MalformedException("a program's frames are relayed only to nodes");
+        if (message.inner().remaining() > MessageType.MAX_REQUEST_BYTES + 1024)
+            throw new MalformedException("a frame is too long to relay");
+        if (sender.program != program) programs.remove(sender.program, sender);
+        sender.program = program;
+        programs.put(program, sender);
+    }
+
+    /** Returns whether it is likely to arrive. */
+    private boolean toNode(int node, RelayedMessage onward) {
+        RoutedLink route = node == envelopes.self() ? null : routes.to(node);
+        if (route == null || !hasRoom(route.direct, onward.inner().remaining())) return false;
+        route.direct.isDestination = true;
+        return envelopes.send(route.direct, onward) && !route.direct.isSilent();
+    }
+
+    /** M1: what is relayed leaves room for the node's own frames. */
+    boolean hasRoom(Neighbor node, int bytes) {
+        return node.queuedBytes() < MAX_QUEUED_BYTES && output.admits(bytes, Priority.BULK);
+    }
+
+    /** N5: senders are told before they next send, so that a write to a dead node is still refused. */
+    void lost(Neighbor destination) {
+        if (!destination.isDestination) return;
+        destination.isDestination = false;
+        var news = new UnreachableMessage(envelopes.self(), destination.node);
+        for (Neighbor sender : senders) if (sender != destination) envelopes.send(sender, news);
+    }
+
+    void disconnected(Neighbor neighbor) {
+        if (neighbor.isSender) senders.remove(neighbor);
+        neighbor.isSender = false;
+        programs.remove(neighbor.program, neighbor);
+    }
+}

@@ -1,0 +1,50 @@
+package io.driftwood.routing;
+
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+
+/**
+ * N1: the nodes as the rows of a grid, each about the square root of their number long. A sender keeps to one column to
+ * reach other rows, so it needs a link for each row, and not for each node. Nobody has to agree on the grid.
+ */
+final class RelayGroups {
+    private final Map<Integer, List<Integer>> groupOf = new HashMap<>();
+    private final int self;
+    private final int column;
+
+    /** @param self a node's id, or a program's negated */
+    RelayGroups(List<NodeEntry> nodes, int self) {
+        this.self = self;
+        int size = (int) Math.ceil(Math.sqrt(nodes.size()));
+        Map<String, List<Integer>> byHost = new LinkedHashMap<>();
+        for (NodeEntry node : nodes)
+            byHost.computeIfAbsent(node.host(), host -> new ArrayList<>()).add(node.id());
+        List<Integer> group = new ArrayList<>();
+        for (List<Integer> ofHost : byHost.values()) {
+            if (group.size() >= size) group = new ArrayList<>();
+            for (int node : ofHost) {
+                // The second hop is cheap within a host, so only a very large one is split.
+                if (group.size() >= 2 * size) group = new ArrayList<>();
+                group.add(node);
+                groupOf.put(node, group);
+            }
+        }
+        column = self < 0 ? -self : groupOf.getOrDefault(self, List.of(self)).indexOf(self);
+    }
+
+    /** The node at which this sender's frames enter the node's group. It is that node itself if they go direct. */
+    int entryFor(int node, IntPredicate isUsable) {
+        List<Integer> group = groupOf.get(node);
+        if (group == null || group.contains(self)) return node;
+        for (int i = 0; i < group.size(); i++) {
+            int entry = group.get(Math.floorMod(column + i, group.size()));
+            if (entry == node || isUsable.test(entry)) return entry;
+        }
+        return node;
+    }
+}

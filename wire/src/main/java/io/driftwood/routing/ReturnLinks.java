@@ -1,0 +1,69 @@
+package io.driftwood.routing;
+
+import io.driftwood.platform.Link;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A node's way back to each party that has reached it through a relay: through the relay that it last used. */
+final class ReturnLinks {
+    /** Past this all are forgotten, which is harmless: the next frame brings a new one. */
+    private static final int MAX_PARTIES = 1 << 15;
+
+    private final Envelopes envelopes;
+    private final Relay rules;
+    private final Map<Integer, ReturnLink> byParty = new HashMap<>();
+
+    ReturnLinks(Envelopes envelopes, Relay rules) {
+        this.envelopes = envelopes;
+        this.rules = rules;
+    }
+
+    Link to(int party, Neighbor relay, String token) {
+        ReturnLink link = byParty.get(party);
+        if (link == null) {
+            if (byParty.size() == MAX_PARTIES) byParty.clear();
+            link = new ReturnLink(party, relay);
+            byParty.put(party, link);
+        }
+        link.relay = relay;
+        if (!token.isEmpty()) link.token = token;
+        return link;
+    }
+
+    private final class ReturnLink implements Link {
+        final int party;
+        Neighbor relay;
+        String token = "";
+
+        ReturnLink(int party, Neighbor relay) {
+            this.party = party;
+            this.relay = relay;
+        }
+
+        @Override
+        public boolean send(byte[] frame, int offset, int length) {
+            return rules.hasRoom(relay, length) && envelopes.sendThrough(relay, party, frame, offset, length);
+        }
+
+        /** N7: never an operator's. */
+        @Override
+        public Role role() {
+            return party > 0 ? Role.NODE : Role.PROGRAM;
+        }
+
+        @Override
+        public String token() {
+            return token;
+        }
+
+        @Override
+        public boolean isConnected() {
+            return relay.isConnected();
+        }
+
+        @Override
+        public int queuedBytes() {
+            return relay.queuedBytes();
+        }
+    }
+}

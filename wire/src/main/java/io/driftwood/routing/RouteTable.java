@@ -1,0 +1,236 @@
+package io.driftwood.routing;
+
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.Network;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.message.PingMessage;
+import io.driftwood.wire.message.PongMessage;
+import io.driftwood.wire.message.UnreachableMessage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The route to each node: direct, unless a relay is quicker (N3) or the direct link is silent (N6). A relay is taken only
+ * once a ping has come back through it, and is left at the first doubt (N4, N5).
+ */
+final class RouteTable {
+    /** A silence that is shorter is more often a pause than a cut, and no detour helps with that. */
+    private static final long DETOUR_AFTER_NS = 200_000_000;
+
+    private static final long MIN_PROBE_GAP_NS = 40_000_000;
+    private static final long MAX_PROBE_GAP_NS = 500_000_000;
+    /** When many links are silent, the network is more likely overloaded than cut, and searching adds to that. */
+    private static final int PROBES_PER_TICK = 8;
+
+    private static final long IN_USE_NS = 3_000_000_000L;
+
+    private final Loop loop;
+    private final Network network;
+    private final Neighbors neighbors;
+    private final Envelopes envelopes;
+    private final GroupingRule rule;
+    private final Consumer<Link> rerouted;
+    private final List<RoutedLink> routes = new ArrayList<>();
+    private final IdentityHashMap<Link, RoutedLink> byLink = new IdentityHashMap<>();
+    private final Map<Integer, RoutedLink> byNode = new HashMap<>();
+    private final Map<Integer, String> addresses = new HashMap<>();
+    private final Map<String, Integer> ids = new HashMap<>();
+    private List<NodeEntry> nodes = List.of();
+    private @Nullable RelayGroups groups;
+    private int relayedRoutes;
+
+    RouteTable(Loop loop, Network network, Neighbors neighbors, Envelopes envelopes, Consumer<Link> rerouted) {
+        this.loop = loop;
+        this.network = network;
+        this.neighbors = neighbors;
+        this.envelopes = envelopes;
+        this.rerouted = rerouted;
+        rule = new GroupingRule(network.grouping());
+    }
+
+    void update(List<NodeEntry> next) {
+        nodes = next;
+        groups = null;
+        addresses.clear();
+        ids.clear();
+        for (NodeEntry node : next) {
+            addresses.put(node.id(), node.address());
+            ids.put(node.address(), node.id());
+        }
+        byNode.clear();
+        for (RoutedLink route : routes) name(route);
+    }
+
+    private void name(RoutedLink route) {
+        int node = ids.getOrDefault(route.address, 0);
+        if (node != route.node() && route.relay() != null) change(route, null);
+        route.direct.node = node;
+        if (node != 0) byNode.put(node, route);
+    }
+
+    RoutedLink to(String address) {
+        Link link = network.link(address);
+        RoutedLink route = byLink.get(link);
+        if (route != null) return route;
+        route = new RoutedLink(address, neighbors.ofDialed(link), envelopes, loop.nanoTime());
+        byLink.put(link, route);
+        routes.add(route);
+        name(route);
+        return route;
+    }
+
+    @Nullable
+    RoutedLink to(int node) {
+        RoutedLink route = byNode.get(node);
+        if (route != null) return route;
+        String address = addresses.get(node);
+        return address == null ? null : to(address);
+    }
+
+    /** The route whose direct link this is. */
+    @Nullable
+    RoutedLink find(Link direct) {
+        return byLink.get(direct);
+    }
+
+    int relayedRoutes() {
+        return relayedRoutes;
+    }
+
+    /** A few times a second: brings each route closer to what the traffic since the last time calls for. */
+    void review(long periodNs, long nowNs) {
+        long frames = 0;
+        int used = 0;
+        for (RoutedLink route : routes) {
+            frames += route.frames;
+            if (route.frames > 0) used++;
+        }
+        rule.review(frames, used, periodNs, neighbors.budget.packetNs(nowNs), neighbors.budget.roundTripNs());
+        for (int i = 0; i < routes.size(); i++) {
+            RoutedLink route = routes.get(i);
+            if (route.frames > 0) route.usedNs = nowNs;
+            if (route.frames > 0 || route.relay() != null) review(route, nowNs);
+            route.frames = 0;
+            route.bytes = 0;
+        }
+    }
+
+    private void review(RoutedLink route, long nowNs) {
+        Neighbor wanted = envelopes.self() != 0 && rule.wantsRelay(route) ? entryFor(route.node()) : null;
+        Neighbor relay = route.relay();
+        route.wanted = wanted;
+        if (wanted != null && wanted != relay) {
+            probe(route, wanted, false, nowNs);
+        } else if (wanted == null && relay != null) {
+            if (route.direct.isSilent()) route.direct.use();
+            else change(route, null);
+        }
+    }
+
+    private @Nullable Neighbor entryFor(int node) {
+        if (groups == null) groups = new RelayGroups(nodes, envelopes.self());
+        int entry = groups.entryFor(node, this::isUsable);
+        RoutedLink route = entry == node ? null : to(entry);
+        return route == null ? null : route.direct;
+    }
+
+    /** A silent one is pinged, so that it is taken back when it returns. */
+    private boolean isUsable(int node) {
+        RoutedLink route = byNode.get(node);
+        if (route == null || !route.direct.isSilent()) return true;
+        route.direct.use();
+        return false;
+    }
+
+    /** Looks for a way around each direct link that is silent. */
+    void tick(long nowNs) {
+        int probes = 0;
+        List<Neighbor> watched = neighbors.watched();
+        for (int i = 0; i < watched.size() && probes < PROBES_PER_TICK; i++) {
+            Neighbor direct = watched.get(i);
+            long silentNs = direct.isSilent() ? direct.unansweredNs(nowNs) : 0;
+            RoutedLink route = silentNs < DETOUR_AFTER_NS ? null : byNode.get(direct.node);
+            if (route == null || envelopes.self() == 0) continue;
+            if (nowNs - route.probedNs < Math.max(MIN_PROBE_GAP_NS, Math.min(silentNs / 16, MAX_PROBE_GAP_NS)))
+                continue;
+            if (detour(route, nowNs)) probes++;
+        }
+    }
+
+    private boolean detour(RoutedLink route, long nowNs) {
+        Neighbor relay = route.relay();
+        if (relay == null && route.frames == 0 && nowNs - route.usedNs > IN_USE_NS) return false;
+        if (relay != null && relay == route.wanted) return false;
+        route.direct.use();
+        // One that has found its way goes on saying so, for the status.
+        Neighbor through = relay != null ? relay : candidate(route);
+        if (through != null) probe(route, through, relay != null, nowNs);
+        return through != null;
+    }
+
+    /** By turns, a node that answers us, which is the likelier to help; and any node, in case none of those can. */
+    private @Nullable Neighbor candidate(RoutedLink route) {
+        int start = loop.random().nextInt(1 << 30);
+        if (route.probes++ % 2 == 0) {
+            for (int i = 0; i < routes.size(); i++) {
+                Neighbor known = routes.get((start + i) % routes.size()).direct;
+                if (isThird(known.node, route) && !known.isSilent()) return known;
+            }
+        }
+        for (int i = 0; i < nodes.size(); i++) {
+            NodeEntry any = nodes.get((start + i) % nodes.size());
+            if (isThird(any.id(), route)) return to(any.address()).direct;
+        }
+        return null;
+    }
+
+    private boolean isThird(int node, RoutedLink route) {
+        return node != 0 && node != route.node() && node != envelopes.self();
+    }
+
+    private void probe(RoutedLink route, Neighbor through, boolean isDetour, long nowNs) {
+        route.probedNs = nowNs;
+        envelopes.sendThrough(through, route.node(), new PingMessage(-1, nowNs, isDetour));
+    }
+
+    /** A ping has come back from the node through the relay. */
+    void ponged(int node, int relayNode, PongMessage pong, long nowNs) {
+        RoutedLink route = byNode.get(node);
+        RoutedLink toRelay = byNode.get(relayNode);
+        if (route == null || toRelay == null || toRelay == route || toRelay.direct.isSilent()) return;
+        // N5: an answer from before the relay last gave up on the node says nothing of it now.
+        if (pong.sentNs() - route.doubtedNs <= 0 || pong.sentNs() - nowNs > 0) return;
+        Neighbor relay = toRelay.direct;
+        boolean isNeeded = route.relay() == null && route.direct.isSilent();
+        if (isNeeded || (relay == route.wanted && relay != route.relay())) change(route, relay);
+    }
+
+    void unreachable(UnreachableMessage news, long nowNs) {
+        RoutedLink route = byNode.get(news.node());
+        Neighbor relay = route == null ? null : route.relay();
+        if (route != null && relay != null && relay.node == news.relay()) leaveRelay(route, nowNs);
+    }
+
+    /** N4. */
+    void bypass(Neighbor silent, long nowNs) {
+        for (int i = 0; i < routes.size() && silent.routesThrough > 0; i++)
+            if (routes.get(i).relay() == silent) leaveRelay(routes.get(i), nowNs);
+    }
+
+    private void leaveRelay(RoutedLink route, long nowNs) {
+        route.doubtedNs = nowNs;
+        change(route, null);
+    }
+
+    private void change(RoutedLink route, @Nullable Neighbor relay) {
+        relayedRoutes += (relay == null ? 0 : 1) - (route.relay() == null ? 0 : 1);
+        route.goThrough(relay);
+        rerouted.accept(route);
+    }
+}

@@ -1,0 +1,95 @@
+package io.driftwood.routing;
+
+import io.driftwood.platform.Link;
+import io.driftwood.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/** The link to a node, as the protocols see it. It stays the same object while {@link RouteTable} changes its route. */
+final class RoutedLink implements Link {
+    final String address;
+    final Neighbor direct;
+
+    // In this period.
+    int frames;
+    long bytes;
+
+    /** The relay that its group should be entered at, or null if it should go direct. */
+    @Nullable
+    Neighbor wanted;
+
+    long usedNs;
+    long doubtedNs;
+    long probedNs;
+    int probes;
+
+    private final Envelopes envelopes;
+    private @Nullable Neighbor relay;
+
+    RoutedLink(String address, Neighbor direct, Envelopes envelopes, long nowNs) {
+        this.address = address;
+        this.direct = direct;
+        this.envelopes = envelopes;
+        usedNs = nowNs;
+        doubtedNs = nowNs - 1;
+        probedNs = nowNs;
+    }
+
+    int node() {
+        return direct.node;
+    }
+
+    @Nullable
+    Neighbor relay() {
+        return relay;
+    }
+
+    void goThrough(@Nullable Neighbor next) {
+        if (relay != null) relay.routesThrough--;
+        if (next != null) next.routesThrough++;
+        relay = next;
+    }
+
+    @Override
+    public boolean send(Writer frame) {
+        if (relay != null) return send(frame.array(), 0, frame.length());
+        count(frame.length());
+        return direct.send(frame);
+    }
+
+    @Override
+    public boolean send(byte[] frame, int offset, int length) {
+        count(length);
+        if (relay == null) return direct.send(frame, offset, length);
+        return envelopes.sendThrough(relay, node(), frame, offset, length);
+    }
+
+    private void count(int length) {
+        frames++;
+        bytes += length;
+    }
+
+    @Override
+    public Role role() {
+        return Role.NODE;
+    }
+
+    /** N5: a relay is kept only while it reaches the node, so a write to a dead one can still be refused (R6). */
+    @Override
+    public boolean isConnected() {
+        return firstHop().isConnected();
+    }
+
+    @Override
+    public int queuedBytes() {
+        return firstHop().queuedBytes();
+    }
+
+    private Neighbor firstHop() {
+        return relay == null ? direct : relay;
+    }
+
+    @Override
+    public String toString() {
+        return relay == null ? direct.toString() : direct + " through " + relay;
+    }
+}

@@ -1,0 +1,107 @@
+package io.driftwood.routing;
+
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.Network;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.message.PongMessage;
+import io.driftwood.wire.message.RelayedMessage;
+import io.driftwood.wire.message.UnreachableMessage;
+import java.util.function.Consumer;
+
+/**
+ * What programs and nodes have in common: a {@link Network} whose links choose their own routes. Its owner gives it the
+ * frames that it {@link #takes}, tells it of broken links, and calls {@link #flush} at the end of each turn.
+ */
+public abstract class Router implements Network {
+    private static final long PERIOD_NS = 250_000_000;
+    private static final long TICK_NS = 50_000_000;
+    private static final long RELAYED_TICK_NS = 5_000_000;
+
+    final Loop loop;
+    final Neighbors neighbors;
+    final Envelopes envelopes = new Envelopes();
+    final RouteTable routes;
+
+    private long reviewedNs;
+    private boolean isTicking;
+
+    Router(Loop loop, Network network, Consumer<Link> rerouted) {
+        this.loop = loop;
+        neighbors = new Neighbors(loop);
+        routes = new RouteTable(loop, network, neighbors, envelopes, rerouted);
+        reviewedNs = loop.nanoTime();
+    }
+
+    /** Whether frames of this type are the router's own. */
+    public static boolean takes(MessageType type) {
+        return switch (type) {
+            case PING, PONG, RELAY, RELAYED, UNREACHABLE -> true;
+            default -> false;
+        };
+    }
+
+    @Override
+    public final Link link(String address) {
+        return routes.to(address);
+    }
+
+    public final void update(ClusterMap map) {
+        routes.update(map.nodes());
+    }
+
+    /** Gives a turn to as many links as the budget allows. The rest have theirs in a later turn of the loop. */
+    public final void flush() {
+        long nowNs = loop.nanoTime();
+        if (nowNs - reviewedNs >= PERIOD_NS) {
+            routes.review(nowNs - reviewedNs, nowNs);
+            neighbors.endPeriod();
+            reviewedNs = nowNs;
+        }
+        neighbors.flush(nowNs);
+        if (isTicking || neighbors.watched().isEmpty()) return;
+        isTicking = true;
+        loop.schedule(routes.relayedRoutes() > 0 ? RELAYED_TICK_NS : TICK_NS, this::tick);
+    }
+
+    private void tick() {
+        isTicking = false;
+        long nowNs = loop.nanoTime();
+        neighbors.tick(this::lost, nowNs);
+        routes.tick(nowNs);
+    }
+
+    /** It has fallen silent, or lost its connection. */
+    void lost(Neighbor neighbor) {
+        routes.bypass(neighbor, loop.nanoTime());
+    }
+
+    /** The frames that only a node sends. */
+    final void receiveFromNode(MessageType type, Link from, Reader body) {
+        switch (type) {
+            case PONG -> neighbors.ponged(PongMessage.read(body), loop.nanoTime());
+            case UNREACHABLE -> routes.unreachable(UnreachableMessage.read(body), loop.nanoTime());
+            case RELAYED -> unwrap(from, RelayedMessage.read(body));
+            default -> throw new MalformedException("a program does not take " + type);
+        }
+    }
+
+    private void unwrap(Link relay, RelayedMessage message) {
+        Reader inner = message.inner();
+        try {
+            MessageType type = MessageType.read(inner);
+            int group = inner.u16();
+            if (type == MessageType.PONG)
+                routes.ponged(message.from(), message.relay(), PongMessage.read(inner), loop.nanoTime());
+            else deliver(type, group, relay, message);
+        } catch (MalformedException e) {
+            // N7: the sender's fault must not close the relay's link, which others share. The frame is dropped.
+        }
+    }
+
+    /** The message's inner frame is at its body. */
+    abstract void deliver(MessageType type, int group, Link relay, RelayedMessage message);
+}

@@ -1,0 +1,27 @@
+package io.driftwood.wire.message;
+
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+
+/**
+ * A whole frame, for the node that receives it to pass on. A party is a node, by its id, or a program, by its id negated.
+ *
+ * @param key that of the program which sends it, or 0 from a node
+ * @param inner a view of the frame, not a copy
+ */
+public record RelayMessage(int from, int to, long key, Reader inner) implements MessageBody {
+    public static RelayMessage read(Reader in) {
+        return new RelayMessage(in.i32(), in.i32(), in.i64(), in);
+    }
+
+    @Override
+    public MessageType type() {
+        return MessageType.RELAY;
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.i32(from).i32(to).i64(key).raw(inner.array(), inner.position(), inner.remaining());
+    }
+}
