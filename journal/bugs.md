@@ -537,3 +537,9 @@ the remote SATB queue the shard gave up the cycle (G7), and then broke an invari
 Found by the simulator, as garbage that outlived three cycles while a program could not reach one shard. One participant had turned a commit down, and
 the request for the silent one stayed in the program's queue until its deadline, holding all that it named. Had the shard come back, it would also have
 taken locks for nothing. An abandoned commit now withdraws the requests that have not left, and tries none again (`CommitSceneTest`).
+
+## An outbox that outweighed the remote SATB queue had every cycle given up
+
+Found by the simulator (seeds 119 and 400 of 500), once programs published plans of many objects and the queue's bound was 10. The outbox's references join that queue
+all at once, at TRACE or when a delivery is acknowledged, so G9 has no time to drain them. Under steady load no cycle ended. The real bound is 16 times what an outbox can
+hold, but nothing said that it had to be. Those references now bring their own room, up to a full outbox's worth in each cycle (`TransactionRacesTest`).

@@ -5,6 +5,7 @@ import static io.driftwood.wire.Invariants.check;
 import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.ChunkedBuffer;
 import io.driftwood.heap.Heap;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.LongQueue;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
@@ -18,6 +19,9 @@ import java.util.List;
  * new leader takes up the mark where the last one left it.
  */
 public final class CycleState {
+    /** As many references as a full outbox has. */
+    private static final int MAX_TRANSIT_ROOM = Limit.OUTBOX_BYTES.max() / Long.BYTES;
+
     private final Heap heap;
     private final int maxRemoteSatb;
 
@@ -33,6 +37,12 @@ public final class CycleState {
 
     /** References to other shards that the barrier has caught. Those before its start have been acknowledged (G9). */
     private final LongQueue remoteSatb = new LongQueue();
+
+    /**
+     * How far past its bound that queue may go in this cycle. The outbox's references come all at once, with no time for G9 to
+     * drain them, so an outbox that outweighed the bound would have every cycle given up.
+     */
+    private int transitRoom;
 
     /** Since BARRIER_ON. The sweep spares these. */
     private final Bitmap allocatedInCycle = new Bitmap();
@@ -135,10 +145,15 @@ public final class CycleState {
         else allocatedBlack.set(slot);
     }
 
+    /** One more of the outbox's references is about to be enqueued. */
+    void makeRoomForTransit() {
+        transitRoom = Math.min(MAX_TRANSIT_ROOM, transitRoom + 1);
+    }
+
     void enqueueRemote(long ref) {
         if (!takesPart(Refs.shard(ref))) return;
         // G7: the cycle is given up, rather than the write refused.
-        if (remoteSatb.size() == maxRemoteSatb) end(Phase.GAVE_UP);
+        if (remoteSatb.size() >= maxRemoteSatb + transitRoom) end(Phase.GAVE_UP);
         else remoteSatb.add(ref);
     }
 
@@ -169,6 +184,7 @@ public final class CycleState {
         allocatedInCycle.clearAll();
         allocatedBlack.clearAll();
         remoteSatb.restartAt(0);
+        transitRoom = 0;
     }
 
     /**
@@ -197,7 +213,7 @@ public final class CycleState {
 
     public void write(ChunkedBuffer out) {
         out.next().i64(cycle).code(phase).u8(partial ? 2 : opening ? 1 : 0).longs(present.toLongArray());
-        out.next().i64(remoteSatb.start()).i32((int) remoteSatb.size());
+        out.next().i32(transitRoom).i64(remoteSatb.start()).i32((int) remoteSatb.size());
         // It is only ever added to at its end, so these stay as they are.
         for (LongBuffer chunk : remoteSatb.chunks()) out.share(chunk);
         expired.write(out.next());
@@ -212,6 +228,7 @@ public final class CycleState {
         opening = kind == 1;
         partial = kind == 2;
         present = BitSet.valueOf(in.longs());
+        transitRoom = in.i32();
         remoteSatb.restartAt(in.i64());
         for (int left = in.count(8); left > 0; left--) remoteSatb.add(in.i64());
         expired = ExpiredPrograms.read(in);

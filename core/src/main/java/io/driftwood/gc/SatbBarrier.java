@@ -61,7 +61,13 @@ public final class SatbBarrier {
      * may have begun to trace, and have passed the blank, before the object was delivered.
      */
     public void onEndOfTransit(long ref) {
-        if (state.phase() == Phase.BARRIER_ON) enqueue(ref);
+        if (state.phase() == Phase.BARRIER_ON) enqueueTransit(ref);
+    }
+
+    /** As {@link #enqueue}, for a reference that is or was pinned while in transit. */
+    public void enqueueTransit(long ref) {
+        if (!heap.isLocal(ref)) state.makeRoomForTransit();
+        enqueue(ref);
     }
 
     /** A holder that was allocated black is never scanned, and holds only what a program could reach after its report. */

@@ -52,14 +52,14 @@ class TransactionRacesTest {
     }
 
     @Test
-    void g7AnOutboxThatOverflowsTheRemoteSatbQueueAtTraceEndsOnlyTheCycle() {
+    void g7AnOutboxThatOutweighsTheRemoteSatbQueueEndsNeitherTheShardNorTheCycle() {
         for (int slot = 0; slot <= MAX_REMOTE_SATB; slot++) {
             long blank = Refs.of(Rig.OTHER_SHARD, slot, 1);
             rig.results(new Writer().code(Op.POST).i64(blank).i64(ObjectLayout.header(0, 0, 0, 0)));
         }
         rig.barrierOn(1);
         rig.trace(1);
-        assertEquals(Phase.GAVE_UP, rig.poll().phase());
+        assertEquals(Phase.TRACING, rig.poll().phase());
     }
 
     @Test
