@@ -29,6 +29,7 @@ import org.agrona.collections.LongArrayList;
 /** The programs of one run. Each that ends is replaced. */
 public final class Workload implements ExternalRoots {
     private static final long ROLL_CALL_NS = 200 * MS;
+    private static final int PLANS_PERCENT = 30;
     public static final int LONG_LEASE_MS = 600_000;
 
     /** In place of a time: the program asks for no lease in particular. */
@@ -46,8 +47,12 @@ public final class Workload implements ExternalRoots {
     private final ChannelWorkload channels;
     private final TicketWorkload tickets;
     private final ShellGameWorkload shellGame;
+    private final ImmutablePlanWorkload plans;
     private final List<SimulatedProgram> programs = new ArrayList<>();
     private final Map<SimulatedHost, CallPacer> pacers = new LinkedHashMap<>();
+    /** In some runs, as calls on top of the games' own. */
+    private final boolean playsPlans;
+
     private boolean stopped;
     private boolean audited;
 
@@ -64,12 +69,14 @@ public final class Workload implements ExternalRoots {
         this.cluster = cluster;
         this.context = new WorkloadContext(world, cluster, shadows, mix);
         this.mix = mix;
+        this.playsPlans = mix.programs() > 0 && random.chance(40);
         this.fixtures = new RootedFixtures(world);
         this.registers = new RegisterWorkload(world, fixtures, mix.migratePercent());
         this.ledgers = new LedgerWorkload(world, fixtures, mix.migratePercent());
         this.channels = new ChannelWorkload(world, fixtures);
         this.tickets = new TicketWorkload(world);
         this.shellGame = new ShellGameWorkload(context, channels, tickets);
+        this.plans = new ImmutablePlanWorkload(world, fixtures);
         net.tapArrivals(this::burstAtReports);
         world.after(0, this::replaceTheEnded);
     }
@@ -101,6 +108,7 @@ public final class Workload implements ExternalRoots {
     }
 
     private void play(SimulatedProgram program) {
+        if (playsPlans && program.random.chance(PLANS_PERCENT)) plans.play(program);
         switch (program.random.weighted(mix.games())) {
             case 0 -> registers.play(program);
             case 1 -> channels.play(program);
