@@ -473,7 +473,7 @@ call missed its deadline, and every group changed its leader. A leader now has 1
 
 Found by the same review. A shard that was 96% full of live data, and to which nobody added, expired a silent program at 30 s. One that was 80% full and
 refused a large object never did, since it could not grow. The forecast now needs some growth, and a refused allocation counts by itself
-(`DeadPlannerSceneTest`).
+(`DeadPlannerSceneTest`). The first version of that counted only objects, so a shard that dead programs' replies had filled went on refusing (`BudgetTest`).
 
 ## A plain call stored null in place of an uncommitted object
 

@@ -43,6 +43,7 @@ final class Interpreter {
     private int program;
     private FrameKind kind = FrameKind.READ;
     private boolean hasLoggedBug;
+    private long refusedAllocations;
 
     /** The channels that have been sent to since the owner last cleared this. */
     final LongArrayList sentTo = new LongArrayList();
@@ -121,8 +122,14 @@ final class Interpreter {
         return new RequestFailure("internal error: " + bug.getMessage());
     }
 
+    /** T3: requests that found no room for their objects or their results, since this member was loaded. */
+    long refusedAllocations() {
+        return refusedAllocations;
+    }
+
     private int fail(RequestFailure failure) {
         mutator.rollBack();
+        if (failure.outcome == Outcome.HEAP_FULL) refusedAllocations++;
         // I2: a deposed leader has not seen what was created, moved or delivered since. BUSY says nothing of the heap.
         boolean mayBeStale = kind == FrameKind.IMMUTABLE_READ && failure.outcome != Outcome.BUSY;
         return results.fail(mayBeStale ? new RequestFailure(Outcome.UNCONFIRMED) : failure);

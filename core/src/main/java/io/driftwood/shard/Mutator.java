@@ -25,7 +25,6 @@ final class Mutator {
     private final UndoLog undo;
     private final LockTable locks;
     private long limitBytes;
-    private long refusedAllocations;
 
     /** An object that is being rewritten, before and after. */
     private Writer before = new Writer();
@@ -85,18 +84,8 @@ final class Mutator {
                 : new RequestFailure(Refs.format(ref) + " is not an object of shard " + heap.shard());
     }
 
-    private RequestFailure full() {
-        refusedAllocations++;
-        return new RequestFailure(Outcome.HEAP_FULL, limitBytes);
-    }
-
-    /** Since this member was loaded. */
-    long refusedAllocations() {
-        return refusedAllocations;
-    }
-
     long create() {
-        if (!heap.hasRoomToCreate(limitBytes)) throw full();
+        if (!heap.hasRoomToCreate(limitBytes)) throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
         long ref = undo.create();
         collector.onAllocate(Refs.slot(ref));
         return ref;
@@ -113,7 +102,7 @@ final class Mutator {
     }
 
     private void replace(int slot, byte[] image, int at, int size) {
-        if (!heap.hasRoomToReplace(slot, size, limitBytes)) throw full();
+        if (!heap.hasRoomToReplace(slot, size, limitBytes)) throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
         undo.replace(slot, image, at, size);
     }
 

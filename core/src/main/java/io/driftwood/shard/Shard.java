@@ -235,7 +235,7 @@ public final class Shard implements StateMachine {
 
     /** It only reads counters, so it may be called while entries are being applied on the offload thread. */
     public ShardStats stats() {
-        return state.collector.stats(requests(), state.mutator.refusedAllocations());
+        return state.collector.stats(requests(), interpreter.refusedAllocations());
     }
 
     public boolean contains(long ref) {

@@ -48,7 +48,9 @@ class BudgetTest {
         assertTrue(javaHeapBytes() - before < 30 * MIB);
         assertTrue(rig.follower.sizeBytes() > LIMIT_BYTES * 0.9);
         assertTrue(rig.follower.sizeBytes() < LIMIT_BYTES);
+        long refused = rig.leader.stats().refusedAllocations();
         assertEquals(Outcome.HEAP_FULL, Outcome.read(rig.write(read(large))));
+        assertEquals(refused + 1, rig.leader.stats().refusedAllocations(), "or the dead would not be expired early");
         rig.allocate();
 
         Writer update = new Writer().i64(1).i64(1).bool(false).i32(0).i32(0);

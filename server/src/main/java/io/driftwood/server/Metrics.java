@@ -113,7 +113,7 @@ final class Metrics {
         gauge("shard.bytes", stats.bytes(), "What they take");
         gauge("shard.limit.bytes", limitBytes, "What they may take");
         counter("shard.allocated.objects", stats.allocated(), "Objects created");
-        counter("shard.refused.allocations", stats.refusedAllocations(), "Times that an object found no room");
+        counter("shard.refused.allocations", stats.refusedAllocations(), "Requests that found it full");
         counter("shard.swept.objects", stats.freedBySweeps(), "Objects freed after a global mark");
         counter("shard.locally.freed.objects", stats.freedLocally(), "Objects freed by local collection");
         counter("shard.requests", stats.requests(), "Requests answered as leader");

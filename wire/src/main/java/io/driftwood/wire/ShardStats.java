@@ -14,7 +14,7 @@ package io.driftwood.wire;
  *     or for the JVM
  * @param recentSliceCpuNs the same, of the last few seconds
  * @param slowSlices slices that took over 5 ms
- * @param refusedAllocations times that an object found no room, since this member was loaded
+ * @param refusedAllocations requests that found it full, since this member was loaded
  */
 public record ShardStats(
         long objects,

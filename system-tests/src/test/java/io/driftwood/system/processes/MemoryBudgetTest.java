@@ -34,7 +34,8 @@ import org.junit.jupiter.api.Test;
  */
 class MemoryBudgetTest extends ClusterCase {
     private static final String SMALL_JVM = "-Xmx300m";
-    private static final int LARGE_LONGS = 250_000;
+    /** So many references and as many longs make an object of 2 MB. */
+    private static final int LARGE_FIELDS = 125_000;
 
     private record Member(int id, long key) {}
 
@@ -75,8 +76,8 @@ class MemoryBudgetTest extends ClusterCase {
     void largeWritesFromManyProgramsEndNoNode() throws IOException {
         start(plan(3).jvmOptions(SMALL_JVM));
         List<Member> programs = join(150);
-        Writer allocation = new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, LARGE_LONGS, 0));
-        allocation.reserve(8 * LARGE_LONGS);
+        Writer allocation = new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, LARGE_FIELDS, LARGE_FIELDS, 0));
+        allocation.reserve(16 * LARGE_FIELDS);
         int leader = cluster().numberOf(cluster().status().shards().getFirst().leader());
         List<Socket> sockets = new ArrayList<>();
         // All the frames are on their way at once, and then all arrive.
@@ -95,7 +96,11 @@ class MemoryBudgetTest extends ClusterCase {
         List<Member> programs = join(41);
         for (int shard = 1; shard <= 6; shard++) {
             Writer create = new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, 0, 0));
-            create.code(Op.GROW).i64(Refs.name(0)).i32(0).i32(LARGE_LONGS).i32(0);
+            create.code(Op.GROW)
+                    .i64(Refs.name(0))
+                    .i32(LARGE_FIELDS)
+                    .i32(LARGE_FIELDS)
+                    .i32(0);
             long large = results(call(write(programs.getLast(), shard, 1, List.of(create))))
                     .i64();
             Writer addAndRead = new Writer()
