@@ -167,6 +167,7 @@ public final class BenchCommand implements Callable<Integer> {
             return step.goesOnAfter(stats);
         });
         out.printf("Step %d: %s%n", number, trial.line());
+        out.println(new TailFigures(trial.planners()).table());
         TrialFigures figures = new TrialFigures(trial, job.nodes());
         String name = "-step-" + number;
         figures.write(
@@ -233,6 +234,7 @@ public final class BenchCommand implements Callable<Integer> {
         });
         trials.add(trial);
         out.println(trial.line());
+        out.println(new TailFigures(trial.planners()).table());
         return trial.strains(limitMs).isEmpty()
                 && !(mayGiveUp && isSwamped(trial.timeline().getLast()));
     }

@@ -26,6 +26,7 @@ record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean h
                 case "cycles" -> cycles = number(parts);
                 case "warm-up" -> warmUpS = number(parts);
                 case "scatter" -> kind = LoadSpec.Kind.SCATTERED_REPLANS;
+                case "owners" -> kind = LoadSpec.Kind.OWNED_REPLANS;
                 case "shell-game" -> kind = LoadSpec.Kind.SHELL_GAME;
                 case "hurry" -> hurry = true;
                 default -> throw new CommandException("a step can't have '" + word + "': see docs/benchmark.md");

@@ -44,6 +44,9 @@ final class JobOptions {
     @Option(names = "--scatter", description = "Puts remote objects on uniformly random nodes.")
     boolean scatter;
 
+    @Option(names = "--owners", description = "Has each planner keep to the orders on a few nodes.")
+    boolean owners;
+
     @Option(names = "--linger-us", paramLabel = "US", description = "How often a busy planner sends. Default: 0.")
     int lingerUs;
 
@@ -137,7 +140,7 @@ final class JobOptions {
     }
 
     FreightWorkload workload(int servingNodes) {
-        return new FreightWorkload(seed, ordersPerNode * servingNodes, zipf, plain, scatter);
+        return new FreightWorkload(seed, ordersPerNode * servingNodes, zipf, plain, scatter, owners);
     }
 
     ClusterPlan clusterPlan(Path in) {

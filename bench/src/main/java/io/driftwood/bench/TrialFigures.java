@@ -19,6 +19,7 @@ record TrialFigures(Trial trial, int nodes) {
         ObjectNode json = MAPPER.createObjectNode();
         replans(json);
         cluster(json);
+        json.set("tail", new TailFigures(trial.planners()).json());
         return json.put("live", trial.live()).put("nodes", nodes).set("machine", MAPPER.valueToTree(trial.machine()));
     }
 

@@ -42,6 +42,7 @@ class ClientCall extends Request implements Runnable {
         super(capacity);
         this.owner = owner;
         this.timeoutNs = timeoutNs;
+        traceBy(owner.trace);
     }
 
     final ClientCall begin(Op op) {

@@ -2,6 +2,7 @@ package io.driftwood.client;
 
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.roots.RootSet;
+import io.driftwood.client.internal.rpc.SpanRecorder;
 import io.driftwood.wire.Refs;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
@@ -21,6 +22,10 @@ final class HandleOwner {
 
     final Engine engine;
     final RootSet rootSet = new RootSet();
+    /** Set before any call that it is to see, whose way to the loop publishes it. */
+    @Nullable
+    SpanRecorder trace;
+
     private final boolean automatic;
     private volatile boolean closed;
     private volatile boolean failed;
@@ -40,10 +45,22 @@ final class HandleOwner {
         return new HandleOwner(engine, false);
     }
 
+    /** For an attempt at a transaction in this owner's scope. */
+    HandleOwner forAttempt() {
+        HandleOwner attempt = scoped(engine);
+        attempt.trace = trace;
+        return attempt;
+    }
+
     static HandleOwner automatic(Engine engine) {
         HandleOwner owner = new HandleOwner(engine, true);
         engine.releaseWhenDropped(owner, owner.rootSet);
         return owner;
+    }
+
+    void trace(SpanRecorder recorder) {
+        if (automatic) throw new UnsupportedOperationException("the automatic scope cannot be traced");
+        trace = recorder;
     }
 
     /** Who owns the next thing to come into this owner's scope. */

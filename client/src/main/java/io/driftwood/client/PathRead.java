@@ -77,6 +77,7 @@ final class PathRead implements Runnable {
             super(12 + PathLayout.EDGE_BYTES * edges);
             this.id = id;
             hasEdges = edges > 0;
+            traceBy(owner.trace);
             op(hasEdges ? Op.FOLLOW : Op.READ);
             ref(id, Use.TARGET);
             if (hasEdges) ops.bool(showsTarget).u16(edges);

@@ -3,6 +3,7 @@ package io.driftwood.client;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,14 @@ public final class Scope implements AutoCloseable {
     /** The same calls, as futures. */
     public AsyncScope async() {
         return async;
+    }
+
+    /**
+     * Shows where the time goes. The listener is told of each answer to the reads, writes and transactions that are begun
+     * in this scope from now on, before the call that it belongs to ends. It runs on the client's loop, and must not block.
+     */
+    public void trace(Consumer<Span> listener) {
+        owner.trace(new ScopeTrace(listener));
     }
 
     /** A handle in this scope on the same object. It asks nothing of the cluster, and the old handle stays valid. */

@@ -94,7 +94,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     }
 
     private final class Attempt {
-        private final HandleOwner owner = HandleOwner.scoped(engine);
+        private final HandleOwner owner = scope.forAttempt();
         private final Transaction tx = new Transaction(owner, deadlineNs);
         private final CompletableFuture<T> outcome;
 
@@ -130,10 +130,11 @@ final class TransactionRunner<T extends @Nullable Object> {
                     () -> {
                         if (!tx.holdBorrowed()) committed.failed(HandleOwner.CLOSED);
                         else
-                            engine.program.commit(changes, owner.rootSet, deadlineNs, committed.after(ids -> {
-                                owner.name(ids);
-                                return null;
-                            }));
+                            engine.program.commit(
+                                    changes, owner.rootSet, deadlineNs, owner.trace, committed.after(ids -> {
+                                        owner.name(ids);
+                                        return null;
+                                    }));
                     },
                     committed);
             return committed;

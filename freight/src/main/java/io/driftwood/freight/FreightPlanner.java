@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@link ReplanTransaction}s, and keeps the records by which the heap is checked. One serves a whole process.
@@ -24,6 +25,7 @@ import java.util.random.RandomGenerator;
  */
 public final class FreightPlanner {
     private static final long PICKER_LASTS_NS = 5_000_000_000L;
+    private static final int MAX_DRAWS = 4096;
     private static final int REMEMBERED_ORDERS = 1 << 16;
 
     private final OrderBook book;
@@ -33,6 +35,7 @@ public final class FreightPlanner {
     private final long startNs = System.nanoTime();
     private volatile Rotation rotation;
     private volatile boolean scatters;
+    private volatile boolean owns;
 
     /** For recent orders, {@code order << 32 | version}: a version that is known to have been published. */
     private final AtomicLongArray versionsSeen = new AtomicLongArray(REMEMBERED_ORDERS);
@@ -40,7 +43,8 @@ public final class FreightPlanner {
     /** @param won false if another replan of the order published first, so that this one changed nothing */
     public record Replan(long order, long seenPlan, long newPlan, boolean won) {}
 
-    private record Rotation(long turn, ShardPicker picker) {}
+    private record Rotation(
+            long turn, ShardPicker picker, @Nullable Territory territory) {}
 
     /** @param seat which of the book's planners this is */
     public FreightPlanner(OrderBook book, Share seat) {
@@ -49,10 +53,21 @@ public final class FreightPlanner {
         rotation = rotate(0);
     }
 
-    /** Whether to scatter from now on even if the workload does not. No replan may be running. */
-    public void scatter(boolean anyway) {
-        scatters = anyway;
+    /** Whether to scatter, and to keep to its own orders, even if the workload does not. No replan may be running. */
+    public void override(boolean scatter, boolean owners) {
+        scatters = scatter;
+        owns = owners;
         rotation = rotate(rotation.turn);
+    }
+
+    /** An owner passes over the orders of others, so each order is as popular as it would be without owners. */
+    public long pickOrder(Zipf orders, RandomGenerator random) {
+        Territory territory = rotation.territory;
+        long order = orders.next(random);
+        // A node that joined after the book was loaded has no orders.
+        for (int left = MAX_DRAWS; territory != null && !territory.has(book.shardOf(order)) && left > 0; left--)
+            order = orders.next(random);
+        return order;
     }
 
     /** Every race that it has been told it won. */
@@ -200,11 +215,14 @@ public final class FreightPlanner {
         return rotation.picker;
     }
 
-    /** The planners start evenly spaced round the nodes, and move at the same pace. */
+    /** The planners start evenly spaced round the nodes, and move at the same pace. An owner stays where it is. */
     private Rotation rotate(long turn) {
         var nodes = book.heap().nodes();
-        long place = (long) seat.index() * Math.max(nodes.size(), seat.of()) / seat.of() + turn;
+        Territory territory = owns || book.workload().owners() ? new Territory(nodes, seat) : null;
+        long place = territory != null
+                ? territory.first
+                : (long) seat.index() * Math.max(nodes.size(), seat.of()) / seat.of() + turn;
         return new Rotation(
-                turn, new ShardPicker(nodes, place, scatters || book.workload().scatter()));
+                turn, new ShardPicker(nodes, place, scatters || book.workload().scatter()), territory);
     }
 }

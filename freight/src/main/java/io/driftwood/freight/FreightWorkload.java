@@ -7,8 +7,9 @@ package io.driftwood.freight;
  * @param zipf the exponent by which orders are picked
  * @param plain whether to leave out hand-offs and migrations
  * @param scatter whether remote objects go on uniformly random nodes, and not on a few at a time
+ * @param owners whether each planner keeps to the orders on a few nodes, and their plans to the nodes near those
  */
-public record FreightWorkload(long seed, long orders, double zipf, boolean plain, boolean scatter) {
+public record FreightWorkload(long seed, long orders, double zipf, boolean plain, boolean scatter, boolean owners) {
     public static final int TERMINALS = 1000;
 
     /** An order and the six objects of its plan. */
@@ -29,6 +30,6 @@ public record FreightWorkload(long seed, long orders, double zipf, boolean plain
 
     /** The standard mix. */
     public static FreightWorkload of(long seed, long orders) {
-        return new FreightWorkload(seed, orders, 0.99, false, false);
+        return new FreightWorkload(seed, orders, 0.99, false, false, false);
     }
 }

@@ -1,5 +1,6 @@
 package io.driftwood.freight;
 
+import io.driftwood.client.Node;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.TypedScope;
 import java.util.ArrayList;
@@ -28,10 +29,11 @@ public final class Loader {
         long pages = Math.ceilDiv(orders, pageSize);
         Parallel.forEach(share.count(pages), PAGES_AT_ONCE, nth -> {
             long page = share.piece(nth, pages);
-            ShardPicker picker = new ShardPicker(
-                    book.heap().nodes(),
-                    Checksum.mix(0, page) >>> 1,
-                    book.workload().scatter());
+            List<Node> nodes = book.heap().nodes();
+            long place = book.workload().owners()
+                    ? Territory.around(Retry.get(() -> book.shardOf(page * pageSize)), nodes, share.of()).first
+                    : Checksum.mix(0, page) >>> 1;
+            ShardPicker picker = new ShardPicker(nodes, place, book.workload().scatter());
             long end = Math.min(orders, (page + 1) * pageSize);
             for (long first = page * pageSize; first < end; first += ORDERS_PER_TRANSACTION) {
                 long from = first;

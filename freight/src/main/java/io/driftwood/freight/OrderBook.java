@@ -40,12 +40,20 @@ public final class OrderBook implements AutoCloseable {
     private final Zipf terminalZipf = new Zipf(FreightWorkload.TERMINALS, FreightWorkload.TERMINAL_ZIPF);
 
     /** What the root points to. */
-    record Cover(Ref orders, Ref terminals, long seed, long size, double zipf, boolean plain, boolean scatter) {}
+    record Cover(
+            Ref orders,
+            Ref terminals,
+            long seed,
+            long size,
+            double zipf,
+            boolean plain,
+            boolean scatter,
+            boolean owners) {}
 
     private OrderBook(String name, Schema schema, Cover cover) {
         this.name = name;
         this.schema = schema;
-        workload = new FreightWorkload(cover.seed, cover.size, cover.zipf, cover.plain, cover.scatter);
+        workload = new FreightWorkload(cover.seed, cover.size, cover.zipf, cover.plain, cover.scatter, cover.owners);
         kept = schema.scope();
         orders = HeapList.open(schema.heap(), Order.class, cover.orders);
         try (HeapList<Terminal> list = HeapList.open(schema.heap(), Terminal.class, cover.terminals)) {
@@ -77,7 +85,8 @@ public final class OrderBook implements AutoCloseable {
                         workload.orders(),
                         workload.zipf(),
                         workload.plain(),
-                        workload.scatter());
+                        workload.scatter(),
+                        workload.owners());
                 scope.setRoot(name, scope.allocate(Place.anywhere(), Cover.class, cover));
             }
         });

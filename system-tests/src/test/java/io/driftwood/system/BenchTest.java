@@ -33,7 +33,8 @@ class BenchTest extends SmallCluster {
         String measure = " --remote-planners 1 --orders-per-node 1000 --chain 500 --rate 200 --warm-up 2 --seconds 3";
         String steps =
                 " --step rate=200,warm-up=0,seconds=1,scatter --step rate=1000,cycles=2,seconds=60,shell-game,hurry"
-                        + " --step long-route,warm-up=0,seconds=1 --step move-holds,callers=8,warm-up=0,seconds=1,kill";
+                        + " --step long-route,warm-up=0,seconds=1 --step move-holds,callers=8,warm-up=0,seconds=1,kill"
+                        + " --step rate=200,warm-up=0,seconds=1,owners";
         assertEquals(0, run(common + measure + steps + " --seed 1 --dir " + directory));
         assertEquals(0, joined.get());
 
@@ -45,6 +46,9 @@ class BenchTest extends SmallCluster {
         assertEquals(0.3, json.get("remote_share").asDouble(), 0.06);
         assertFalse(json.get("qualifies").asBoolean() && json.get("cycles").asLong() < 10);
         assertEquals(5, json.get("timeline").size());
+        assertTrue(json.at("/tail/slowest").asLong() > 0);
+        for (String stage : List.of("order_read", "remote_reads", "commit"))
+            assertTrue(json.at("/tail/all_ms/" + stage).asDouble() > 0, stage);
         assertEquals(
                 0.13,
                 json.get("hub_referrers").asDouble()

@@ -43,6 +43,9 @@ sealed interface ControlMessage {
     /** Its answer is a tally of the measured replans that have ended since the last one. */
     record GetTally() implements Command {}
 
+    /** Its answer is the {@link TimeSpent} by the traced replans that took so long or longer. */
+    record GetTimeSpent(double fromMs) implements Command {}
+
     /** Its answer is the worker's acknowledged writes. */
     record GetAckedWrites() implements Command {}
 

@@ -55,8 +55,11 @@ public final class LoadDriver implements AutoCloseable {
      * The measured part of a run.
      *
      * @param cores how many the planners kept busy
+     * @param all the replans that were traced
+     * @param slowest by planner, those of them that were among the slowest 1% of the acknowledged ones
      */
-    public record Totals(Tally tally, double seconds, double cores, double packetsPerS) {}
+    public record Totals(
+            Tally tally, double seconds, double cores, double packetsPerS, TimeSpent all, List<TimeSpent> slowest) {}
 
     /** The reports of one second, as they come in. */
     private static final class Second {
@@ -166,7 +169,15 @@ public final class LoadDriver implements AutoCloseable {
                 total,
                 seconds,
                 cpuS / seconds,
-                efforts.stream().mapToLong(OpenLoopRun.Effort::packets).sum() / seconds);
+                efforts.stream().mapToLong(OpenLoopRun.Effort::packets).sum() / seconds,
+                TimeSpent.sum(timeSpent(0)),
+                timeSpent(total.acknowledgedPercentileMs(99)));
+    }
+
+    private List<TimeSpent> timeSpent(double fromMs) throws InterruptedException {
+        return ask(new ControlMessage.GetTimeSpent(fromMs), _ -> {}).stream()
+                .map(TimeSpent::fromBytes)
+                .toList();
     }
 
     /** Until {@link #leaveGame}, runs play the shell game that has been laid under this root. */

@@ -6,6 +6,8 @@ public record LoadSpec(Kind kind, double ratePerS, int warmUpS) {
         REPLANS,
         /** As if the workload scattered. The plans that are not replanned stay where they were loaded. */
         SCATTERED_REPLANS,
+        /** As if the workload had owners. Here too, the plans that are not replanned stay where they were loaded. */
+        OWNED_REPLANS,
         /** Moves of the {@link io.driftwood.bench.audit.ShellGameLoad}, which are tallied as replans that won. */
         SHELL_GAME
     }

@@ -40,6 +40,9 @@ final class OpenLoopRun {
     /** The same once the run has stopped, so that an overloaded one ends promptly. */
     private static final long LAST_PATIENCE_NS = SECOND_NS / 10;
 
+    /** A random sample, so that tracing costs a busy planner nothing that shows. */
+    private static final int TRACED_PER_S = 1000;
+
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(50);
 
     private static final OperatingSystemMXBean SYSTEM =
@@ -137,7 +140,7 @@ final class OpenLoopRun {
                 continue;
             }
             if (game != null) runner.move(game.move(random), recorder, dueNs, giveBackRoom);
-            else runner.begin(orders.next(random), pickVariant(), recorder, dueNs, giveBackRoom);
+            else runner.begin(runner.pickOrder(orders, random), pickVariant(), recorder, dueNs, giveBackRoom);
             begun++;
         }
         paceAfter(0);
@@ -153,9 +156,12 @@ final class OpenLoopRun {
 
     private ReplanRunner.Variant pickVariant() {
         int lot = random.nextInt(FreightWorkload.MIGRATE_ONE_IN);
-        if (runner.workload().plain()) return ReplanRunner.Variant.PLAIN;
-        if (lot % FreightWorkload.HAND_OFF_ONE_IN == 0) return ReplanRunner.Variant.HAND_OFF;
-        return lot == 1 ? ReplanRunner.Variant.MIGRATE : ReplanRunner.Variant.PLAIN;
+        if (!runner.workload().plain()) {
+            if (lot % FreightWorkload.HAND_OFF_ONE_IN == 0) return ReplanRunner.Variant.HAND_OFF;
+            if (lot == 1) return ReplanRunner.Variant.MIGRATE;
+        }
+        boolean isTraced = random.nextDouble() * work.ratePerS() < TRACED_PER_S;
+        return isTraced ? ReplanRunner.Variant.TRACED : ReplanRunner.Variant.PLAIN;
     }
 
     private void report() {

@@ -19,12 +19,14 @@ import io.driftwood.freight.Proposal;
 import io.driftwood.freight.Retry;
 import io.driftwood.freight.Share;
 import io.driftwood.freight.WrongAnswerException;
+import io.driftwood.freight.Zipf;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** Does a worker's replans, hands some to the next worker, publishes those of the previous one, and notes how each ended. */
 final class ReplanRunner {
@@ -51,12 +53,14 @@ final class ReplanRunner {
 
     enum Variant {
         PLAIN,
+        /** Plain, and counted in the profile. */
+        TRACED,
         HAND_OFF,
         MIGRATE
     }
 
     /** Where the replans of one run's warm-up, or of the rest of it, are noted. */
-    record Recorder(int tag, TallyRecorder tally, Set<Class<?>> errorsSeen) {}
+    record Recorder(int tag, TallyRecorder tally, LatencyProfile profile, Set<Class<?>> errorsSeen) {}
 
     ReplanRunner(OrderBook book, Schema schema, ControlMessage.JoinRing ring, Consumer<ControlMessage.Report> reports) {
         this.book = book;
@@ -88,8 +92,12 @@ final class ReplanRunner {
         return planner.ackedWrites();
     }
 
-    void scatter(boolean anyway) {
-        planner.scatter(anyway);
+    void prepareFor(LoadSpec.Kind kind) {
+        planner.override(kind == LoadSpec.Kind.SCATTERED_REPLANS, kind == LoadSpec.Kind.OWNED_REPLANS);
+    }
+
+    long pickOrder(Zipf orders, RandomGenerator random) {
+        return planner.pickOrder(orders, random);
     }
 
     Driftwood heap() {
@@ -107,7 +115,7 @@ final class ReplanRunner {
     /** Made on demand, since a handed replan can get here before the order to start its run does. */
     private Recorder recorder(int tag) {
         return recorders.computeIfAbsent(
-                tag, _ -> new Recorder(tag, new TallyRecorder(), ConcurrentHashMap.newKeySet()));
+                tag, _ -> new Recorder(tag, new TallyRecorder(), new LatencyProfile(), ConcurrentHashMap.newKeySet()));
     }
 
     void forgetBefore(int run) {
@@ -126,7 +134,10 @@ final class ReplanRunner {
         if (variant == Variant.MIGRATE) migrationsOwed++;
         boolean migrates = migrationsOwed > 0;
         if (migrates) migrationsOwed--;
+        ReplanTrace trace = variant == Variant.TRACED && !migrates ? new ReplanTrace(dueNs, System.nanoTime()) : null;
+        if (trace != null) scope.raw().trace(trace);
         Consumer<FreightPlanner.Replan> note = replan -> {
+            if (trace != null) recorder.profile.add(trace, System.nanoTime(), heap()::nodeOf);
             recorder.tally.acknowledged(replan.won(), dueNs);
             if (migrates && replan.won()) recorder.tally.count(Count.MIGRATED);
             else if (migrates) migrationsOwed++;

@@ -81,6 +81,10 @@ public final class Tally {
         return answered == 0 ? 0 : latenciesUs.getValueAtPercentile(100 * rank / answered) / 1e3;
     }
 
+    public double acknowledgedPercentileMs(double percent) {
+        return latenciesUs.getValueAtPercentile(percent) / 1e3;
+    }
+
     /** The median of the round trips that were timed meanwhile, or 0. */
     public double roundTripMs() {
         return roundTripsUs.getValueAtPercentile(50) / 1e3;

@@ -120,7 +120,7 @@ public final class Worker {
             case ControlMessage.StartRun work -> {
                 runNumber = work.run();
                 runner().forgetBefore(runNumber);
-                runner().scatter(LoadSpec.Kind.valueOf(work.kind()) == LoadSpec.Kind.SCATTERED_REPLANS);
+                runner().prepareFor(LoadSpec.Kind.valueOf(work.kind()));
                 run = new OpenLoopRun(runner(), work, game);
             }
             case ControlMessage.JoinGame(String root) -> game = new ShellGameLoad(schema.heap(), root);
@@ -136,6 +136,12 @@ public final class Worker {
             }
             case ControlMessage.GetTally _ -> {
                 return runner().recorder(runNumber, true).tally().take().toBytes();
+            }
+            case ControlMessage.GetTimeSpent(double fromMs) -> {
+                return runner().recorder(runNumber, true)
+                        .profile()
+                        .atLeast(fromMs)
+                        .toBytes();
             }
             case ControlMessage.GetAckedWrites _ -> {
                 return runner().acked().toBytes();

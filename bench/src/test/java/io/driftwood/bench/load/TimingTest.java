@@ -4,7 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.bench.load.Tally.Count;
+import io.driftwood.client.Span;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TimingTest {
@@ -20,6 +24,27 @@ class TimingTest {
         tally.settle();
         assertEquals(11, tally.get(Count.MISSED));
         assertEquals(Tally.MISS_MS, tally.percentileMs(99));
+    }
+
+    @Test
+    void onlyTheCriticalPathIsChargedWithAReplansTime() {
+        long ms = 1_000_000;
+        ReplanTrace trace = new ReplanTrace(0, ms);
+        trace.accept(new Span(Span.Kind.READ, 1, 2 * ms, 3 * ms, 5 * ms, 6 * ms, 1, null));
+        trace.accept(new Span(Span.Kind.IMMUTABLE_READ, 2, 6 * ms, 6 * ms, 8 * ms, 8 * ms, 2, null));
+        trace.accept(new Span(Span.Kind.IMMUTABLE_READ, 3, 6 * ms, 6 * ms, 9 * ms, 9 * ms, 1, "UNDELIVERED"));
+        trace.accept(new Span(Span.Kind.IMMUTABLE_READ, 3, 10 * ms, 10 * ms, 20 * ms, 20 * ms, 1, null));
+        trace.accept(new Span(Span.Kind.WRITE, 1, 20 * ms, 20 * ms, 25 * ms, 25 * ms, 1, "CONFLICT"));
+        LatencyProfile profile = new LatencyProfile();
+        profile.add(trace, 25 * ms, shard -> 100 + shard);
+
+        TimeSpent spent = TimeSpent.fromBytes(profile.atLeast(25).toBytes());
+        assertEquals(
+                List.of(1.0, 1.0, 1.0, 2.0, 1.0, 10.0, 0.0, 5.0, 4.0),
+                Stream.of(TimeSpent.Stage.values()).map(spent::meanMs).toList());
+        assertEquals(Map.of(103, 1L), spent.slowestAt());
+        assertEquals(0, spent.resent());
+        assertEquals(0, profile.atLeast(27).replans());
     }
 
     @Test

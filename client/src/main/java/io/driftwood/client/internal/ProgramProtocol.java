@@ -21,6 +21,7 @@ import io.driftwood.client.internal.rpc.Migrator;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.ShardSession;
 import io.driftwood.client.internal.rpc.ShardSessions;
+import io.driftwood.client.internal.rpc.SpanRecorder;
 import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.client.internal.transactions.Committer;
 import io.driftwood.platform.Actor;
@@ -176,8 +177,9 @@ public final class ProgramProtocol implements Actor {
     }
 
     /** See {@link Committer#commit}. */
-    public void commit(ChangeSet changes, RootSet rootSet, long deadlineNs, Caller<long[]> caller) {
-        if (isRunning(caller)) committer.commit(changes, rootSet, deadlineNs, caller);
+    public void commit(
+            ChangeSet changes, RootSet rootSet, long deadlineNs, @Nullable SpanRecorder trace, Caller<long[]> caller) {
+        if (isRunning(caller)) committer.commit(changes, rootSet, deadlineNs, trace, caller);
     }
 
     /** See {@link Committer#backOff}. */

@@ -42,6 +42,9 @@ public abstract class Request {
     boolean expectsImmutable;
 
     long startNs;
+    /** When its latest try joined a session's queue. */
+    long queuedNs;
+
     long deadlineNs;
     int retries;
     boolean overdue;
@@ -61,6 +64,9 @@ public abstract class Request {
 
     @Nullable
     Sequencer sequencer;
+
+    @Nullable
+    SpanRecorder trace;
 
     /** What keeps a request's references alive. */
     public interface Hold {
@@ -143,6 +149,10 @@ public abstract class Request {
 
     public final void orderBy(Sequencer sequencer) {
         this.sequencer = sequencer;
+    }
+
+    public final void traceBy(@Nullable SpanRecorder trace) {
+        this.trace = trace;
     }
 
     public final long deadlineNs() {

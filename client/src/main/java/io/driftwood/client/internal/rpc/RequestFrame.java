@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 /** A READ or WRITE that has been sent and is not yet resolved. Its requests do not change meanwhile (R5). */
 public final class RequestFrame {
     final long number;
-    final boolean writes;
+    public final boolean writes;
     /** I2: an IMMUTABLE_READ, whose reply needs no confirmation. */
-    final boolean readsImmutable;
+    public final boolean readsImmutable;
 
     final long previous;
     final List<Request> requests;
@@ -21,7 +21,9 @@ public final class RequestFrame {
     Link sentTo;
 
     long sentNs;
-    int sendings;
+    public long firstSentNs;
+    public long answeredNs;
+    public int sendings;
 
     /** A reply that came before that of an earlier WRITE, and waits for it. */
     byte @Nullable [] earlyReply;

@@ -119,6 +119,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
         if (!hasRequests() || request.deadlineNs - nextDeadlineNs < 0) nextDeadlineNs = request.deadlineNs;
         (request.writes ? writes : request.expectsImmutable ? immutableReads : reads).add(request);
         queuedBytes += request.ops.length();
+        request.queuedNs = loop.now();
         wake();
         return null;
     }
@@ -221,7 +222,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
         to.send(out);
         frame.sentTo = to;
         frame.sentNs = loop.now();
-        frame.sendings++;
+        if (frame.sendings++ == 0) frame.firstSentNs = frame.sentNs;
         locator.expect();
     }
 
@@ -317,6 +318,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     }
 
     private void measure(RequestFrame frame) {
+        frame.answeredNs = loop.now();
         if (frame.sendings != 1) return; // Karn's algorithm: the reply may be to any of the sendings.
         long roundTripNs = loop.now() - frame.sentNs;
         sessions.pacer.measured(roundTripNs);
@@ -349,6 +351,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
             if (outcome != Outcome.BUSY) served++;
             // A read that was refused at its deadline has let go, and its late answer gives the program nothing.
             if (request.ended) continue;
+            if (request.trace != null) request.trace.answered(shard, request.queuedNs, frame, outcome, loop.now());
             if (outcome == Outcome.BUSY && served > 0 && !result.hasMore())
                 sessions.handler().crowdedOut(request, shard);
             else sessions.handler().settle(request, shard, outcome, result);

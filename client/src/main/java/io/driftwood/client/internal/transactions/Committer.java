@@ -13,6 +13,7 @@ import io.driftwood.client.internal.routing.ForwardingCache;
 import io.driftwood.client.internal.routing.ShardSelector;
 import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
+import io.driftwood.client.internal.rpc.SpanRecorder;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
@@ -62,10 +63,11 @@ public final class Committer {
     }
 
     /** Gives the new objects, which go in the root set. It must hold every reference in the changes. */
-    public void commit(ChangeSet changes, RootSet rootSet, long deadlineNs, Caller<long[]> caller) {
+    public void commit(
+            ChangeSet changes, RootSet rootSet, long deadlineNs, @Nullable SpanRecorder trace, Caller<long[]> caller) {
         // R6: once the deciding write has left, it can no longer be refused.
         if (loop.now() - deadlineNs >= 0) caller.failed(CallFailure.refused("the transaction's body used up its time"));
-        else new Commit(changes, rootSet, deadlineNs, caller).start(true);
+        else new Commit(changes, rootSet, deadlineNs, trace, caller).start(true);
     }
 
     /**
@@ -97,6 +99,7 @@ public final class Committer {
         private final ChangeSet changes;
         private final RootSet rootSet;
         private final long deadlineNs;
+        private final @Nullable SpanRecorder trace;
         private final Caller<long[]> caller;
         private final CommitPlan plan;
         private final long number = ++lastNumber;
@@ -110,10 +113,16 @@ public final class Committer {
         /** It is certain never to commit. */
         private boolean abandoned;
 
-        Commit(ChangeSet changes, RootSet rootSet, long deadlineNs, Caller<long[]> caller) {
+        Commit(
+                ChangeSet changes,
+                RootSet rootSet,
+                long deadlineNs,
+                @Nullable SpanRecorder trace,
+                Caller<long[]> caller) {
             this.changes = changes;
             this.rootSet = rootSet;
             this.deadlineNs = deadlineNs;
+            this.trace = trace;
             this.caller = caller;
             this.plan = new CommitPlan(changes, selector, forwarding);
         }
@@ -129,6 +138,7 @@ public final class Committer {
         @Override
         public boolean done(long @Nullable [] blanks) {
             if (blanks != null) plan.useBlanks(blanks);
+            if (trace != null && loop.now() != startNs) trace.waitedForBlanks(startNs, loop.now());
             List<Request> requests = new ArrayList<>(1);
             for (int shard : plan.firstRound()) requests.add(new FirstRound(shard));
             unanswered = requests.size();
@@ -196,13 +206,14 @@ public final class Committer {
         /** X6: with a new number and new blanks. Were one request merely sent elsewhere, two shards could each decide. */
         private void planAgain(boolean posting, String ifTooLate) {
             if (loop.now() - deadlineNs >= 0) failed(CallFailure.refused(ifTooLate));
-            else if (abandon()) new Commit(changes, rootSet, deadlineNs, caller).start(posting);
+            else if (abandon()) new Commit(changes, rootSet, deadlineNs, trace, caller).start(posting);
         }
 
         private abstract class Part extends Request {
             Part(int shard, int capacity) {
                 super(capacity);
                 onlyAt(shard);
+                traceBy(trace);
             }
 
             /** X5: it waits for nothing while it holds locks elsewhere. */
