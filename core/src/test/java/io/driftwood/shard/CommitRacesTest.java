@@ -168,7 +168,7 @@ class CommitRacesTest {
         rig.results(prepare(1, true, object).code(Op.SET_REF).i64(object).i32(0).i64(target));
         rig.barrierOn(1);
         rig.trace(1);
-        Writer mark = new Writer().u16(OTHER_SHARD).i64(1).i64(1).longs(new long[] {target});
+        Writer mark = new Writer().u16(OTHER_SHARD).i64(1).i64(1).u8(0).longs(new long[] {target});
         rig.fromOtherShard(MessageType.SHARD_MARK, mark);
         decide(DeliveryKind.ABORT, 1);
         rig.failOver();
