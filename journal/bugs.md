@@ -543,3 +543,14 @@ taken locks for nothing. An abandoned commit now withdraws the requests that hav
 Found by the simulator (seeds 119 and 400 of 500), once programs published plans of many objects and the queue's bound was 10. The outbox's references join that queue
 all at once, at TRACE or when a delivery is acknowledged, so G9 has no time to drain them. Under steady load no cycle ended. The real bound is 16 times what an outbox can
 hold, but nothing said that it had to be. Those references now bring their own room, up to a full outbox's worth in each cycle (`TransactionRacesTest`).
+
+## Two opposed transactions aborted each other for as long as they kept in step
+
+Found by torture, on a crowded machine, as refusals during a rolling restart (promise 13) and a wait of 2 s beside a paused node (promise 7). Each of two
+transactions prepares at the other's home, so both lose. The backoff was counted in attempts, but its unit was capped at 16 ms, so attempts of 100 ms and more stayed in step
+for ten rounds. From the second conflict on, the window is now at least two attempts. With 40 ms each way, such pairs took 13.3 attempts each, and now take 3.6 (`DelayTest`).
+
+## On a slow network, new shards never opened
+
+Found while writing the test above: with 20 ms each way, a new cluster never settled. The coordinator gave shards half of its resend time to answer `Open`, and then
+began afresh, so an answer that needed longer was never counted. The wait now doubles while a shard is silent, up to 16 times (`DelayTest`).

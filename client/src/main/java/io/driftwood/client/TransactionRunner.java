@@ -16,6 +16,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     private final boolean retries;
     private int attempts;
     private long attemptStartNs;
+    private long lastTookNs;
 
     TransactionRunner(HandleOwner scope, long timeoutNs, boolean retries) {
         this.scope = scope;
@@ -74,10 +75,12 @@ final class TransactionRunner<T extends @Nullable Object> {
     private CallFuture<Void> backOff(ConflictException conflict) {
         CallFuture<Void> rested = new CallFuture<>();
         long tookNs = engine.deadline(0) - attemptStartNs;
+        long previousNs = lastTookNs;
+        lastTookNs = tookNs;
         CallFailure ifTooLate = CallFailure.refused(
                 "the transaction ran out of time after " + attempts + " attempts: " + conflict.getMessage());
         int failures = attempts;
-        engine.start(() -> engine.program.backOff(failures, tookNs, deadlineNs, ifTooLate, rested), rested);
+        engine.start(() -> engine.program.backOff(failures, tookNs, previousNs, deadlineNs, ifTooLate, rested), rested);
         return rested;
     }
 

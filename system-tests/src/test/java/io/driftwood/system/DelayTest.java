@@ -11,7 +11,15 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import java.nio.file.Path;
 import java.time.Duration;
+import io.driftwood.client.Place;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,5 +49,45 @@ class DelayTest {
             }
             assertArrayEquals(large, scope.read(object).getBytes(0));
         }
+    }
+
+    /**
+     * Each locks what the other's home must write, so both lose, and go on losing for as long as they keep in step. The network is also slow
+     * enough that shards open only if the coordinator waits longer for them.
+     */
+    @Test
+    void opposedTransactionsSoonFallOutOfStep(@TempDir Path directory) {
+        ClusterPlan plan = new ClusterPlan(directory, 3)
+                .freePorts(17000, 17999)
+                .memory(512L << 20)
+                .delayMs(4 * DELAY_MS);
+        int pairs = 40;
+        AtomicInteger attempts = new AtomicInteger();
+        try (LocalCluster cluster = LocalCluster.start(plan);
+                Driftwood heap = Driftwood.connect(cluster.options());
+                Scope scope = heap.scope(Duration.ofSeconds(60));
+                ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Ref> ones = allocate(scope, Place.onNode(1), pairs);
+            List<Ref> others = allocate(scope, Place.onNode(2), pairs);
+            IntStream.range(0, pairs)
+                    .mapToObj(i -> List.of(ones.get(i), others.get(i)))
+                    .flatMap(pair -> Stream.of(pair, pair.reversed()))
+                    .map(pair -> CompletableFuture.supplyAsync(
+                            () -> scope.transact(tx -> {
+                                for (Ref object : pair) tx.setLong(object, 0, 1);
+                                return attempts.incrementAndGet();
+                            }),
+                            callers))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        double mean = attempts.get() / (2.0 * pairs);
+        assertTrue(mean < 5, () -> mean + " attempts each");
+    }
+
+    private static List<Ref> allocate(Scope scope, Place place, int count) {
+        return scope.transact(tx -> Stream.generate(() -> tx.create(place, Draft.of().longs(0)))
+                .limit(count)
+                .toList());
     }
 }

@@ -183,8 +183,8 @@ public final class ProgramProtocol implements Actor {
     }
 
     /** See {@link Committer#backOff}. */
-    public void backOff(int conflicts, long attemptNs, long deadlineNs, CallFailure ifTooLate, Caller<Void> caller) {
-        if (isRunning(caller)) committer.backOff(conflicts, attemptNs, deadlineNs, ifTooLate, caller);
+    public void backOff(int conflicts, long attemptNs, long previousNs, long deadlineNs, CallFailure ifTooLate, Caller<Void> caller) {
+        if (isRunning(caller)) committer.backOff(conflicts, attemptNs, previousNs, deadlineNs, ifTooLate, caller);
     }
 
     @Override

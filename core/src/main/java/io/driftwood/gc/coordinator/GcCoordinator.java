@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /** Runs one cycle after another, and decides who is absent from them. It lasts for one term of the directory. */
 public final class GcCoordinator {
+    private static final int MAX_OPENING_DOUBLINGS = 4;
+
     private static final Logger LOG = LoggerFactory.getLogger(GcCoordinator.class);
 
     private static final int MAX_UNFENCED_PROGRAMS = 1024;
@@ -40,6 +42,7 @@ public final class GcCoordinator {
     private long nextCycleNs;
 
     private long nextOpeningNs;
+    private int openingDoublings;
 
     /** Shards are being opened, or a cycle's number committed. */
     private boolean isPreparing;
@@ -123,8 +126,13 @@ public final class GcCoordinator {
             int[] opening = directory.openingShards();
             PollRound round = tracker.ask(new GcCommand.Open(directory.programs()), opening, _ -> 0, _ -> {});
             round.repeatIfOlder(0, loop.nanoTime());
-            loop.schedule(settings.resendNs() / 2, () -> commitOpening(opening, round));
+            loop.schedule(openingPatienceNs(), () -> commitOpening(opening, round));
         });
+    }
+
+    /** It grows while shards don't answer in time, or on a slow network none would ever open. Cycles get as long in between. */
+    private long openingPatienceNs() {
+        return (settings.resendNs() / 2) << openingDoublings;
     }
 
     private void commitOpening(int[] opening, PollRound round) {
@@ -133,9 +141,10 @@ public final class GcCoordinator {
         int[] ready = IntStream.of(opening)
                 .filter(shard -> Arrays.binarySearch(silent, shard) < 0)
                 .toArray();
+        openingDoublings = silent.length == 0 ? 0 : Math.min(openingDoublings + 1, MAX_OPENING_DOUBLINGS);
         Runnable resume = () -> {
             isPreparing = false;
-            nextOpeningNs = loop.nanoTime() + settings.resendNs() / 2;
+            nextOpeningNs = loop.nanoTime() + openingPatienceNs();
         };
         if (ready.length == 0) resume.run();
         else directory.open(ready, resume);

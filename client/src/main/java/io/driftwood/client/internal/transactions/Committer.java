@@ -73,10 +73,14 @@ public final class Committer {
     /**
      * Waits a random time after a conflict. It is counted in attempts' lengths, so it suits any network, and it grows slowly,
      * or a transaction that had been unlucky would starve behind newer ones.
+     *
+     * @param previousNs how long the attempt before that took, or 0. One slow attempt may have met an election, but two show the pace
      */
-    public void backOff(int conflicts, long attemptNs, long deadlineNs, CallFailure ifTooLate, Caller<Void> caller) {
+    public void backOff(int conflicts, long attemptNs, long previousNs, long deadlineNs, CallFailure ifTooLate, Caller<Void> caller) {
         long unitNs = Math.max(MS / 4, Math.min(attemptNs, MAX_BACKOFF_UNIT_NS));
-        long waitNs = loop.random().nextLong(unitNs << Math.min((conflicts - 1) / 2, MAX_BACKOFF_DOUBLINGS));
+        long windowNs = unitNs << Math.min((conflicts - 1) / 2, MAX_BACKOFF_DOUBLINGS);
+        // Two that have each locked what the other needs both lose, again and again, until they are an attempt apart.
+        long waitNs = loop.random().nextLong(Math.max(windowNs, 2 * Math.min(attemptNs, previousNs)));
         // An attempt that begins at the last moment would turn a plain refusal into an unknown outcome.
         if (loop.now() + waitNs + 4 * unitNs - deadlineNs >= 0) {
             caller.failed(ifTooLate);
