@@ -549,6 +549,7 @@ hold, but nothing said that it had to be. Those references now bring their own r
 Found by torture, on a crowded machine, as refusals during a rolling restart (promise 13) and a wait of 2 s beside a paused node (promise 7). Each of two
 transactions prepares at the other's home, so both lose. The backoff was counted in attempts, but its unit was capped at 16 ms, so attempts of 100 ms and more stayed in step
 for ten rounds. From the second conflict on, the window is now at least two attempts. With 40 ms each way, such pairs took 13.3 attempts each, and now take 3.6 (`DelayTest`).
+Both sides still lose, so this makes starvation rarer and does not end it: the next rolling restart had one such refusal, where the last had ten.
 
 ## On a slow network, new shards never opened
 

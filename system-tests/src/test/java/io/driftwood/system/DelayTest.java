@@ -7,11 +7,11 @@ import io.driftwood.admin.local.ClusterPlan;
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import java.nio.file.Path;
 import java.time.Duration;
-import io.driftwood.client.Place;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +86,8 @@ class DelayTest {
     }
 
     private static List<Ref> allocate(Scope scope, Place place, int count) {
-        return scope.transact(tx -> Stream.generate(() -> tx.create(place, Draft.of().longs(0)))
+        return scope.transact(tx -> Stream.generate(
+                        () -> tx.create(place, Draft.of().longs(0)))
                 .limit(count)
                 .toList());
     }

@@ -183,7 +183,13 @@ public final class ProgramProtocol implements Actor {
     }
 
     /** See {@link Committer#backOff}. */
-    public void backOff(int conflicts, long attemptNs, long previousNs, long deadlineNs, CallFailure ifTooLate, Caller<Void> caller) {
+    public void backOff(
+            int conflicts,
+            long attemptNs,
+            long previousNs,
+            long deadlineNs,
+            CallFailure ifTooLate,
+            Caller<Void> caller) {
         if (isRunning(caller)) committer.backOff(conflicts, attemptNs, previousNs, deadlineNs, ifTooLate, caller);
     }
 

@@ -76,7 +76,13 @@ public final class Committer {
      *
      * @param previousNs how long the attempt before that took, or 0. One slow attempt may have met an election, but two show the pace
      */
-    public void backOff(int conflicts, long attemptNs, long previousNs, long deadlineNs, CallFailure ifTooLate, Caller<Void> caller) {
+    public void backOff(
+            int conflicts,
+            long attemptNs,
+            long previousNs,
+            long deadlineNs,
+            CallFailure ifTooLate,
+            Caller<Void> caller) {
         long unitNs = Math.max(MS / 4, Math.min(attemptNs, MAX_BACKOFF_UNIT_NS));
         long windowNs = unitNs << Math.min((conflicts - 1) / 2, MAX_BACKOFF_DOUBLINGS);
         // Two that have each locked what the other needs both lose, again and again, until they are an attempt apart.
