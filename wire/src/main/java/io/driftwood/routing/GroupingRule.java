@@ -35,13 +35,13 @@ final class GroupingRule {
     }
 
     /** Takes what was sent in a period, and to how many nodes. */
-    void review(long frames, int nodes, long periodNs, long packetNs, long roundTripNs) {
+    void review(long frames, int nodes, long periodNs, long packetNs, long hopNs) {
         if (grouping != Grouping.MEASURED) return;
         double groupSize = Math.sqrt(nodes);
         busyFrames = (long) (frames / Math.max(1, groupSize));
         long costNs = isOn ? MARGIN_TO_END * packetNs : packetNs;
         boolean isScarce = frames * costNs > periodNs / BUDGET_SHARE;
-        boolean isQuicker = (nodes - GROUPS_WAITED_FOR * groupSize) * costNs > roundTripNs;
+        boolean isQuicker = (nodes - GROUPS_WAITED_FOR * groupSize) * costNs > hopNs;
         periodsAgainst = (isScarce && isQuicker) == isOn ? 0 : periodsAgainst + 1;
         if (periodsAgainst < (isOn ? PERIODS_TO_END : PERIODS_TO_BEGIN)) return;
         isOn = !isOn;

@@ -19,7 +19,7 @@ final class Neighbor implements Link {
 
     private static final long PING_NS = 100_000_000;
     private static final long RELAY_PING_NS = 10_000_000;
-    private static final long MIN_PATIENCE_NS = 20_000_000;
+    private static final long MIN_PATIENCE_NS = 30_000_000;
     private static final int PATIENCE_ROUND_TRIPS = 4;
     private static final long MAX_SAMPLE_NS = 250_000_000;
     /** For how long after its last use a silent link is still pinged. */
@@ -36,7 +36,6 @@ final class Neighbor implements Link {
     // Kept by Neighbors.
     boolean isInLine;
     boolean isWatched;
-    long lastPeriod = -1;
 
     // Kept by Relay.
     boolean isSender;
@@ -140,6 +139,10 @@ final class Neighbor implements Link {
     /** Whether it is so near that its packets cost too little to count. */
     boolean isNear() {
         return roundTrip.floorNs() <= roundTrip.nearNs();
+    }
+
+    long roundTripNs() {
+        return roundTrip.usualNs();
     }
 
     /** Whether {@link #tick} has anything to do. The last frames through a relay must be followed by a ping too. */

@@ -27,8 +27,6 @@ final class Neighbors {
     private final ArrayDeque<Neighbor> nearLine = new ArrayDeque<>();
     private final List<Neighbor> watched = new ArrayList<>();
     private final Writer out = new Writer();
-    private long period;
-    private int linksInPeriod;
 
     Neighbors(Loop loop) {
         this.loop = loop;
@@ -69,12 +67,7 @@ final class Neighbors {
 
     void flush(long nowNs) {
         while (!nearLine.isEmpty()) giveTurn(nearLine.remove(), nowNs);
-        while (!line.isEmpty() && budget.waitNs(nowNs) <= 0) {
-            Neighbor next = line.remove();
-            if (next.lastPeriod != period) linksInPeriod++;
-            next.lastPeriod = period;
-            if (giveTurn(next, nowNs)) budget.spend(nowNs);
-        }
+        while (!line.isEmpty() && budget.waitNs(nowNs) <= 0) if (giveTurn(line.remove(), nowNs)) budget.spend(nowNs);
         if (!line.isEmpty()) alarm.ringWithin(Math.max(MIN_WAIT_NS, budget.waitNs(nowNs)), nowNs);
     }
 
@@ -86,12 +79,6 @@ final class Neighbors {
             watched.add(neighbor);
         }
         return hasSent;
-    }
-
-    void endPeriod() {
-        budget.shareAmong(linksInPeriod);
-        linksInPeriod = 0;
-        period++;
     }
 
     void ponged(PongMessage pong, long nowNs) {

@@ -6,20 +6,21 @@ import java.util.Arrays;
  * N2: how many packets a process may send. As in TCP Vegas, it aims to keep a few packets in the network's queues, and
  * takes the queueing delay to be how far round trips are above their least. The rate is then Little's law.
  *
- * <p>The delay may be of others' making, and then sending less would not shorten it. So however many links there are,
- * each gets a turn within twice that delay.
+ * <p>The delay may be of others' making, such as a host that takes the processor away, and then sending less would not
+ * shorten it. So the budget never falls below what the poorest network that was measured could bear.
  */
 final class PacketBudget {
-    private static final int QUEUED_PACKETS = 16;
-    private static final long MAX_QUEUEING_NS = 25_000_000;
+    private static final int QUEUED_PACKETS = 8;
+    /** So at least 4,000 packets a second. */
+    private static final long MAX_QUEUEING_NS = 2_000_000;
     /** Without a sample for this long, nothing is known and nothing waits. */
     private static final long STALE_NS = 1_000_000_000;
 
     private final Median queueing = new Median();
+    private final Median floor = new Median();
     private final Median roundTrip = new Median();
     private long measuredNs;
     private long paidToNs;
-    private int links;
 
     /** Of the latest samples, so that one slow neighbor does not slow the links to all the others. */
     private static final class Median {
@@ -46,17 +47,18 @@ final class PacketBudget {
 
     void measured(long roundTripNs, long floorNs, long nowNs) {
         queueing.add(Math.min(roundTripNs - floorNs, MAX_QUEUEING_NS));
+        floor.add(floorNs);
         roundTrip.add(roundTripNs);
         measuredNs = nowNs;
     }
 
-    /** How many links have been taking turns. */
-    void shareAmong(int count) {
-        links = count;
-    }
-
     long roundTripNs() {
         return roundTrip.get();
+    }
+
+    /** What one more hop would add to a round trip, once the network is no longer overloaded. */
+    long hopNs() {
+        return floor.get() + queueing.get();
     }
 
     /** The time between packets that the network can bear, or 0 if they are not scarce. */
@@ -76,7 +78,6 @@ final class PacketBudget {
     /** A process that has been quiet has saved up for a burst, so a light load never waits. */
     void spend(long nowNs) {
         long queueingNs = queueingNs(nowNs);
-        long gapNs = queueingNs / Math.max(QUEUED_PACKETS, links / 2);
-        paidToNs = nowNs + Math.max(paidToNs - nowNs, -queueingNs) + gapNs;
+        paidToNs = nowNs + Math.max(paidToNs - nowNs, -queueingNs) + queueingNs / QUEUED_PACKETS;
     }
 }

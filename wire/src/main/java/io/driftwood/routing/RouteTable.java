@@ -28,6 +28,7 @@ final class RouteTable {
     /** When many links are silent, the network is more likely overloaded than cut, and searching adds to that. */
     private static final int PROBES_PER_TICK = 8;
 
+    private static final int SLOW_ROUND_TRIPS = 2;
     private static final long IN_USE_NS = 3_000_000_000L;
 
     private final Loop loop;
@@ -111,7 +112,7 @@ final class RouteTable {
             frames += route.frames;
             if (route.frames > 0) used++;
         }
-        rule.review(frames, used, periodNs, neighbors.budget.packetNs(nowNs), neighbors.budget.roundTripNs());
+        rule.review(frames, used, periodNs, neighbors.budget.packetNs(nowNs), neighbors.budget.hopNs());
         for (int i = 0; i < routes.size(); i++) {
             RoutedLink route = routes.get(i);
             if (route.frames > 0) route.usedNs = nowNs;
@@ -140,10 +141,15 @@ final class RouteTable {
         return route == null ? null : route.direct;
     }
 
-    /** A silent one is pinged, so that it is taken back when it returns. */
+    /** One that is silent or slow is still pinged, so that it is taken back when it recovers. */
     private boolean isUsable(int node) {
         RoutedLink route = byNode.get(node);
-        if (route == null || !route.direct.isSilent()) return true;
+        if (route == null) return true;
+        long usualNs = neighbors.budget.roundTripNs();
+        // One in use is left only when it is twice as bad as one that would not be taken up.
+        long limitNs = usualNs * SLOW_ROUND_TRIPS * (route.direct.routesThrough > 0 ? 2 : 1);
+        boolean isSlow = usualNs > 0 && route.direct.roundTripNs() > limitNs;
+        if (!isSlow && !route.direct.isSilent()) return true;
         route.direct.use();
         return false;
     }

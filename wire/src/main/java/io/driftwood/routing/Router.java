@@ -58,7 +58,6 @@ public abstract class Router implements Network {
         long nowNs = loop.nanoTime();
         if (nowNs - reviewedNs >= PERIOD_NS) {
             routes.review(nowNs - reviewedNs, nowNs);
-            neighbors.endPeriod();
             reviewedNs = nowNs;
         }
         neighbors.flush(nowNs);
