@@ -43,6 +43,11 @@ public final class GarbageCheck {
                             .formatted(cut.result() / 1000, cut.shard());
             if (cut.result() > MAX_GAP_US) violations.add(new Violation(Promise.PROMPT, what, cut));
         }
+        for (Call cut : history.of(LoadNames.WATCH, "link-cut")) {
+            String what = "no cycle was completed for %d ms while %s was cut off from the coordinator alone"
+                    .formatted(cut.result() / 1000, cut.key());
+            if (cut.result() > MAX_GAP_US) violations.add(new Violation(Promise.PROMPT, what, cut));
+        }
         return violations;
     }
 

@@ -1,5 +1,6 @@
 package io.driftwood.torture.fault;
 
+import io.driftwood.torture.check.Promise;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.torture.load.StatusPoller;
 import io.driftwood.torture.machine.FaultProxy.LinkFault;
@@ -18,8 +19,8 @@ import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 
 /**
- * A node that leads a shard loses its link to the coordinator, and no other. The shard goes on serving where the
- * coordinator can't see it, and whatever the status then advises is written down. Cycles are not checked here.
+ * N6: a node that leads a shard loses its link to the coordinator, and no other. Full cycles must go on, the status must
+ * name the link, and whatever it advises is written down.
  */
 public record CoordinatorLinkCut(Testbed testbed, StatusPoller poller, Recorder recorder, SplittableRandom random) {
     /** Into the time when the node is taken for dead. */
@@ -45,7 +46,14 @@ public record CoordinatorLinkCut(Testbed testbed, StatusPoller poller, Recorder 
                 List.of(node.name()), List.of(coordinator.name()), new LinkFault.Cut(random.nextBoolean()));
         Recorder.Entry fault = recorder.begin(LoadNames.FAULT, "coordinator-link-cut", node.name());
         testbed.proxy().impose(rules);
+        Recorder.Entry cycles = recorder.begin(LoadNames.WATCH, "link-cut", node.name());
+        var watch = new CycleWatch(poller, recorder.clock());
+        String link = "link between node %d and node %d is down"
+                .formatted(Math.min(leader, status.coordinator()), Math.max(leader, status.coordinator()));
+        boolean isNamed = false;
         for (BooleanSupplier going = StatusPoller.within(CUT_MS); going.getAsBoolean(); Clock.sleepMs(200)) {
+            watch.look();
+            isNamed |= poller.last().problems().toString().contains(link);
             noteAdvice("the coordinator", poller.last());
             try {
                 noteAdvice(node.name(), poller.operator().nodeStatus(node.address()));
@@ -53,6 +61,11 @@ public record CoordinatorLinkCut(Testbed testbed, StatusPoller poller, Recorder 
                 // Then it has advised nothing.
             }
         }
+        cycles.value(watch.cycles()).done(watch.longestGapUs());
+        if (!isNamed)
+            recorder.begin(LoadNames.WATCH, "broken", Promise.STATUS.name())
+                    .note("the status never said that the " + link)
+                    .done(0);
         testbed.proxy().lift(rules);
         fault.note("from " + coordinator.name()).done(0);
     }

@@ -93,28 +93,18 @@ public record ProgramLinkCut(Testbed testbed, StatusPoller poller, Recorder reco
         fault.note("from " + names + ", " + way(directions)).done(0);
     }
 
-    /** It keeps asking for cycles, so that a long gap is a wait and not the pacer's rest. */
     private void watchCycles(ProgramProcess program, int shard, List<Integer> lost) {
         Recorder.Entry entry =
                 recorder.begin(LoadNames.WATCH, "half-cut", program.name()).shard(shard);
-        long first = poller.last().fullCycles();
-        long cycles = first;
-        long completedUs = recorder.clock().nowUs();
-        long longestGapUs = 0;
-        var asked = poller.operator().collectAsync();
+        var watch = new CycleWatch(poller, recorder.clock());
         for (BooleanSupplier going = StatusPoller.within(CUT_MS); going.getAsBoolean(); Clock.sleepMs(40)) {
-            if (asked.isDone()) asked = poller.operator().collectAsync();
-            ClusterStatus status = poller.last();
-            if (lost.contains(status.coordinator())) {
+            if (lost.contains(poller.last().coordinator())) {
                 skipped("the coordinator moved behind the cut");
                 break;
             }
-            long nowUs = recorder.clock().nowUs();
-            longestGapUs = Math.max(longestGapUs, nowUs - completedUs);
-            if (status.fullCycles() > cycles) completedUs = nowUs;
-            cycles = Math.max(cycles, status.fullCycles());
+            watch.look();
         }
-        entry.value(cycles - first).done(longestGapUs);
+        entry.value(watch.cycles()).done(watch.longestGapUs());
     }
 
     private void skipped(String why) {
