@@ -73,7 +73,8 @@ class RelayTest {
         Writer renew = signed(MessageType.RENEW, hostile.program(), hostile.key());
         for (int from : new int[] {-honest.program(), coordinator, 0, Integer.MIN_VALUE})
             assertThrows(MalformedException.class, () -> relay(from, coordinator, hostile.key(), renew));
-        assertThrows(MalformedException.class, () -> relay(-hostile.program(), -honest.program(), hostile.key(), renew));
+        assertThrows(
+                MalformedException.class, () -> relay(-hostile.program(), -honest.program(), hostile.key(), renew));
 
         Writer vouched = new RelayedMessage(1, 2, "", Reader.of(renew.toArray())).frame(new Writer(), 0);
         cluster.send(relay, Role.PROGRAM, vouched);
@@ -87,7 +88,8 @@ class RelayTest {
         assertEquals(List.of(), asHostile(new Writer().begin(MessageType.WHO_LEADS, 0)));
         assertEquals(List.of(), asHostile(new JoinMessage(3, "uncounted", -1).frame(new Writer(), 0)));
         Writer renew = signed(MessageType.RENEW, hostile.program(), hostile.key());
-        assertEquals(List.of(), asHostile(new RelayMessage(1, 2, 0, Reader.of(renew.toArray())).frame(new Writer(), 0)));
+        assertEquals(
+                List.of(), asHostile(new RelayMessage(1, 2, 0, Reader.of(renew.toArray())).frame(new Writer(), 0)));
         assertEquals(List.of(), asHostile(new Writer().u8(255)));
         assertEquals(2, cluster.status().programs().size());
     }
@@ -99,7 +101,9 @@ class RelayTest {
                 .i64(1)
                 .string(AdminCommand.EVICT.word())
                 .string(Integer.toString(honest.program()));
-        assertEquals(false, AnswerMessage.read(inside(asHostile(evict), MessageType.ANSWER)).ok());
+        assertEquals(
+                false,
+                AnswerMessage.read(inside(asHostile(evict), MessageType.ANSWER)).ok());
         assertEquals(2, cluster.status().programs().size());
     }
 }

@@ -81,7 +81,8 @@ class RelayFaultsTest {
             var write = scene.scope.async().getAndAdd(requireNonNull(scene.counters.get(shard)), 0, 1);
             assertInstanceOf(
                     RefusedException.class,
-                    assertThrows(CompletionException.class, () -> scene.await(write)).getCause());
+                    assertThrows(CompletionException.class, () -> scene.await(write))
+                            .getCause());
         }
     }
 
@@ -118,7 +119,10 @@ class RelayFaultsTest {
             process.begin(embedded.actor(), () -> {});
             scope = await(embedded.connected()).scope();
             for (int shard : cluster.openShards())
-                counters.put(shard, await(scope.async().allocate(Place.onShard(shard), Draft.of().longs(0))));
+                counters.put(
+                        shard,
+                        await(scope.async()
+                                .allocate(Place.onShard(shard), Draft.of().longs(0))));
             net.tapSends(frame -> {
                 if (frame.from() != host || !frame.isRelayed() || frame.type() != MessageType.WRITE) return;
                 for (Machine machine : cluster.machines())

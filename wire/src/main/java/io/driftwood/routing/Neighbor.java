@@ -35,6 +35,8 @@ final class Neighbor implements Link {
 
     // Kept by Neighbors.
     boolean isInLine;
+    boolean isUrgent;
+    long inLineSinceNs;
     boolean isWatched;
 
     // Kept by Relay.
@@ -83,6 +85,13 @@ final class Neighbor implements Link {
     void use() {
         isUsed = true;
         if (!isInLine) joinLine.accept(this);
+    }
+
+    /** A program waits for what is being sent. */
+    void hurry() {
+        if (isUrgent) return;
+        isUrgent = true;
+        joinLine.accept(this);
     }
 
     void pinged(PingMessage ping, long nowNs) {

@@ -17,21 +17,27 @@ final class Neighbors {
     /** To wake the loop for each packet would cost as much as the packets. */
     private static final long MIN_WAIT_NS = 300_000;
 
+    /** How much longer frames between nodes may wait than those of programs. Most are deliveries, for which nobody waits. */
+    private static final long BACKGROUND_NS = 20_000_000;
+
     final PacketBudget budget;
 
     private final Loop loop;
     private final Alarm alarm;
     private final IdentityHashMap<Link, Neighbor> byLink = new IdentityHashMap<>();
     private final List<Neighbor> dialed = new ArrayList<>();
-    private final ArrayDeque<Neighbor> line = new ArrayDeque<>();
+    private final ArrayDeque<Neighbor> urgentLine = new ArrayDeque<>();
+    private final ArrayDeque<Neighbor> backgroundLine = new ArrayDeque<>();
     private final ArrayDeque<Neighbor> nearLine = new ArrayDeque<>();
     private final List<Neighbor> watched = new ArrayList<>();
     private final Writer out = new Writer();
+    private long flushedNs;
 
     Neighbors(Loop loop) {
         this.loop = loop;
         alarm = new Alarm(loop);
-        budget = new PacketBudget(loop.nanoTime());
+        flushedNs = loop.nanoTime();
+        budget = new PacketBudget(flushedNs);
     }
 
     Neighbor of(Link link) {
@@ -60,19 +66,37 @@ final class Neighbors {
         return neighbor;
     }
 
+    /** One that is in line already has become urgent. */
     private void joinLine(Neighbor neighbor) {
+        if (neighbor.isInLine && !backgroundLine.removeLastOccurrence(neighbor)) return;
         neighbor.isInLine = true;
-        (neighbor.isNear() ? nearLine : line).add(neighbor);
+        neighbor.isUrgent |= neighbor.role() != Link.Role.NODE;
+        neighbor.inLineSinceNs = flushedNs;
+        (neighbor.isNear() ? nearLine : neighbor.isUrgent ? urgentLine : backgroundLine).add(neighbor);
     }
 
     void flush(long nowNs) {
+        flushedNs = nowNs;
         while (!nearLine.isEmpty()) giveTurn(nearLine.remove(), nowNs);
-        while (!line.isEmpty() && budget.waitNs(nowNs) <= 0) if (giveTurn(line.remove(), nowNs)) budget.spend(nowNs);
-        if (!line.isEmpty()) alarm.ringWithin(Math.max(MIN_WAIT_NS, budget.waitNs(nowNs)), nowNs);
+        while (!urgentLine.isEmpty() || !backgroundLine.isEmpty()) {
+            if (budget.waitNs(nowNs) > 0) {
+                alarm.ringWithin(Math.max(MIN_WAIT_NS, budget.waitNs(nowNs)), nowNs);
+                return;
+            }
+            if (giveTurn(earliestDeadline().remove(), nowNs)) budget.spend(nowNs);
+        }
+    }
+
+    private ArrayDeque<Neighbor> earliestDeadline() {
+        Neighbor urgent = urgentLine.peek();
+        Neighbor background = backgroundLine.peek();
+        if (urgent == null || background == null) return urgent == null ? backgroundLine : urgentLine;
+        return urgent.inLineSinceNs - background.inLineSinceNs < BACKGROUND_NS ? urgentLine : backgroundLine;
     }
 
     private boolean giveTurn(Neighbor neighbor, long nowNs) {
         neighbor.isInLine = false;
+        neighbor.isUrgent = false;
         boolean hasSent = neighbor.takeTurn(out, nowNs);
         if (!neighbor.isWatched && neighbor.needsWatching()) {
             neighbor.isWatched = true;

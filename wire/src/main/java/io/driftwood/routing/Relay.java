@@ -77,6 +77,7 @@ final class Relay {
         RoutedLink route = node == envelopes.self() ? null : routes.to(node);
         if (route == null || !hasRoom(route.direct, onward.inner().remaining())) return false;
         route.direct.isDestination = true;
+        if (onward.from() < 0) route.direct.hurry();
         return envelopes.send(route.direct, onward) && !route.direct.isSilent();
     }
 

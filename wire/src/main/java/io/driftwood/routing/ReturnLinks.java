@@ -42,6 +42,7 @@ final class ReturnLinks {
 
         @Override
         public boolean send(byte[] frame, int offset, int length) {
+            if (party < 0) relay.hurry();
             return rules.hasRoom(relay, length) && envelopes.sendThrough(relay, party, frame, offset, length);
         }
 

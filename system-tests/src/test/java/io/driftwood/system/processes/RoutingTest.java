@@ -26,7 +26,8 @@ class RoutingTest extends ClusterCase {
     @Test
     void aRelayThatIsPausedAndThenKilledMakesNoCallWaitOverOneSecond() throws InterruptedException {
         LocalCluster cluster = start(plan(6).jvmOptions("-Ddriftwood.grouping=always"));
-        AckedObjects ledger = closing(new AckedObjects(connect(Grouping.ALWAYS))).start();
+        AckedObjects ledger =
+                closing(new AckedObjects(connect(Grouping.ALWAYS))).start();
 
         int paused = stopARelay(ledger, cluster::pause, Duration.ofSeconds(10));
         cluster.resume(paused);
@@ -54,12 +55,16 @@ class RoutingTest extends ClusterCase {
     @Test
     void aProgramThatReachesOneNodeUsesEveryShardAndHoldsUpNoCycle() {
         LocalCluster cluster = start(plan(3));
-        AckedObjects ledger = closing(new AckedObjects(connect(Grouping.MEASURED))).start();
+        AckedObjects ledger =
+                closing(new AckedObjects(connect(Grouping.MEASURED))).start();
         int coordinator = cluster.status().coordinator();
         for (int node : new int[] {coordinator, coordinator % 3 + 1}) cut.add(cluster.address(cluster.numberOf(node)));
 
         String link = "The link between program 1 and node " + coordinator + " is down";
-        cluster.await("name the link", PATIENCE, status -> status.problems().toString().contains(link));
+        cluster.await(
+                "name the link",
+                PATIENCE,
+                status -> status.problems().toString().contains(link));
         ledger.awaitProgress();
         long cycles = cluster.status().fullCycles();
         await("two full cycles", () -> {
@@ -68,7 +73,10 @@ class RoutingTest extends ClusterCase {
         });
 
         cut.clear();
-        cluster.await("forget the link", PATIENCE, status -> !status.problems().toString().contains("The link"));
+        cluster.await(
+                "forget the link",
+                PATIENCE,
+                status -> !status.problems().toString().contains("The link"));
         ledger.verify(connect());
     }
 

@@ -7,14 +7,13 @@ import io.driftwood.platform.Network;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import java.util.IdentityHashMap;
-import java.util.Map;
 
 /** A program's real network, of which a test sees each frame that leaves, and may lose it. */
 final class TappedNetwork implements Network {
     private final Network real;
     private final Grouping grouping;
     private final Tap tap;
-    private final Map<Link, Link> tapped = new IdentityHashMap<>();
+    private final IdentityHashMap<Link, Link> tapped = new IdentityHashMap<>();
 
     interface Tap {
         boolean passes(String address, MessageType type, int length);

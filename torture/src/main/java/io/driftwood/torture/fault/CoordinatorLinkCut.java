@@ -1,7 +1,7 @@
 package io.driftwood.torture.fault;
 
-import io.driftwood.torture.check.Promise;
 import io.driftwood.client.DriftwoodException;
+import io.driftwood.torture.check.Promise;
 import io.driftwood.torture.load.StatusPoller;
 import io.driftwood.torture.machine.FaultProxy.LinkFault;
 import io.driftwood.torture.machine.FaultProxy.Rule;
