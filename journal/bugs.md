@@ -461,7 +461,8 @@ counted only the live ones. The coordinator now sends the fence whenever 1,024 m
 Found by the same review. A turn was bounded in bytes, and a frame of 100 bytes can rewrite an object of 2 MB. 6,400 of them stopped the leader for
 10 s or more, and then each successor in turn, with the directory and every other shard. As many reads took 2.9 s, and 8,000 requests for the list
 of programs left the coordinator silent for the rest of the run. Each stage now stops after a share of the turn (M4), and an entry may be applied over
-several (`ShortTurnsTest`, `ReplicationTest`, `StatusServiceTest`, `SocketBudgetTest`).
+several (`ShortTurnsTest`, `ReplicationTest`, `StatusServiceTest`, `SocketBudgetTest`). The first fix left out the thread that followers share, on which the same
+burst kept `status` waiting for over 8 s. That works in slices too now, and the slowest status took 78 ms (`AsyncApplierTest`).
 
 ## Migrating large objects caused elections
 

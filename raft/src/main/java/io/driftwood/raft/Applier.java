@@ -112,7 +112,11 @@ final class Applier {
             // Faulting in a large state's memory takes seconds, and the loop may be serving other groups.
             async.add(chunk);
             while (async.bytes() < SLICE_BYTES && (chunk = reader.poll()) != null) async.add(chunk);
-            async.start(target::restore, () -> {});
+            AsyncApplier.Taker restore = (piece, _) -> {
+                target.restore(piece);
+                return true;
+            };
+            async.start(restore, () -> {});
             return false;
         }
         if (chunk != null) {
@@ -153,7 +157,7 @@ final class Applier {
         if (endIndex == appliedIndex) return;
         isMidEntry = false;
         offloadedNs = context.nowNs();
-        offload.start(target::apply, () -> {
+        offload.start(target::applyUntil, () -> {
             if (async == offload) appliedIndex = endIndex;
         });
     }

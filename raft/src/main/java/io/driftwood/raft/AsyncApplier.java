@@ -5,7 +5,6 @@ import static io.driftwood.wire.Invariants.check;
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
-import java.util.function.Consumer;
 
 /**
  * Gives committed entries, or a checkpoint's chunks, to a follower's state machine on the node's second core. Two thirds
@@ -17,18 +16,28 @@ final class AsyncApplier {
         IDLE,
         APPLYING,
         /** Applying, and the machine is to be closed afterwards. */
-        CLOSING
+        CLOSING,
+        CLOSED
     }
+
+    /** As {@link StateMachine#applyUntil}. */
+    interface Taker {
+        boolean take(Reader piece, long deadlineNs);
+    }
+
+    /** M4. The thread is shared, and another group's follower can't take over as leader until it has had its turn. */
+    private static final long SLICE_NS = 20_000_000;
 
     private final Loop loop;
     private final StateMachine machine;
     private final Reader all = new Reader();
     private final Reader entry = new Reader();
     private Writer entries = new Writer();
+    private int takenBytes;
     private State state = State.IDLE;
 
-    /** Set as the work ends, which the loop may hear of much later, or never if the node is stopping. */
-    private volatile boolean isApplied;
+    /** Set as a slice ends, which the loop may hear of much later, or never if the node is stopping. */
+    private volatile boolean isSliceOver;
 
     AsyncApplier(Loop loop, StateMachine machine) {
         this.loop = loop;
@@ -48,28 +57,38 @@ final class AsyncApplier {
     }
 
     /** Gives the machine what has been added, one piece at a time. */
-    void start(Consumer<Reader> taker, Runnable applied) {
+    void start(Taker taker, Runnable applied) {
         check(state == State.IDLE, "a state machine is on one thread at a time");
         state = State.APPLYING;
-        isApplied = false;
-        loop.offload(() -> giveAll(taker), () -> {
-            boolean isClosing = state == State.CLOSING;
-            state = State.IDLE;
-            entries = entries.length() > 1 << 20 ? new Writer() : entries.truncate(0);
-            if (isClosing) machine.close();
-            else applied.run();
+        takenBytes = 0;
+        offloadSlice(taker, applied);
+    }
+
+    private void offloadSlice(Taker taker, Runnable applied) {
+        isSliceOver = false;
+        loop.offload(() -> giveSlice(taker), () -> {
+            if (state == State.CLOSING) {
+                machine.close();
+            } else if (state == State.APPLYING && takenBytes < entries.length()) {
+                offloadSlice(taker, applied);
+            } else if (state == State.APPLYING) {
+                state = State.IDLE;
+                entries = entries.length() > 1 << 20 ? new Writer() : entries.truncate(0);
+                applied.run();
+            }
         });
     }
 
-    private void giveAll(Consumer<Reader> taker) {
-        all.wrap(entries.array(), 0, entries.length());
-        while (all.hasMore()) taker.accept(entry.slice(all, all.i32()));
-        isApplied = true;
+    private void giveSlice(Taker taker) {
+        long deadlineNs = loop.nanoTime() + SLICE_NS;
+        all.wrap(entries.array(), takenBytes, entries.length() - takenBytes);
+        while (all.hasMore() && taker.take(entry.slice(all, all.i32()), deadlineNs)) takenBytes = all.position();
+        isSliceOver = true;
     }
 
     /** Freeing the machine's memory under the other thread would crash the process. */
     void closeMachine() {
-        if (isApplying() && !isApplied) state = State.CLOSING;
-        else machine.close();
+        state = isApplying() && !isSliceOver ? State.CLOSING : State.CLOSED;
+        if (state == State.CLOSED) machine.close();
     }
 }

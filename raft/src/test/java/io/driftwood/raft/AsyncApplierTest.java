@@ -1,0 +1,104 @@
+package io.driftwood.raft;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.driftwood.platform.Loop;
+import io.driftwood.wire.Reader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** M4 on the thread that a node's followers share. */
+class AsyncApplierTest implements Loop {
+    private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
+    private final List<String> events = new ArrayList<>();
+
+    @Test
+    void aSlowEntryLetsOtherGroupsHaveTheThread() {
+        AsyncApplier slow = start("slow", 3);
+        start("quick", 1);
+        while (!steps.isEmpty()) steps.remove().run();
+        assertEquals(List.of("slow", "quick", "quick is done", "slow", "slow", "slow is done"), events);
+        assertFalse(slow.isApplying());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMachineThatIsClosedIsGivenNoMore(boolean sliceIsOver) {
+        AsyncApplier slow = start("slow", 3);
+        if (sliceIsOver) steps.remove().run();
+        slow.closeMachine();
+        while (!steps.isEmpty()) steps.remove().run();
+        assertEquals(List.of("slow", "closed"), events);
+    }
+
+    private AsyncApplier start(String name, int slices) {
+        AsyncApplier applier = new AsyncApplier(this, new Machine());
+        applier.add(Reader.of(new byte[] {7}));
+        AsyncApplier.Taker taker = (entry, _) -> {
+            assertEquals(7, entry.u8());
+            events.add(name);
+            return events.stream().filter(name::equals).count() == slices;
+        };
+        applier.start(taker, () -> events.add(name + " is done"));
+        return applier;
+    }
+
+    @Override
+    public void offload(Runnable work, Runnable then) {
+        steps.add(() -> {
+            work.run();
+            steps.add(then);
+        });
+    }
+
+    @Override
+    public long nanoTime() {
+        return 0;
+    }
+
+    @Override
+    public void schedule(long delayNs, Runnable task) {
+        steps.add(task);
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return new SplittableRandom(1);
+    }
+
+    private final class Machine implements StateMachine {
+        @Override
+        public void apply(Reader entry) {}
+
+        @Override
+        public void startLeading() {}
+
+        @Override
+        public void stopLeading() {}
+
+        @Override
+        public Checkpoint beginCheckpoint() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void restore(Reader chunk) {}
+
+        @Override
+        public long sizeBytes() {
+            return 0;
+        }
+
+        @Override
+        public void close() {
+            events.add("closed");
+        }
+    }
+}
