@@ -49,6 +49,11 @@ holds up every move and closes the programs, and that caught it three times in 5
   forgets the boundary before it lets go. Pre-outage objects are all roots. The line stays, since it costs nothing and keeps Q3 free of exceptions.
   For a like reason no bug is planted in the export of a posted blank: whatever points to the blank exports it too, and otherwise it is garbage.
 
+At fea280c, 40 of the 51 planted bugs were run and 36 caught, the slowest at seed 443. The other 11, all of transactions, had been caught a few commits
+earlier, the slowest at seed 279. Four survived seeds 1 to 620, where the run was stopped for want of time: `contact-at-program`, `no-source-pin`,
+`pre-outage-not-traced` and `contact-at-acknowledgement`. The last falls at seed 218 with `--faults group-outage`. Whether transactions have crowded out the
+races of the first three is not known.
+
 ## Mistakes in the simulator itself
 
 - The search for a linearization took minutes on a few seeds, trying every subset of overlapping reads. A read that fits
