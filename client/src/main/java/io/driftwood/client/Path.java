@@ -37,6 +37,11 @@ public final class Path {
 
     /** @param times the most objects that it leads to */
     record Edge(Reach reach, int field, int times, Path then) {
+        /** Only the program knows where a chain ends. */
+        boolean mayBePassedOn() {
+            return reach != Reach.CHAIN && then.isImmutable;
+        }
+
         /** What to read from a link of this chain, if so many more may follow it. The chain's own edge comes last. */
         Path fromLink(int linksLeft) {
             if (linksLeft == 0) return then;
@@ -51,7 +56,8 @@ public final class Path {
         this.isImmutable = isImmutable;
         Writer out = new Writer();
         for (Edge edge : edges) {
-            PathLayout.writeEdge(out, edge.field, edge.times, edge.then.size());
+            PathLayout.writeEdge(
+                    out, edge.field, edge.times | (edge.mayBePassedOn() ? PathLayout.IMMUTABLE : 0), edge.then.size());
             out.raw(edge.then.encoded, 0, edge.then.encoded.length);
         }
         encoded = out.toArray();

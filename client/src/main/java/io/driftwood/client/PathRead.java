@@ -27,6 +27,8 @@ final class PathRead implements Runnable {
     private final Stretch first;
     private final long deadlineNs;
     private int unanswered;
+    /** I4: whether shards are to pass the read on to each other, where it is all immutable. */
+    private boolean passesOn;
     /** Those that have been read or asked for, besides the start. */
     private int objects = -1;
 
@@ -53,12 +55,14 @@ final class PathRead implements Runnable {
             return;
         }
         program.hold(owner.rootSet, start.id);
+        passesOn = program.isWorthPassingOn(start.id);
         submit(first);
     }
 
     private void submit(Stretch stretch) {
         if (!countObject()) return;
         unanswered++;
+        stretch.setFlags();
         program.submit(stretch, deadlineNs);
     }
 
@@ -90,6 +94,22 @@ final class PathRead implements Runnable {
         }
 
         abstract void read(Reader in);
+
+        final void setFlags() {
+            if (hasEdges && passesOn) ops.array()[1 + Long.BYTES] |= PathLayout.PASS_ON;
+        }
+
+        /** Goes on from an edge that this request's shard did not follow. */
+        final void goOn(long next, Path then, Consumer<View> found) {
+            FromObject rest = new FromObject(next, then, found);
+            if (!passesOn || !then.isImmutable || Refs.shard(next) == shardOr(0)) {
+                submit(rest);
+            } else if (countObject()) {
+                unanswered++;
+                rest.setFlags();
+                program.awaitPassedOn(rest, deadlineNs);
+            }
+        }
 
         @Override
         protected final void onReply(Reader in) {
@@ -127,7 +147,7 @@ final class PathRead implements Runnable {
         private void readOne(View from, int index, Path then, Reader in) {
             long next = in.i64();
             if (isPresent(in)) from.found(index, visit(next, then, in));
-            else if (next != Refs.NULL) submit(new FromObject(next, then, view -> from.found(index, view)));
+            else if (next != Refs.NULL) goOn(next, then, view -> from.found(index, view));
         }
 
         private void readEach(Followed<@Nullable View> elements, int count, Path then, Reader in) {
@@ -136,8 +156,7 @@ final class PathRead implements Runnable {
                 boolean isPresent = isPresent(in);
                 elements.found.add(isPresent ? visit(next, then, in) : null);
                 int index = i;
-                if (!isPresent && next != Refs.NULL)
-                    submit(new FromObject(next, then, view -> elements.found.set(index, view)));
+                if (!isPresent && next != Refs.NULL) goOn(next, then, view -> elements.found.set(index, view));
             }
         }
 
@@ -213,7 +232,7 @@ final class PathRead implements Runnable {
         FromField(int field, Path path) {
             super(start.id(), 1 + path.size(), false);
             this.path = path;
-            PathLayout.writeEdge(ops, field, 1, path.size());
+            PathLayout.writeEdge(ops, field, path.isImmutable ? 1 | PathLayout.IMMUTABLE : 1, path.size());
             path.writeEdges(ops);
         }
 
@@ -223,7 +242,7 @@ final class PathRead implements Runnable {
             if (target == Refs.NULL) return;
             program.hold(owner.rootSet, target);
             if (in.bool()) root = visit(target, path, in);
-            else submit(new FromObject(target, path, PathRead.this::setRoot));
+            else goOn(target, path, PathRead.this::setRoot);
         }
     }
 }

@@ -209,7 +209,7 @@ public final class ServerNode implements Actor {
                 if (member != null && member.leaderNode() != 0)
                     from.send(new RedirectMessage(member.term(), member.leaderNode()).frame(new Writer(), group));
             }
-            case SHARD_MARK, SHARD_MARK_ACK, SHORTCUT, MOVE, MOVE_ACK, DELIVER, DELIVER_ACK, INQUIRE -> {
+            case SHARD_MARK, SHARD_MARK_ACK, SHORTCUT, MOVE, MOVE_ACK, DELIVER, DELIVER_ACK, INQUIRE, PASSED_READ -> {
                 Shard shard = groups == null ? null : groups.ledShard(group);
                 if (shard != null) shard.fromNode(type, from, body);
                 else membership.redirect(from, group);

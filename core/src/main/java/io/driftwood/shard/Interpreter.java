@@ -9,6 +9,7 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
+import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -285,8 +286,13 @@ final class Interpreter {
     }
 
     private void follow(int slot) {
-        if (in.bool()) walker.image(slot);
-        walker.walk(slot, in, kind);
+        int flags = in.u8();
+        if ((flags & PathLayout.SHOW_TARGET) != 0) walker.image(slot);
+        walker.walk(slot, in, kind, (flags & PathLayout.PASS_ON) != 0);
+    }
+
+    PassedOn passedOn() {
+        return walker.passedOn;
     }
 
     private void take(long channel) {

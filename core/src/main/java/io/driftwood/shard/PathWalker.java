@@ -28,6 +28,9 @@ final class PathWalker {
     private byte[] path = NO_PATH;
     private FrameKind frame = FrameKind.READ;
     private int objects;
+    private boolean passesOn;
+
+    final PassedOn passedOn = new PassedOn();
 
     PathWalker(ShardState state, Results results) {
         this.state = state;
@@ -36,9 +39,10 @@ final class PathWalker {
     }
 
     /** @param in at the path */
-    void walk(int slot, Reader in, FrameKind frame) {
+    void walk(int slot, Reader in, FrameKind frame, boolean passesOn) {
         int first = PathLayout.skip(in);
         this.frame = frame;
+        this.passesOn = passesOn && frame != FrameKind.WRITE;
         objects = 0;
         path = in.array();
         try {
@@ -83,7 +87,11 @@ final class PathWalker {
         results.checkSize();
         results.ref(ref);
         int place = heap.contains(ref) ? show(ref) : showFromOutbox(ref);
-        if (place == ABSENT) return ABSENT;
+        if (place == ABSENT) {
+            if (passesOn && ref != Refs.NULL && !heap.isLocal(ref) && PathLayout.isImmutable(path, edge))
+                passedOn.add(ref, path, edge + PathLayout.EDGE_BYTES, PathLayout.end(path, edge));
+            return ABSENT;
+        }
         if (++objects > MAX_OBJECTS) throw new RequestFailure(Limit.PATH_OBJECTS.reached());
         followEdges(place, edge + PathLayout.EDGE_BYTES, PathLayout.end(path, edge));
         return place;

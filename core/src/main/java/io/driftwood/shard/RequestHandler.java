@@ -17,6 +17,8 @@ import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.MarkAckMessage;
 import io.driftwood.wire.message.MarkMessage;
+import io.driftwood.wire.message.PassedReadMessage;
+import io.driftwood.wire.message.PassedReplyMessage;
 import io.driftwood.wire.message.ProvisionalReplyMessage;
 import io.driftwood.wire.message.ReadMessage;
 import io.driftwood.wire.message.ReplyMessage;
@@ -121,6 +123,24 @@ final class RequestHandler {
         }
     }
 
+    /** I4: another shard has passed on what the program is about to ask. If it is dropped, the program does ask. */
+    void passed(PassedReadMessage head, Reader requests) {
+        Interpreter.checkFraming(peekAt(requests));
+        ClientConnection client = clients.get(head.program());
+        // Q3: the program has had no contact with this shard, and this is no reason to break the boundary.
+        if (client == null || state.collector.boundary().lacksProgram(head.program())) return;
+        // It waits as a frame of the program's would, with its budget in place of a number.
+        out.truncate(0).i64(head.budget()).i64(0).raw(requests.array(), requests.position(), requests.remaining());
+        Reader body = peek.wrap(out.array(), 0, out.length());
+        if (client.readsWaiting < MessageType.MAX_WRITES_IN_FLIGHT
+                && reads.add(
+                        head.program(),
+                        client.link,
+                        body,
+                        MessageType.PASSED_READ,
+                        priority(client.readsWaiting, body))) client.readsWaiting++;
+    }
+
     private static Priority priority(int framesWaiting, Reader body) {
         return framesWaiting == 0 ? ProposalBatcher.priority(body.remaining()) : Priority.BULK;
     }
@@ -153,14 +173,20 @@ final class RequestHandler {
             return;
         }
         long number = readMessage.read(body).number();
-        if (type == MessageType.PROVISIONAL_READ)
+        boolean wasPassed = type == MessageType.PASSED_READ;
+        interpreter.passedOn().begin(wasPassed ? number : PassedOn.BUDGET);
+        if (wasPassed) {
+            number = ClientRootSet.UNNUMBERED;
+            new PassedReplyMessage(peekAt(body).rest()).frame(out, shard);
+        } else if (type == MessageType.PROVISIONAL_READ)
             provisionalReply.set(group.term(), group.quorumPeers(), number).frame(out, shard);
         else reply.set(number).frame(out, shard);
-        FrameKind kind = type == MessageType.IMMUTABLE_READ ? FrameKind.IMMUTABLE_READ : FrameKind.READ;
+        FrameKind kind = type == MessageType.IMMUTABLE_READ || wasPassed ? FrameKind.IMMUTABLE_READ : FrameKind.READ;
         requests += interpreter.run(
                 body, program, kind, out, number, collector.clientRoots(program), Integer.MAX_VALUE, null);
         from.send(out);
         out.reset(MAX_IDLE_BYTES);
+        interpreter.passedOn().send(program, routes);
     }
 
     private void readAfterApply(int program, Link from, Reader body, MessageType type) {

@@ -18,6 +18,7 @@ import io.driftwood.wire.message.DeliverAckMessage;
 import io.driftwood.wire.message.DeliverMessage;
 import io.driftwood.wire.message.DeliveryKind;
 import io.driftwood.wire.message.InquireMessage;
+import io.driftwood.wire.message.PassedReadMessage;
 import io.driftwood.wire.message.ShardMarkAckMessage;
 import io.driftwood.wire.message.ShardMarkMessage;
 import io.driftwood.wire.message.ShortcutMessage;
@@ -106,6 +107,7 @@ final class ShardLeader {
             case MOVE_ACK -> {
                 if (state.outgoing.awaits(MoveAckMessage.read(peek))) log.add(RecordKind.MOVE_ACK, body);
             }
+            case PASSED_READ -> handler.passed(PassedReadMessage.read(peek), peek);
             case DELIVER -> deliver(from, DeliverMessage.read(peek), body);
             case DELIVER_ACK -> deliveries.acknowledged(DeliverAckMessage.read(peek));
             case INQUIRE -> {

@@ -134,7 +134,7 @@ final class HostileRequests {
 
     private void follow() {
         int edges = random.nextInt(5);
-        target(_ -> true).bool(random.nextBoolean()).u16(edges);
+        target(_ -> true).u8(random.nextInt(4)).u16(edges);
         edges(edges);
     }
 

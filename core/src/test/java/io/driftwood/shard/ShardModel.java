@@ -83,7 +83,7 @@ final class ShardModel {
         return switch (op) {
             case READ -> read(readable(target()));
             case VISIT -> readable(target());
-            case FOLLOW -> follow(readable(target()), in.bool());
+            case FOLLOW -> follow(readable(target()), (in.u8() & 1) != 0);
             case GET_REF -> out.i64(refField());
             case GET_LONG -> out.i64(longField());
             case GET_BYTES -> out.bytes(pick(visible().blobs()));
@@ -236,7 +236,7 @@ final class ShardModel {
         List<Edge> edges = new ArrayList<>();
         while (count > 0) {
             int field = in.i32();
-            int times = in.u16();
+            int times = in.u16() & 0x7FFF;
             int below = in.u16();
             require(field >= -1 && times >= 1 && times <= 4096 && below < count && below < 1024);
             edges.add(new Edge(field, times, edges(below)));

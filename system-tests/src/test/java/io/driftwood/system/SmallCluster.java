@@ -29,9 +29,13 @@ abstract class SmallCluster {
     @BeforeAll
     void start(@TempDir Path directory) {
         cluster = LocalCluster.start(
-                new ClusterPlan(directory, 3).freePorts(17000, 17999).memory(memoryBytes()));
+                adjust(new ClusterPlan(directory, 3).freePorts(17000, 17999).memory(memoryBytes())));
         heap = connect();
         other = connect();
+    }
+
+    ClusterPlan adjust(ClusterPlan plan) {
+        return plan;
     }
 
     long memoryBytes() {

@@ -14,6 +14,7 @@ public enum MessageType implements Coded {
     WRITE(1, Sender.PROGRAM),
     REPLY(2, Sender.NODE),
     PROVISIONAL_REPLY(35, Sender.NODE),
+    PASSED_REPLY(43, Sender.NODE),
     TERM_CHECK(36, Sender.ANYONE),
     TERM_CHECK_REPLY(37, Sender.NODE),
     ROOT_UPDATE(5, Sender.PROGRAM),
@@ -57,6 +58,7 @@ public enum MessageType implements Coded {
     DELIVER(38, Sender.NODE),
     DELIVER_ACK(39, Sender.NODE),
     INQUIRE(40, Sender.NODE),
+    PASSED_READ(42, Sender.NODE),
     SHORTCUT(50, Sender.NODE),
     CYCLE(24, Sender.NODE),
 

@@ -11,7 +11,7 @@ public enum Op implements Coded {
     /** {@code target ->}. It only requires the object to be here, and so ties the request to its shard. */
     VISIT(1, Access.READS),
     /**
-     * {@code target shown:bool path -> [image] found...}. Reads the target, if it is to be shown, and what a {@link
+     * {@code target flags:u8 path -> [image] found...}. Reads the target, if the flags say so, and what a {@link
      * PathLayout path} leads to from it. For each object the result is {@code ref present:bool}, and if it is present, its
      * image and the results of the edges below. An edge of one field has these until one is absent or it has had its
      * {@code times}; an edge of each field has a {@code count:u16} of them. An object is absent if it is null, is on another

@@ -17,6 +17,14 @@ public final class PathLayout {
     /** In place of a field: every reference field. */
     public static final int EACH = -1;
 
+    /** Bits of FOLLOW's flags. With the second, an immutable edge's remote end is asked for on the program's behalf. */
+    public static final int SHOW_TARGET = 1;
+
+    public static final int PASS_ON = 2;
+
+    /** A bit of {@code times}: the program expects all that the edge leads to to be immutable. */
+    public static final int IMMUTABLE = 1 << 15;
+
     private static final int MAX_EDGES = Limit.PATH_EDGES.max();
     private static final int MAX_TIMES = Limit.PATH_REPEATS.max();
 
@@ -31,7 +39,11 @@ public final class PathLayout {
     }
 
     public static int times(byte[] path, int edgeAt) {
-        return Bytes.i32(path, edgeAt + 4) & 0xFFFF;
+        return Bytes.i32(path, edgeAt + 4) & (IMMUTABLE - 1);
+    }
+
+    public static boolean isImmutable(byte[] path, int edgeAt) {
+        return (Bytes.i32(path, edgeAt + 4) & IMMUTABLE) != 0;
     }
 
     /** Where the edge's subtree ends, and its next sibling begins. */

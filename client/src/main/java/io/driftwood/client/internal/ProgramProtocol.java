@@ -40,6 +40,7 @@ import io.driftwood.wire.message.JoinRefusedMessage;
 import io.driftwood.wire.message.JoinedMessage;
 import io.driftwood.wire.message.MapMessage;
 import io.driftwood.wire.message.MarkAckMessage;
+import io.driftwood.wire.message.PassedReplyMessage;
 import io.driftwood.wire.message.ProvisionalReplyMessage;
 import io.driftwood.wire.message.RedirectMessage;
 import io.driftwood.wire.message.RenewedMessage;
@@ -136,6 +137,15 @@ public final class ProgramProtocol implements Actor {
     /** The references in it must be held at this instant. */
     public void submit(Request request, long deadlineNs) {
         dispatcher.submit(request, deadlineNs);
+    }
+
+    /** See {@link Dispatcher#awaitPassedOn}. */
+    public void awaitPassedOn(Request request, long deadlineNs) {
+        dispatcher.awaitPassedOn(request, deadlineNs);
+    }
+
+    public boolean isWorthPassingOn(long ref) {
+        return dispatcher.isWorthPassingOn(ref);
     }
 
     /** See {@link ProgramRoots#hold}. */
@@ -249,6 +259,7 @@ public final class ProgramProtocol implements Actor {
         switch (type) {
             case REPLY -> session.replied(from, reply.read(in), in);
             case PROVISIONAL_REPLY -> session.repliedProvisionally(from, provisionalReply.read(in), in);
+            case PASSED_REPLY -> dispatcher.passedReply(session.shard, PassedReplyMessage.read(in), in);
             case TERM_CHECK_REPLY -> session.termChecked(from, termCheckReply.read(in));
             case REDIRECT -> session.redirected(from, RedirectMessage.read(in));
             case MARK_ACK -> roots.report().acknowledged(session.shard, from, MarkAckMessage.read(in));

@@ -20,6 +20,9 @@ public final class ClientRootSet {
     /** Beyond this, or the node's budget (M1), they become exported, and the global mark deals with them. */
     private static final int MAX_SIZE = 1 << 16;
 
+    /** For a reply to no frame of the program's. It could never say that it had resolved it, so what is in it is exported. */
+    public static final long UNNUMBERED = -1;
+
     private static final int MIN_CAPACITY = 16;
     private static final int SMALL_CAPACITY = 512;
     private static final int SLOT_BITS = 26;
@@ -53,7 +56,9 @@ public final class ClientRootSet {
     public void add(long ref, long number) {
         int slot = Refs.slot(ref);
         if (!heap.isLocal(ref) || !unexported.get(slot)) return;
-        if (count < handedOut.length || grow()) {
+        if (number == UNNUMBERED) {
+            unexported.clear(slot);
+        } else if (count < handedOut.length || grow()) {
             handedOut[count++] = number << SLOT_BITS | slot;
         } else {
             exportAll();

@@ -16,6 +16,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.message.PassedReplyMessage;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class Dispatcher implements OutcomeHandler {
     private final ShardSelector selector;
     private final ForwardingCache forwarding;
     private final RequestListener listener;
+    private final PassedReplies passed;
 
     public Dispatcher(
             ProgramLoop loop,
@@ -48,6 +50,7 @@ public final class Dispatcher implements OutcomeHandler {
         this.selector = selector;
         this.forwarding = forwarding;
         this.listener = listener;
+        this.passed = new PassedReplies(loop, this);
         sessions.deliverTo(this);
     }
 
@@ -58,18 +61,43 @@ public final class Dispatcher implements OutcomeHandler {
 
     /** Takes a request on, and sends it after a delay. */
     void submit(Request request, long deadlineNs, long delayNs) {
+        if (!admit(request, deadlineNs)) return;
+        if (request.sequencer != null) request.sequencer.admit();
+        else if (delayNs == 0) dispatch(request);
+        else loop.after(delayNs, () -> dispatch(request));
+    }
+
+    /** Takes on a read of immutable objects that another shard has made on the program's behalf. */
+    public void awaitPassedOn(Request request, long deadlineNs) {
+        if (!admit(request, deadlineNs)) return;
+        long target = request.heldRef(0);
+        ShardSession session = sessions.find(Refs.shard(target));
+        // A shard can answer only a program that it knows.
+        if (session == null || session.locator.isSilent() || forwarding.locationOf(target) != target) dispatch(request);
+        else passed.await(request, Math.min(MAX_BACKOFF_NS, MS + 2 * session.locator.roundTripNs()));
+    }
+
+    public void passedReply(int shard, PassedReplyMessage reply, Reader in) {
+        passed.received(shard, reply, in);
+    }
+
+    /** I4: whether the shard is far away. A busy program is short of packets and processor time, and this would cost both. */
+    public boolean isWorthPassingOn(long ref) {
+        ShardSession session = sessions.find(Refs.shard(ref));
+        return session != null && session.locator.isFar() && !sessions.pacer.isBusy();
+    }
+
+    private boolean admit(Request request, long deadlineNs) {
         CallFailure ended = loop.ended();
         if (ended != null) {
             request.onFailure(ended);
-            return;
+            return false;
         }
         request.startNs = loop.now();
         request.deadlineNs = deadlineNs;
         Invariants.check(request.hold == null, "R5: a request is submitted once");
         request.hold = listener.submitted(request);
-        if (request.sequencer != null) request.sequencer.admit();
-        else if (delayNs == 0) dispatch(request);
-        else loop.after(delayNs, () -> dispatch(request));
+        return true;
     }
 
     /**
