@@ -67,6 +67,11 @@ public final class ShardSessions {
         return Objects.requireNonNull(handler);
     }
 
+    /** Whether the program has many requests in flight. */
+    public boolean isBusy() {
+        return pacer.isBusy();
+    }
+
     /** Opens one if need be. */
     public ShardSession get(int shard) {
         ShardSession session = find(shard);

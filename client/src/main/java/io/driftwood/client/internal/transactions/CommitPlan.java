@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,7 @@ final class CommitPlan implements LongUnaryOperator {
 
     /** Returns what is wrong, if anything is. */
     @Nullable
-    CallFailure route(boolean mayPost) {
+    CallFailure route(IntPredicate mayPostAt) {
         if (!chooseHome())
             return CallFailure.badArgument("a transaction's channels and named roots must all be on one shard");
         for (Access read : changes.reads()) assign(read);
@@ -65,7 +66,7 @@ final class CommitPlan implements LongUnaryOperator {
         if (nowhere != null) return selector.explain(nowhere);
         long longest = longestRequestAtLeast();
         if (longest > Request.MAX_BYTES) return CallFailure.badArgument(Limit.REQUEST_BYTES.exceededBy(longest));
-        posts = mayPost && participants.isEmpty() && fitsInBlanks();
+        posts = participants.isEmpty() && mayPostAt.test(home) && fitsInBlanks();
         for (int name = 0; name < shards.length; name++) takesBlank[name] = shards[name] != home;
         if (!posts) blankWhatTheFirstRoundNames();
         for (List<Access> accesses : participants.values()) {

@@ -13,6 +13,7 @@ import io.driftwood.client.internal.routing.ForwardingCache;
 import io.driftwood.client.internal.routing.ShardSelector;
 import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
+import io.driftwood.client.internal.rpc.ShardSessions;
 import io.driftwood.client.internal.rpc.SpanRecorder;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,7 @@ public final class Committer {
     private final ForwardingCache forwarding;
     private final ProgramRoots roots;
     private final BlankPools pools;
+    private final IntPredicate postingPays;
     private long lastNumber;
     private final Set<Caller<Void>> backingOff = new LinkedHashSet<>();
     /** X7: how long a participant is to hold locks before it asks the home. It grows only when that has proved too short. */
@@ -53,13 +56,16 @@ public final class Committer {
             ShardSelector selector,
             ForwardingCache forwarding,
             ProgramRoots roots,
-            BlankPools pools) {
+            BlankPools pools,
+            ShardSessions sessions) {
         this.loop = loop;
         this.dispatcher = dispatcher;
         this.selector = selector;
         this.forwarding = forwarding;
         this.roots = roots;
         this.pools = pools;
+        // A delivery saves a round, and costs a pass through a second log (journal/deliver-or-write-first.md).
+        postingPays = home -> !sessions.isBusy() || sessions.get(home).locator.isFar();
     }
 
     /** Gives the new objects, which go in the root set. It must hold every reference in the changes. */
@@ -139,7 +145,7 @@ public final class Committer {
 
         void start(boolean posting) {
             mayPost = posting;
-            CallFailure wrong = rootSet.isReleased() ? CLOSED : plan.route(mayPost);
+            CallFailure wrong = rootSet.isReleased() ? CLOSED : plan.route(mayPost ? postingPays : home -> false);
             if (wrong != null) failed(wrong);
             else pools.reserve(plan.blanksWanted(), rootSet, deadlineNs, this);
         }
