@@ -37,7 +37,10 @@ public final class Transaction {
     /** The latest reading of each mutable object. */
     private final Map<Long, View> seen = new HashMap<>(4);
 
-    private final Map<Long, List<Access>> writesByObject = new HashMap<>(4);
+    /** The first so many writes, by their objects. Most bodies never read after they write, so it is made when needed. */
+    private Map<Long, List<Access>> writesByObject = Map.of();
+
+    private int writesIndexed;
     /** The one reply that all its readings came in, and whether there were others after all. */
     private byte @Nullable [] snapshot;
 
@@ -80,7 +83,7 @@ public final class Transaction {
      */
     public synchronized CompletableFuture<@Nullable View> followAsync(Ref object, int field, Path path) {
         long id = idOf(object);
-        if (isNew(object) || writesByObject.containsKey(id))
+        if (isNew(object) || !writesTo(id).isEmpty())
             return readAsync(object, Path.NONE).thenCompose(view -> readUnlessNull(view.getRef(field), path));
         boolean isUnchanged = writes.isEmpty();
         PathRead read = new PathRead(owner, object, field, isUnchanged ? path : Path.NONE, timeLeftNs());
@@ -136,7 +139,7 @@ public final class Transaction {
                 if (Refs.isName(id)) return new View(owner, id, 0, image(owner.handle(id)), 0, path);
                 if (read == null) return null;
                 byte[] image = read.image();
-                for (Access write : writesByObject.getOrDefault(id, List.of())) image = Images.after(write, image);
+                for (Access write : writesTo(id)) image = Images.after(write, image);
                 return new View(owner, id, read.shard(), image, 0, path);
             }
         }
@@ -209,7 +212,18 @@ public final class Transaction {
             return;
         }
         writes.add(write);
-        writesByObject.computeIfAbsent(object.id, id -> new ArrayList<>(2)).add(write);
+    }
+
+    private List<Access> writesTo(long object) {
+        for (; writesIndexed < writes.size(); writesIndexed++) {
+            if (writesByObject.isEmpty()) writesByObject = new HashMap<>();
+            Access write = writes.get(writesIndexed);
+            if (!write.needsHome())
+                writesByObject
+                        .computeIfAbsent(write.object(), id -> new ArrayList<>(2))
+                        .add(write);
+        }
+        return writesByObject.getOrDefault(object, List.of());
     }
 
     /** Unless the object has this type, the transaction fails with a {@link WrongTypeException}. */

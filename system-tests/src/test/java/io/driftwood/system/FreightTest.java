@@ -172,6 +172,16 @@ class FreightTest extends SmallCluster {
         }
     }
 
+    @Test
+    void theReplanInTheReadmeIsThePlanners() throws Exception {
+        String readme = Files.readString(Path.of("../README.md"));
+        int from = readme.indexOf("```java\n", readme.indexOf("## A replan")) + "```java\n".length();
+        String quoted = readme.substring(from, readme.indexOf("```", from));
+        String source =
+                Files.readString(Path.of("../freight/src/main/java/io/driftwood/freight/ReplanTransaction.java"));
+        assertTrue(source.replaceAll("\\s", "").contains(quoted.replaceAll("\\s", "")));
+    }
+
     /** As a reader would: straight from its source. */
     @Test
     void theProgramInTheReadmeRuns(@TempDir Path directory) throws Exception {

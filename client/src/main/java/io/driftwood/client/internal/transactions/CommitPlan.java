@@ -266,7 +266,7 @@ final class CommitPlan implements LongUnaryOperator {
 
     /** About how long the home shard's request is. */
     int commitBytes() {
-        int bytes = 128 * atHome.size();
+        int bytes = 48 * atHome.size();
         for (int name = 0; name < shards.length; name++)
             if (posts || shards[name] == home) bytes += 9 + image(name).length;
         return bytes;

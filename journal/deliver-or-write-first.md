@@ -1,0 +1,21 @@
+# Delivering remote objects, or writing them first
+
+**Decision.** A transaction's home delivers its new objects to other shards, unless the program is busy (16 requests in flight) and the home is near
+(its quickest recent answer took under 1 ms). Then the program writes them first. There is no setting.
+
+**The problem.** A delivery saves a round of writes, which is two round trips. But each remote object then passes through two logs, and six copies
+of the state machine, where it passed through one and three.
+
+**On a quick network.** One build was patched to change its way at each step of a run, on four nodes of two cores, in turn with `1c855ed`.
+I had guessed the rates for a quicker host, so every step was overloaded. These are therefore replans done each second at saturation, and not qualifying rates.
+
+| offered | delivered | written first | `1c855ed`, in the same two steps |
+|---|---|---|---|
+| 100,000 | 50,652; 61,094; 84,644 | 84,333; 66,012; 76,880 | 65,456 to 93,905 |
+| 140,000 | 67,508; 54,387; 76,181 | 79,446; 75,218; 66,236 | 78,399 to 100,239 |
+
+The means are 65,700 and 74,700. Writing first won four pairs of six, and always ran second, in a warmer JVM, so this is weak evidence.
+It is followed because counting says the same.
+
+**Why "busy" as well as "near".** An idle program has processor time to spare, and a delivery saves it a sync. It also keeps deliveries in use
+on loopback, where most tests run.
