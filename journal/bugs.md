@@ -556,3 +556,14 @@ Both sides still lose, so this makes starvation rarer and does not end it: the n
 
 Found while writing the test above: with 20 ms each way, a new cluster never settled. The coordinator gave shards half of its resend time to answer `Open`, and then
 began afresh, so an answer that needed longer was never counted. The wait now doubles while a shard is silent, up to 16 times (`DelayTest`).
+
+## One cut link stopped all collection
+
+With only the link between the coordinator and a node cut, or that between two leaders, no call failed and no cycle ended: 405 were begun
+in 50 s. The node was absent to the coordinator and present to everybody else, so each outage boundary broke at once. Only programs had a
+way around a link. Now every frame but replication's has one ([routing](routing.md)), and the simulator and torture demand full cycles across such a cut.
+
+## A relay could have starved replication
+
+Found by reading. A relay let a link hold 4 MiB of programs' frames, and replication holds back while its link holds one. A program that
+sent faster than that link drained could have kept a follower from its entries. The relay now stops at 512 KiB (`RelayTest`).

@@ -68,6 +68,16 @@ class RelayTest {
         inside(asHostile(signed(MessageType.RENEW, hostile.program(), hostile.key())), MessageType.RENEWED);
     }
 
+    /** M1. Replication waits while a link holds a mebibyte. */
+    @Test
+    void aRelayStopsBeforeItsLinkIsTooFullForReplication() {
+        cluster.queuedBetweenNodes = 600 << 10;
+        List<Reader> replies = asHostile(signed(MessageType.RENEW, hostile.program(), hostile.key()));
+        assertEquals(
+                List.of(MessageType.UNREACHABLE),
+                replies.stream().map(MessageType::read).toList());
+    }
+
     @Test
     void anEnvelopeInAnotherNameClosesTheSendersLink() {
         Writer renew = signed(MessageType.RENEW, hostile.program(), hostile.key());

@@ -52,6 +52,8 @@ final class TestCluster implements AutoCloseable {
     private long order;
     long mostDelayNs = MS;
 
+    /** What every link between nodes says that it holds. */
+    int queuedBetweenNodes;
     /** As if no third node could help across a cut. */
     boolean losesRelayedFrames;
     /** Sees every frame that one node sends to another. */
@@ -125,7 +127,20 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    private record Pipe(Role role, Consumer<byte[]> sink) implements Link {
+    private final class Pipe implements Link {
+        private final Role role;
+        private final Consumer<byte[]> sink;
+
+        Pipe(Role role, Consumer<byte[]> sink) {
+            this.role = role;
+            this.sink = sink;
+        }
+
+        @Override
+        public Role role() {
+            return role;
+        }
+
         @Override
         public boolean send(byte[] frame, int offset, int length) {
             sink.accept(Arrays.copyOfRange(frame, offset, offset + length));
@@ -139,7 +154,7 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public int queuedBytes() {
-            return 0;
+            return role == Role.NODE ? queuedBetweenNodes : 0;
         }
     }
 

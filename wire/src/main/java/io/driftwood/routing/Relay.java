@@ -17,8 +17,8 @@ import java.util.Map;
 
 /** A node's passing on of others' frames. It uses only direct links, so a frame is relayed once at most. */
 final class Relay {
-    /** The rest of a link's queue is for replication. */
-    private static final int MAX_QUEUED_BYTES = 4 << 20;
+    /** Replication holds back at twice this, so a program that could fill the link so far would starve it. */
+    private static final int MAX_QUEUED_BYTES = 512 << 10;
 
     private final RouteTable routes;
     private final Envelopes envelopes;
