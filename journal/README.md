@@ -84,6 +84,7 @@ found: its symptom, cause and fix.
 | [What torture could not see](torture-blind-spots.md) | Add I/O errors, a hostile client and a tight heap; an inconclusive timing is not a pass | 12 of 13 new faults convict code that had passed an hour |
 | [Checking transactions](checking-transactions.md) | Give every write a version, so that the serialization graph is known | 11 planted bugs are caught, and two real ones |
 | [Pinning the formats](golden-bytes.md) | Explicit codes, scripts of literal bytes, and a data directory of each version | Swapping two operations passed all 747 tests; now 27 of 28 such changes fail |
+| [The replan's round trips](replan-round-trips.md) | A plain transaction, and no waiting to save packets while idle | 4.4 round trips, from 8; the rate on one machine fell by a fifth |
 | [Delivering, or writing first](deliver-or-write-first.md) | The home delivers remote objects, unless the program is busy and the network quick | Saturated on loopback, 65,700 replans a second against 74,700 |
 | [The benchmark](benchmark.md) | An open loop, in which misses count, audited by sums of fingerprints | The audit takes 64 KB a planner, against 800 MB |
 | [A review of the bounds](review-of-the-bounds.md) | Bound a turn by its time, not only by its bytes; fence programs outside cycles too | One burst of 6,400 small writes had stopped each node for 10 to 18 s; now the longest turn is 71 ms |

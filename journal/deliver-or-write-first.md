@@ -19,3 +19,6 @@ It is followed because counting says the same.
 
 **Why "busy" as well as "near".** An idle program has processor time to spare, and a delivery saves it a sync. It also keeps deliveries in use
 on loopback, where most tests run.
+
+**On a slow network** only delivering was measured in the present client: 4.4 round trips for a nearly idle replan. The planner that wrote first took 7.3 to 8.6
+on the same machines, but it also confirmed every read. By counting, writing first accounts for two of those. Neither was compared under load there.
