@@ -37,6 +37,7 @@ found: its symptom, cause and fix.
 | [The third member](third-member.md) | Send to both followers at once where the network is quick | p99 of 8.1 to 9.7 ms, against 11.6 to 15.7 |
 | [Appends in flight](appends-in-flight.md) | Several on a quick network, about one on a slow one | p50 of 3.2 ms against 4.3 on loopback, but twice the packets on a slow network |
 | [Reads](reads.md) | The program confirms the leader's term with a follower itself | Two turns in place of four; p50 of 4.9 ms against 5.5 to 6.1, with one other change |
+| [Reading a plan](reading-a-plan.md) | One operation carries the path; immutable stretches go unconfirmed, and on a slow network the nodes pass them on | An idle replan in 4.0 to 4.9 round trips, against 4.9 to 6.2, on a crowded machine |
 | [The shared log](shared-log.md) | One log for a node, in files that are reused and never deleted under load | p99 of 2 ms, against 91 to 119 |
 | [Failover](failover.md) | Keep the 300 ms timeout, remove the waits behind it, and pace repairs | The longest call under a pause went from 1,205 ms to 482 |
 
