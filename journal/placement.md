@@ -52,8 +52,8 @@ Counted by `PlacementPlannerTest`, with one shard for each node and a cluster th
 
 ## Memory
 
-A shard's limit is the least share that any of its nodes gives it, up to a cap of 3 GiB. Shares are equal, except that a
-member already above its share keeps what it has. When all of a node's shards near the cap and it has memory to spare,
+Shares were equal at first, and nodes were balanced by their count of members alone. [elasticity.md](elasticity.md) says why that
+changed. A shard's limit has a cap of 3 GiB. When all of a node's shards near the cap and it has memory to spare,
 *every* node gets another shard. Growing only the full one was rejected: its trio would soon hold two more members than
 the others, and balancing would copy full shards to nodes that were about to grow as well.
 
@@ -74,7 +74,7 @@ machine). Frames are those sent while idle, replication's and the collector's in
 
 ## Limits
 
-- Nodes are balanced by their count of members, not by memory or traffic. A small node caps the three shards that it is in.
+- Nodes are not balanced by traffic.
 - Shards are never merged, so a cluster that shrinks keeps them all.
 - Trios are not re-formed after repairs, so partners drift up to six for each shard that a node leads.
 - At 1,000 nodes a plan or a `status` is one turn of a few milliseconds on the coordinator's node.

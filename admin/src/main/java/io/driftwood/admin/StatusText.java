@@ -5,14 +5,19 @@ import io.driftwood.wire.ClusterStatus.MemberState;
 import io.driftwood.wire.ClusterStatus.NodeState;
 import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.ProcessStats;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.Collectors;
 
 /** A cluster's status for a person. What is wrong comes last, where a long listing leaves it on the screen. */
 public final class StatusText {
+    private static final int MAX_MOVES_SHOWN = 6;
+
     private StatusText() {}
 
     public static String of(ClusterStatus status) {
@@ -34,7 +39,7 @@ public final class StatusText {
                                     + Units.count(status.objects(), "object"),
                             Units.bytes(status.bytes()),
                             Units.count(status.programs().size(), "program")));
-            text.append(cycle(status));
+            text.append(cycle(status)).append(rebalancing(status));
         }
         for (String problem : status.problems())
             text.append("! ").append(problem).append('\n');
@@ -72,6 +77,45 @@ public final class StatusText {
                         cycle.lastCycleMs() == 0 ? "" : ", the latest in " + Units.time(cycle.lastCycleMs()));
     }
 
+    /** Empty unless some member is on its way to a node, or has yet to leave one. */
+    private static String rebalancing(ClusterStatus status) {
+        List<String> moves = new ArrayList<>();
+        for (var shard : status.shards()) {
+            if (!shard.open() || shard.leader() == 0) continue;
+            for (var member : shard.members()) {
+                boolean stays = Arrays.stream(shard.nodes()).anyMatch(node -> node == member.node());
+                boolean isNew = member.state() == MemberState.MISSING || member.state() == MemberState.LEARNER;
+                if (stays && isNew)
+                    moves.add("shard %d (%s) is being copied to node %d"
+                            .formatted(shard.id(), Units.bytes(shard.bytes()), member.node()));
+                else if (!stays) moves.add("shard %d is leaving node %d".formatted(shard.id(), member.node()));
+            }
+        }
+        if (moves.isEmpty()) return "";
+        Map<Integer, Long> held = heldBytes(status);
+        LongSummaryStatistics percents = status.nodes().stream()
+                .filter(node -> node.state() == NodeState.UP)
+                .mapToLong(node -> 100 * held.getOrDefault(node.id(), 0L) / Math.max(1, node.memoryLimitBytes()))
+                .summaryStatistics();
+        int shown = Math.min(moves.size(), MAX_MOVES_SHOWN);
+        return "Rebalancing: %s%s.%s\n"
+                .formatted(
+                        String.join("; ", moves.subList(0, shown)),
+                        shown == moves.size() ? "" : "; and " + (moves.size() - shown) + " more",
+                        percents.getCount() == 0
+                                ? ""
+                                : " Nodes are from %d%% to %d%% full.".formatted(percents.getMin(), percents.getMax()));
+    }
+
+    private static Map<Integer, Long> heldBytes(ClusterStatus status) {
+        Map<Integer, Long> held = new HashMap<>();
+        for (var shard : status.shards()) {
+            for (var member : shard.members())
+                held.merge(member.node(), member.stats().bytes(), Long::sum);
+        }
+        return held;
+    }
+
     private static Table nodes(ClusterStatus status) {
         Map<Integer, Integer> leads = new HashMap<>();
         Map<Integer, Integer> members = new HashMap<>();
@@ -79,6 +123,7 @@ public final class StatusText {
             leads.merge(shard.leader(), 1, Integer::sum);
             for (var member : shard.members()) members.merge(member.node(), 1, Integer::sum);
         }
+        Map<Integer, Long> held = heldBytes(status);
         var table = new Table(
                 "NODE",
                 "ADDRESS",
@@ -86,6 +131,7 @@ public final class StatusText {
                 "STATE",
                 "LEADS",
                 "SHARDS",
+                "HOLDS",
                 "HEAP LIMIT",
                 "RESIDENT",
                 "BUFFERS",
@@ -103,6 +149,7 @@ public final class StatusText {
                     word(node.state()) + (timed ? " for " + Units.time(node.silentMs()) : ""),
                     leads.getOrDefault(node.id(), 0),
                     members.getOrDefault(node.id(), 0),
+                    stale ? "-" : Units.bytes(held.getOrDefault(node.id(), 0L)),
                     Units.bytes(node.memoryLimitBytes()),
                     stale ? "-" : Units.bytes(node.process().residentBytes()),
                     stale ? "-" : buffers(node.process()),

@@ -96,6 +96,13 @@ final class NodeCommand implements Runnable {
     private int shardsPerNode = DirectorySettings.DEFAULT.shardsPerNode();
 
     @Option(
+            names = "--shard-cap",
+            paramLabel = "SIZE",
+            description =
+                    "The most that one shard may hold, however much room its nodes have. Default, and at most: 3g.")
+    private String shardCap = "3g";
+
+    @Option(
             names = "--election",
             paramLabel = "TIME",
             description = "How long a leader is silent before another is elected. Default: 300ms.")
@@ -198,6 +205,7 @@ final class NodeCommand implements Runnable {
                 .withElectionNs(election.toNanos())
                 .with(DirectorySettings.DEFAULT
                         .withShardsPerNode(shardsPerNode)
+                        .withShardCapBytes(Units.parseBytes(shardCap))
                         .withProgramsPerToken(programsPerToken)
                         .withGraceNs(grace.toNanos())
                         .withLease(leaseRange()));

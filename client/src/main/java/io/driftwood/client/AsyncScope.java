@@ -44,7 +44,9 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<Ref> allocate(Place place, Draft fields) {
-        Batch batch = new Batch(call(), place);
+        ClientCall call = call();
+        Batch batch = new Batch(call, place);
+        if (place.neighbour != null) call.mayLeaveNeighbour();
         return batch.send(batch.create(batch.declare(), fields));
     }
 

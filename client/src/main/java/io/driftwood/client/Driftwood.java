@@ -127,6 +127,11 @@ public final class Driftwood implements AutoCloseable {
         return engine.topology().nodes;
     }
 
+    /** Whether a shard is as good as full while another is not, as last heard. What grows there had better be divided. */
+    public boolean isRoomOnlyElsewhere(int shard) {
+        return engine.topology().isRoomOnlyElsewhere(shard);
+    }
+
     /** The node that should lead a shard, as last heard, or 0. */
     public int nodeOf(int shard) {
         return engine.nodeOf(shard);

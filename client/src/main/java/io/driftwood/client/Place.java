@@ -20,21 +20,31 @@ public final class Place {
         this.neighbour = neighbour;
     }
 
-    /** The library chooses: a few shards at a time, so that calls share packets, and others as time goes on. */
+    /** The library chooses: a few shards at a time, so that calls share packets, and others as time goes on. It passes over those that are short of room. */
     public static Place anywhere() {
         return ANYWHERE;
     }
 
-    /** On the same shard as another object, so that one batch can work on both. */
+    /**
+     * On the same shard as another object, so that one request can work on both. This is a preference: once that shard is three
+     * quarters full, and another is not, a new object goes elsewhere. Only a {@link Scope#batch(Place) batch}, a channel and
+     * a migration go there regardless.
+     */
     public static Place near(Ref neighbour) {
         return new Place(Where.ANYWHERE, neighbour);
     }
 
-    /** On one of the shards that a {@link Node} should lead. */
+    /** On one of the shards that a {@link Node} should lead: one that is not short of room, if it has any. */
     public static Place onNode(int node) {
         return new Place(new Where(Where.Kind.NODE, node), null);
     }
 
+    /** On that shard while it has room, in the way of {@link #near}, and otherwise anywhere. */
+    public static Place preferShard(int shard) {
+        return new Place(new Where(Where.Kind.PREFERRED, shard), null);
+    }
+
+    /** On that shard and no other. */
     public static Place onShard(int shard) {
         return shard >= 0 && shard < ON_SHARD.length ? ON_SHARD[shard] : new Place(Where.shard(shard), null);
     }

@@ -1,7 +1,9 @@
 package io.driftwood.client;
 
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Fullness;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +13,8 @@ final class Topology {
     final long cluster;
     final List<Node> nodes;
     private final int[] nodeOfShard;
+    private final BitSet full = new BitSet();
+    private final boolean hasRoom;
 
     Topology(ClusterMap map) {
         cluster = map.cluster();
@@ -24,13 +28,19 @@ final class Topology {
         for (var shard : map.shards()) {
             if (shard.nodes().length == 0) continue;
             nodeOfShard[shard.id()] = shard.nodes()[0];
+            full.set(shard.id(), shard.fullness() == Fullness.FULL);
             if (shard.open())
                 led.computeIfAbsent(shard.nodes()[0], node -> new ArrayList<>()).add(shard.id());
         }
+        hasRoom = map.shards().stream().anyMatch(shard -> shard.open() && shard.fullness() != Fullness.FULL);
         nodes = map.nodes().stream()
                 .map(node -> new Node(
                         node.id(), node.address(), node.host(), List.copyOf(led.getOrDefault(node.id(), List.of()))))
                 .toList();
+    }
+
+    boolean isRoomOnlyElsewhere(int shard) {
+        return hasRoom && shard >= 0 && full.get(shard);
     }
 
     int nodeOf(int shard) {

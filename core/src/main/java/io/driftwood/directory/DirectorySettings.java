@@ -15,12 +15,14 @@ public record DirectorySettings(
     /** How many members each shard has. */
     public static final int REPLICATION_FACTOR = 3;
 
+    private static final long MAX_SHARD_BYTES = 3L << 30;
+
     public static final DirectorySettings DEFAULT =
-            new DirectorySettings(1, 3L << 30, 250_000_000, 30_000_000_000L, LeaseRange.DEFAULT, 5000);
+            new DirectorySettings(1, MAX_SHARD_BYTES, 250_000_000, 30_000_000_000L, LeaseRange.DEFAULT, 5000);
 
     public DirectorySettings {
         require(shardsPerNode >= 1 && shardsPerNode <= 16, "shards per node must be from 1 to 16");
-        require(shardCapBytes > 0, "a shard's cap must be positive");
+        require(shardCapBytes > 0 && shardCapBytes <= MAX_SHARD_BYTES, "a shard's cap must be from 1 byte to 3 GiB");
         require(heartbeatNs > 0, "the heartbeat interval must be positive");
         require(graceNs >= 4 * heartbeatNs, "the grace period must be at least four heartbeats");
         require(programsPerToken >= 1, "a token must be allowed a program");
@@ -47,6 +49,10 @@ public record DirectorySettings(
 
     public DirectorySettings withShardsPerNode(int count) {
         return new DirectorySettings(count, shardCapBytes, heartbeatNs, graceNs, lease, programsPerToken);
+    }
+
+    public DirectorySettings withShardCapBytes(long bytes) {
+        return new DirectorySettings(shardsPerNode, bytes, heartbeatNs, graceNs, lease, programsPerToken);
     }
 
     public DirectorySettings withGraceNs(long ns) {

@@ -47,6 +47,18 @@ class DeadPlannerSceneTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aShardTakesWhatItsNodesHaveToSpareBeforeAnyoneIsExpired(long seed) {
+        try (Scene scene = new Scene(seed, 1.64, true, true)) {
+            scene.kill(Workload.DEFAULT_LEASE);
+            scene.run(240);
+            assertEquals(0, scene.plans.refusals());
+            assertEquals(1, scene.expiries.size());
+            assertTrue(scene.expiries.getFirst().fill > 0.85, () -> "there was still room: " + scene.expiries);
+        }
+    }
+
     /** One of these heaps runs short just after a death, when that program is safe whatever happens. */
     @ParameterizedTest
     @ValueSource(doubles = {3.7, 3.8, 4.2})
@@ -147,6 +159,7 @@ class DeadPlannerSceneTest {
         final SimulatedOperator operator;
         final LongLivedPlans plans;
         final List<Expiry> expiries = new ArrayList<>();
+        private final boolean pools;
         private final Map<Integer, Long> killedAtNs = new LinkedHashMap<>();
 
         /** @param room the fullest shard's limit, as a multiple of its live data */
@@ -155,11 +168,19 @@ class DeadPlannerSceneTest {
         }
 
         Scene(long seed, double room, boolean replans) {
+            this(seed, room, replans, false);
+        }
+
+        /** @param pools whether a shard may take its neighbours' memory. Room and fill are then those of a whole node */
+        Scene(long seed, double room, boolean replans, boolean pools) {
+            this.pools = pools;
+            Tuning tuning = pools
+                    ? Tuning.PRODUCTION.withMemory(SHARD_BYTES)
+                    : Tuning.PRODUCTION.withMemory(3 * SHARD_BYTES).withShardCap(SHARD_BYTES);
             SeededRandom random = new SeededRandom(seed);
             SimulatedNetwork net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(MS));
             world.allowEvents(Long.MAX_VALUE);
-            cluster =
-                    new Cluster(world, net, random.split(), Tuning.PRODUCTION.withMemory(3 * SHARD_BYTES), shadows, 3);
+            cluster = new Cluster(world, net, random.split(), tuning, shadows, 3);
             workload = new Workload(world, net, random.split(), cluster, shadows, WorkloadMix.NO_GAMES);
             operator = new SimulatedOperator(cluster, net, random.split());
             var _ = new Oracle(world, shadows, workload);
@@ -171,10 +192,12 @@ class DeadPlannerSceneTest {
         }
 
         private double fill() {
-            return (double) Objects.requireNonNull(shadows.shard(LongLivedPlans.FULLEST_SHARD))
-                            .stats()
-                            .bytes()
-                    / SHARD_BYTES;
+            long bytes = pools ? bytesOn(1) + bytesOn(2) + bytesOn(3) : bytesOn(LongLivedPlans.FULLEST_SHARD);
+            return (double) bytes / SHARD_BYTES;
+        }
+
+        private long bytesOn(int shard) {
+            return Objects.requireNonNull(shadows.shard(shard)).stats().bytes();
         }
 
         /** Starts a program, kills it, and returns its id. */

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.admin.local.ClusterPlan;
 import io.driftwood.client.Draft;
 import io.driftwood.client.HeapFullException;
 import io.driftwood.client.OutcomeUnknownException;
@@ -45,6 +46,12 @@ class FullHeapTest extends SmallCluster {
     @Override
     long memoryBytes() {
         return 48 << 20;
+    }
+
+    /** So that one shard can be full while the others are not. */
+    @Override
+    ClusterPlan adjust(ClusterPlan plan) {
+        return plan.nodeOptions("--shard-cap=16m");
     }
 
     @Test

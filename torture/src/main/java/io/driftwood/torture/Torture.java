@@ -9,6 +9,7 @@ import io.driftwood.torture.load.FixtureManager;
 import io.driftwood.torture.load.LoadProgram;
 import io.driftwood.torture.load.StatusPoller;
 import io.driftwood.torture.machine.CredentialFiles;
+import io.driftwood.torture.machine.NodeProcess;
 import io.driftwood.torture.machine.Os;
 import io.driftwood.torture.machine.ProgramProcess;
 import io.driftwood.torture.machine.Testbed;
@@ -51,6 +52,8 @@ public final class Torture {
         if (Files.exists(options.directory().resolve("account.txt")))
             throw new IllegalArgumentException(options.directory() + " holds an earlier run");
         List<String> nodeCommand = new ArrayList<>(options.nodeCommand());
+        // The cap keeps a shard that is meant to be tight, beside a dead program, from taking its neighbours' memory.
+        nodeCommand.addAll(List.of("--shard-cap", String.valueOf((512 << 20) / 3)));
         nodeCommand.addAll(List.of("--memory", "512m", "--grace", ClusterRepair.GRACE_S + "s"));
         Torture torture = new Torture(options, out);
         if (options.isSecured()) {
@@ -84,8 +87,8 @@ public final class Torture {
 
     private void run(Testbed testbed) {
         log.say("Torture with seed " + options.seed() + ", in " + options.directory());
-        if (options.ownsCluster())
-            IntStream.range(0, options.nodes()).forEach(_ -> testbed.addNode().start());
+        if (options.ownsCluster()) testbed.addFirstNodes(options.nodes());
+        testbed.nodes().forEach(NodeProcess::start);
         String name = "torture-" + Long.toString(new SplittableRandom().nextLong(1L << 30), 36);
         List<ProgramProcess> workers = IntStream.rangeClosed(1, options.programs())
                 .mapToObj(number -> testbed.addProgram("program" + number, LoadProgram.class))

@@ -64,8 +64,14 @@ public record ClusterMap(
      * @param limitBytes how much its objects may take on each member
      * @param epoch how many times an operator has forced it on
      * @param founders until it is first used, the incarnation of each of its nodes that may start it from nothing (R4)
+     * @param fullness by which programs choose where new objects go
      */
-    public record ShardEntry(int id, int[] nodes, boolean open, long limitBytes, int epoch, long[] founders) {
+    public record ShardEntry(
+            int id, int[] nodes, boolean open, long limitBytes, int epoch, long[] founders, Fullness fullness) {
+        public ShardEntry(int id, int[] nodes, boolean open, long limitBytes, int epoch, long[] founders) {
+            this(id, nodes, open, limitBytes, epoch, founders, Fullness.ROOMY);
+        }
+
         public ShardEntry(int id, int[] nodes, boolean open, long limitBytes) {
             this(id, nodes, open, limitBytes, 0, new long[0]);
         }
@@ -78,11 +84,17 @@ public record ClusterMap(
         }
 
         void write(Writer out) {
-            out.u16(id).ints(nodes).bool(open).i64(limitBytes).u8(epoch).longs(founders);
+            out.u16(id)
+                    .ints(nodes)
+                    .bool(open)
+                    .i64(limitBytes)
+                    .u8(epoch)
+                    .longs(founders)
+                    .code(fullness);
         }
 
         static ShardEntry read(Reader in) {
-            return new ShardEntry(in.u16(), in.ints(), in.bool(), in.i64(), in.u8(), in.longs());
+            return new ShardEntry(in.u16(), in.ints(), in.bool(), in.i64(), in.u8(), in.longs(), Fullness.read(in));
         }
     }
 

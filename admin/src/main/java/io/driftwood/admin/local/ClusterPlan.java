@@ -26,7 +26,7 @@ public final class ClusterPlan {
             List.of("-Xms32m", "-XX:SoftMaxHeapSize=128m", "-XX:ZCollectionIntervalMajor=30", "-XX:ZUncommitDelay=30");
 
     public static final int DEFAULT_PORT = 7400;
-    private static final int SPARE_NODES = 2;
+    private static final int SPARE_NODES = 3;
     private static final int MAX_DELAY_MS = 1000;
     private static final Pattern SHARDS_PER_NODE = Pattern.compile("--shards-per-node[= ](\\d{1,2})");
 
@@ -66,7 +66,7 @@ public final class ClusterPlan {
         return basePort;
     }
 
-    /** Takes ports that are free now, at a random place in the range, with room to add a node or two. */
+    /** Takes ports that are free now, at a random place in the range, with room to add a few nodes. */
     public ClusterPlan freePorts(int lowest, int highest) {
         int count = 2 * (nodes + SPARE_NODES);
         for (int tries = 0; tries < 100 && highest - lowest >= count; tries++) {

@@ -201,15 +201,25 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Starts one more node, and returns its number. */
-    public synchronized int addNode() {
+    public int addNode() {
+        return addNode(plan.memoryBytes);
+    }
+
+    /** The same, with its own limit on objects. */
+    public synchronized int addNode(long memoryBytes) {
         int number = size + 1;
         size = number;
-        start(number);
+        start(number, memoryBytes);
         return number;
     }
 
     /** Starts a node that was stopped or killed, on whatever its directory now holds. It does not wait. */
     public void start(int number) {
+        start(number, plan.memoryBytes);
+    }
+
+    /** The same, with a limit on objects that is no more than the plan's. */
+    public void start(int number, long memoryBytes) {
         List<String> command = new ArrayList<>();
         // In a session of its own, a node does not get the signals that are meant for this terminal.
         if (plan.detached && Files.isExecutable(Path.of("/usr/bin/setsid"))) command.add("/usr/bin/setsid");
@@ -221,7 +231,7 @@ public final class LocalCluster implements AutoCloseable {
         command.addAll(List.of("--http", httpAddress(number), "--host", "local-" + number));
         command.addAll(List.of(
                 "--seeds", String.join(",", seeds()), "--data", data(number).toString()));
-        command.addAll(List.of("--memory", String.valueOf(plan.memoryBytes)));
+        command.addAll(List.of("--memory", String.valueOf(memoryBytes)));
         if (isSecured()) command.add("--credentials=" + credentials(Certificates.NODE));
         if (plan.coresAreExclusive && cores.contains(","))
             command.add("--loop-core=" + cores.substring(0, cores.indexOf(',')));

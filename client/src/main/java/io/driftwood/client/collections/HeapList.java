@@ -343,11 +343,11 @@ public final class HeapList<T> implements AutoCloseable {
         try (Scope scope = heap.scope()) {
             if (branch == null) {
                 Draft empty = Draft.of(Parts.LIST_BRANCH, FAN_OUT, 0, 0);
-                Ref made = heap.await(Parts.allocate(heap, scope, page / FAN_OUT, header, empty));
+                Ref made = heap.await(Parts.allocate(heap, scope, page / FAN_OUT, empty));
                 scope.compareAndSetRef(header, page / FAN_OUT, null, made);
             } else {
                 Draft empty = Draft.of(Parts.LIST_PAGE, pageSize, 0, 0).longs(initiallyUsed(page));
-                Ref made = heap.await(Parts.allocate(heap, scope, (long) header.hashCode() + page, branch.ref, empty));
+                Ref made = heap.await(Parts.allocate(heap, scope, (long) header.hashCode() + page, empty));
                 scope.compareAndSetRef(branch.ref, page % FAN_OUT, null, made);
             }
         }

@@ -38,7 +38,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>In one batch, point it at a branch that lists those, and empty it, if it is still frozen as it was copied.
  * </ol>
  *
- * Letting go of a value never needs room, so it does not depend on a split: a removal thaws the bucket, and so does a
+ * A bucket grows in place, so it also splits early if its shard is full while others are not.
+ *
+ * <p>Letting go of a value never needs room, so it does not depend on a split: a removal thaws the bucket, and so does a
  * replacement if there is no room to split. The copies are then garbage.
  *
  * <p>Buckets never merge, so a map that has been large keeps its empty buckets.
@@ -189,7 +191,9 @@ public final class HeapMap<T> implements AutoCloseable {
                 if (Objects.equals(old, next)) return keep(scope, old);
                 if (place < 0) place = freePlace(bucket);
                 long version = bucket.getLong(VERSION);
-                boolean isFull = old == null && place >= BUCKET_ENTRIES && leaf.depth < MAX_DEPTH;
+                boolean isFull = old == null
+                        && leaf.depth < MAX_DEPTH
+                        && (place >= BUCKET_ENTRIES || heap.isRoomOnlyElsewhere(bucket.shard()));
                 if (isFull || (version < 0 && next != null)) {
                     try {
                         Parts.reshape(() -> split(own, leaf));
@@ -227,11 +231,13 @@ public final class HeapMap<T> implements AutoCloseable {
                     .commit();
         List<CompletableFuture<Ref>> made = new ArrayList<>();
         for (int digit = 0; digit < FAN_OUT; digit++) {
-            made.add(Parts.allocate(heap, scope, (long) ref.hashCode() + digit, ref, share(leaf, digit)));
+            made.add(Parts.allocate(heap, scope, (long) ref.hashCode() + digit, share(leaf, digit)));
         }
         Ref[] children = made.stream().map(heap::await).toArray(Ref[]::new);
         Batch batch = scope.batch().expectLong(ref, VERSION, frozen).setLong(ref, VERSION, SPLIT);
-        batch.setRef(ref, BRANCH, batch.allocate(Draft.of(Parts.MAP_BRANCH).refs(children)));
+        Draft branch = Draft.of(Parts.MAP_BRANCH).refs(children);
+        boolean isCramped = heap.isRoomOnlyElsewhere(bucket.shard());
+        batch.setRef(ref, BRANCH, isCramped ? scope.allocate(branch) : batch.allocate(branch));
         for (int place = 0; place < bucket.bytesCount(); place++) {
             batch.setRef(ref, place + 1, null).setBytes(ref, place, new byte[0]);
         }

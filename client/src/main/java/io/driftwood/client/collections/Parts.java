@@ -4,7 +4,6 @@ import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
-import io.driftwood.client.HeapFullException;
 import io.driftwood.client.Node;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
@@ -36,13 +35,9 @@ final class Parts {
         return view;
     }
 
-    /** Makes a part on the shard whose turn it is, or beside its parent if that shard is full. */
-    static CompletableFuture<Ref> allocate(Driftwood heap, Scope scope, long turn, Ref parent, Draft part) {
-        return scope.async()
-                .allocate(spread(heap, turn), part)
-                .exceptionallyCompose(failure -> failure instanceof HeapFullException
-                        ? scope.async().allocate(Place.near(parent), part)
-                        : CompletableFuture.failedFuture(failure));
+    /** Makes a part on the shard whose turn it is, or on another if that is short of room. */
+    static CompletableFuture<Ref> allocate(Driftwood heap, Scope scope, long turn, Draft part) {
+        return scope.async().allocate(spread(heap, turn), part);
     }
 
     /**
@@ -98,6 +93,6 @@ final class Parts {
         serving.removeIf(node -> node.shards().isEmpty());
         if (serving.isEmpty()) return Place.anywhere();
         List<Integer> shards = serving.get(Math.floorMod(turn, serving.size())).shards();
-        return Place.onShard(shards.get(Math.floorMod(turn / serving.size(), shards.size())));
+        return Place.preferShard(shards.get(Math.floorMod(turn / serving.size(), shards.size())));
     }
 }

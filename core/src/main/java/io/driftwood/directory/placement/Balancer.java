@@ -1,5 +1,6 @@
 package io.driftwood.directory.placement;
 
+import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.placement.PlacementModel.GroupModel;
 import io.driftwood.directory.placement.PlacementModel.NodeModel;
 import java.util.ArrayDeque;
@@ -12,14 +13,17 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The moves that can wait: members apart on hosts, then members and leaders even over nodes. Each one strictly lessens
- * the sharing of hosts, or else the unevenness, so they come to an end. Only groups at full strength are touched.
+ * The moves that can wait: members apart on hosts, then members in proportion to memory, and leaders even over nodes.
+ * Each one strictly lessens the sharing of hosts, or else the unevenness, so they come to an end. No member is moved
+ * if that would waste memory, or heap up data on one node. Only groups at full strength are touched.
  */
 final class Balancer {
     private final PlacementModel model;
+    private final CapacityGauge gauge;
     private int steps;
 
-    Balancer(PlacementModel model, int steps) {
+    Balancer(PlacementModel model, DirectorySettings settings, int steps) {
+        gauge = new CapacityGauge(model, settings.shardCapBytes());
         this.model = model;
         this.steps = steps;
     }
@@ -46,35 +50,46 @@ final class Balancer {
 
     private void evenMembers() {
         List<NodeModel> idlestFirst = new ArrayList<>(model.usable);
-        idlestFirst.sort(Comparator.comparingInt(NodeModel::load));
-        int most = idlestFirst.isEmpty() ? 0 : idlestFirst.getLast().load();
+        idlestFirst.sort(Comparator.comparingDouble(node -> node.burden(node.load() + 1)));
+        double most = idlestFirst.stream().mapToDouble(Balancer::relief).max().orElse(0);
         for (NodeModel node : idlestFirst) {
-            while (steps > 0 && node.load() + 2 <= most && takeMember(node)) steps--;
+            while (steps > 0 && cost(node) < most && takeMember(node)) steps--;
         }
     }
 
-    private record MemberMove(GroupModel shard, NodeModel from) {}
+    /** Every node gets a member, however small it is, so that it can lead. */
+    private static double cost(NodeModel taker) {
+        return taker.load() == 0 ? 0 : taker.burden(taker.load() + 1);
+    }
 
-    /** Brings the node a member from one that has at least two more. */
+    private static double relief(NodeModel giver) {
+        return giver.load() <= 1 ? 0 : giver.burden(giver.load());
+    }
+
+    /** Brings the node a member from one on which it weighs more. */
     private boolean takeMember(NodeModel node) {
-        Comparator<MemberMove> best = Comparator.<MemberMove>comparingInt(move -> -move.from.load())
-                .thenComparing(move -> !move.shard.fresh)
-                .thenComparing(move -> move.shard.home() == move.from)
-                .thenComparing(move -> !node.isPartnerOf(move.shard.home()))
-                .thenComparingLong(move -> move.shard.bytes);
-        MemberMove chosen = null;
+        // It would come while the node was still too full to give it any room.
+        if (!node.outgoing.isEmpty()) return false;
+        List<MemberMove> moves = new ArrayList<>();
         for (NodeModel from : model.usable) {
-            if (from.load() < node.load() + 2) continue;
+            if (relief(from) <= cost(node)) continue;
             for (GroupModel shard : from.shards) {
-                if (shard.members.contains(node) || !shard.isAtRest() || !PlacementPlanner.canTake(node, shard))
-                    continue;
-                if (shard.sharingHost(node, from) > shard.sharingHost(from, from)) continue;
-                MemberMove move = new MemberMove(shard, from);
-                if (chosen == null || best.compare(move, chosen) < 0) chosen = move;
+                MemberMove move = new MemberMove(shard, from, node);
+                if (move.isPossible()) moves.add(move);
             }
         }
-        if (chosen != null) model.replace(chosen.shard, chosen.from, node);
-        return chosen != null;
+        moves.sort(Comparator.<MemberMove>comparingDouble(move -> -relief(move.from()))
+                .thenComparing(move -> !move.shard().fresh)
+                .thenComparing(move -> move.shard().home() == move.from())
+                .thenComparing(move -> !node.isPartnerOf(move.shard().home()))
+                .thenComparingLong(move -> move.shard().bytes));
+        for (MemberMove move : moves) {
+            if (!gauge.hasTrials()) return false;
+            if (move.opensGap() || !gauge.isNoLoss(gauge.bytesAfter(move))) continue;
+            model.replace(move.shard(), move.from(), node);
+            return true;
+        }
+        return false;
     }
 
     private void evenLeaders() {

@@ -8,6 +8,7 @@ import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.Fullness;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A map that can be edited, joined with what has been observed: the planner's working copy. */
 final class PlacementModel {
+    /** The most groups that are copied to one node at once. */
+    private static final int MAX_INCOMING = 2;
+
     /** A node. */
     static final class NodeModel {
         final NodeEntry entry;
@@ -25,6 +29,8 @@ final class PlacementModel {
         final long incarnation;
         final FailureDomain host;
         final List<GroupModel> shards = new ArrayList<>(REPLICATION_FACTOR + 1);
+        /** The shards that are leaving it, and take its memory until they have. */
+        final List<GroupModel> outgoing = new ArrayList<>(0);
         /** How many of its shards it should lead. */
         int homes;
         /** How many groups are being copied to it. */
@@ -55,10 +61,48 @@ final class PlacementModel {
             return liveness == Liveness.DEAD || entry.draining();
         }
 
+        boolean canTake(GroupModel group) {
+            if (group.fresh || group.votes(this)) return true;
+            return incoming < MAX_INCOMING && (group.bytes == 0 || freeBytes() >= group.bytes);
+        }
+
+        long memoryBytes() {
+            return Math.max(1, entry.memoryLimitBytes());
+        }
+
+        /** Its shards, and those that have yet to leave. */
+        List<GroupModel> held() {
+            if (outgoing.isEmpty()) return shards;
+            List<GroupModel> all = new ArrayList<>(shards);
+            all.addAll(outgoing);
+            return all;
+        }
+
         long freeBytes() {
-            long free = entry.memoryLimitBytes();
-            for (GroupModel shard : shards) free -= shard.bytes;
-            return free;
+            return memoryBytes() - bytesOf(held());
+        }
+
+        /** The part of its memory that its shards would take, with so much more. */
+        double fill(long extraBytes) {
+            return (double) (bytesOf(shards) + extraBytes) / memoryBytes();
+        }
+
+        long ledBytes() {
+            return bytesOf(shards.stream().filter(shard -> shard.home() == this).toList());
+        }
+
+        private static long bytesOf(List<GroupModel> groups) {
+            long bytes = 0;
+            for (GroupModel shard : groups) bytes += shard.bytes;
+            return bytes;
+        }
+
+        /**
+         * What its n-th member weighs on it. Giving each to the node on which it weighs least shares them out in
+         * proportion to memory (Sainte-Lague's method).
+         */
+        double burden(int nth) {
+            return (2.0 * nth - 1) / memoryBytes();
         }
 
         boolean isPartnerOf(NodeModel other) {
@@ -72,6 +116,7 @@ final class PlacementModel {
     /** The nodes that share a host label, and so may fail together. */
     static final class FailureDomain {
         int usableNodes;
+        long usableBytes;
         int members;
     }
 
@@ -86,6 +131,10 @@ final class PlacementModel {
         /** Changed by this plan. */
         boolean moved;
 
+        /** In the list of shards, as {@link MemoryShares} last found it. */
+        int index;
+
+        Fullness fullness = Fullness.ROOMY;
         int epoch;
         long bytes;
         long limitBytes;
@@ -109,6 +158,11 @@ final class PlacementModel {
         /** Whether it has a leader, and so a live majority that can change its members. */
         boolean isLed() {
             return voters.length > 0;
+        }
+
+        /** Whether it is in use, but has no leader to say how large it is. */
+        boolean isUnheard() {
+            return open && !isLed();
         }
 
         /** Whether it is at full strength with no change under way, so that a move which can wait may start. */
@@ -135,7 +189,7 @@ final class PlacementModel {
             for (int i = 0; i < ids.length; i++) ids[i] = members.get(i).id();
             if (fresh)
                 founders = members.stream().mapToLong(node -> node.incarnation).toArray();
-            return new ShardEntry(id, ids, open, limitBytes, epoch, founders);
+            return new ShardEntry(id, ids, open, limitBytes, epoch, founders, fullness);
         }
     }
 
@@ -144,10 +198,12 @@ final class PlacementModel {
     final List<GroupModel> shards = new ArrayList<>();
     final GroupModel directory;
     private final ClusterMap base;
+    private final NodeObservations seen;
     private int highestShard;
 
     PlacementModel(ClusterMap map, NodeObservations seen) {
         base = map;
+        this.seen = seen;
         highestShard = map.highestShard();
         Map<String, FailureDomain> hosts = new HashMap<>();
         Map<Integer, NodeModel> byId = new HashMap<>();
@@ -159,6 +215,7 @@ final class PlacementModel {
             if (!node.isUsable()) continue;
             usable.add(node);
             node.host.usableNodes++;
+            node.host.usableBytes += node.memoryBytes();
         }
         directory = load(map.directoryGroup(), byId, seen);
         for (ShardEntry entry : map.shards()) shards.add(load(entry, byId, seen));
@@ -171,10 +228,26 @@ final class PlacementModel {
         group.epoch = entry.epoch();
         group.bytes = seen.bytes(entry.id());
         group.limitBytes = entry.limitBytes();
+        group.fullness = entry.fullness();
         // R4: founders that stayed named once the group is in use could take a lost disk for a new one.
         if (!group.open || !group.isLed()) group.founders = entry.founders();
         for (int node : entry.nodes()) add(group, Objects.requireNonNull(byId.get(node)));
+        for (int voter : group.voters) {
+            NodeModel node = byId.get(voter);
+            if (node != null && !group.members.contains(node)) noteOutgoing(group, node);
+        }
         return group;
+    }
+
+    private static void noteOutgoing(GroupModel group, NodeModel node) {
+        if (group.id != Refs.DIRECTORY && group.open && group.votes(node) && node.liveness == Liveness.UP)
+            node.outgoing.add(group);
+    }
+
+    /** Whether no shard is opening and no member is on its way, so that sizes and counts are as they will stay. */
+    boolean isStill() {
+        return shards.stream().allMatch(shard -> shard.open && !shard.moved)
+                && usable.stream().allMatch(node -> node.incoming == 0 && node.outgoing.isEmpty());
     }
 
     /**
@@ -187,6 +260,43 @@ final class PlacementModel {
                 .count();
         usable.removeAll(
                 usable.stream().filter(node -> node.load() == 0).limit(doubtful).toList());
+    }
+
+    /** A copy in which every move that is under way is over. */
+    PlacementModel whenSettled() {
+        PlacementModel copy = new PlacementModel(toMap(), seen instanceof Settled ? seen : new Settled(seen));
+        copy.setSparesAside();
+        return copy;
+    }
+
+    private record Settled(NodeObservations seen) implements NodeObservations {
+        @Override
+        public Liveness stateOf(int node) {
+            return seen.stateOf(node);
+        }
+
+        @Override
+        public long incarnation(int node) {
+            return seen.incarnation(node);
+        }
+
+        @Override
+        public int[] voters(ShardEntry group) {
+            return seen.voters(group).length == 0 ? new int[0] : group.nodes();
+        }
+
+        @Override
+        public long bytes(int shard) {
+            return seen.bytes(shard);
+        }
+    }
+
+    NodeModel node(int id) {
+        return nodes.stream().filter(node -> node.id() == id).findFirst().orElseThrow();
+    }
+
+    GroupModel shard(int id) {
+        return shards.stream().filter(shard -> shard.id == id).findFirst().orElseThrow();
     }
 
     boolean hasShardIds() {
@@ -206,6 +316,7 @@ final class PlacementModel {
         group.members.add(node);
         if (group.isLed() && !group.votes(node)) node.incoming++;
         if (group.id == Refs.DIRECTORY) return;
+        node.outgoing.remove(group);
         node.shards.add(group);
         node.host.members++;
         if (group.members.size() == 1) node.homes++;
@@ -216,6 +327,7 @@ final class PlacementModel {
         group.members.remove(node);
         group.moved = true;
         if (group.id == Refs.DIRECTORY) return;
+        noteOutgoing(group, node);
         node.shards.remove(group);
         node.host.members--;
         if (!wasHome) return;
@@ -227,6 +339,13 @@ final class PlacementModel {
     void replace(GroupModel group, NodeModel old, NodeModel target) {
         remove(group, old);
         add(group, target);
+    }
+
+    /** Moves a member only to see what the limits would be. It must be moved back in the same way. */
+    void suppose(GroupModel shard, NodeModel from, NodeModel to) {
+        shard.members.set(shard.members.indexOf(from), to);
+        from.shards.remove(shard);
+        to.shards.add(shard);
     }
 
     void makeHome(GroupModel shard, NodeModel node) {

@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
  * few steps at a time and remembers nothing, so a new coordinator simply carries on.
  */
 public final class PlacementPlanner {
-    /** The most groups that are copied to one node at once. */
-    static final int MAX_INCOMING = 2;
-
     /** Each step looks at every node. This bounds the looks in one plan, and so the length of that turn. */
     private static final int MAX_NODE_VISITS = 32_000;
+
+    /** Of a node's memory. A shard may pass a limit that has just been lowered, until its leader hears of that. */
+    public static final double MAX_FILL = 1.03;
 
     private static final int MAX_NEW_SHARDS = 192;
     private static final int DIRECTORY_MEMBERS = 5;
@@ -47,13 +47,17 @@ public final class PlacementPlanner {
         planner.dropUnopenable();
         planner.repairDirectory();
         for (GroupModel shard : model.shards) planner.repair(shard);
+        for (NodeModel node : model.usable) planner.shed(node);
         if (calm) {
             model.setSparesAside();
             planner.growDirectory();
             for (GroupModel shard : model.shards) planner.resize(shard);
             boolean allPlaced = planner.placeNewShards();
             // Balancing before every new shard has its place would copy members to nodes that are about to fill.
-            if (allPlaced) new Balancer(model, planner.steps).balance();
+            if (allPlaced) {
+                new Balancer(model, settings, planner.steps).balance();
+                new MemoryBalancer(model, settings).balance();
+            }
         }
         MemoryShares.assign(model, settings.shardCapBytes());
         return model.toMap();
@@ -131,12 +135,26 @@ public final class PlacementPlanner {
         return null;
     }
 
+    /** A node that has come back with less memory than its members take gives them up, the largest first. */
+    private void shed(NodeModel node) {
+        if (node.fill(0) <= MAX_FILL) return;
+        List<GroupModel> largestFirst = new ArrayList<>(node.shards);
+        largestFirst.sort(Comparator.comparingLong(shard -> -shard.bytes));
+        for (GroupModel shard : largestFirst) {
+            if (steps == 0 || node.fill(0) <= 1) return;
+            NodeModel target = shard.isAtRest() && shard.bytes > 0 ? bestTarget(model, shard, node) : null;
+            if (target == null || shard.sharingHost(target, node) > shard.sharingHost(node, node)) continue;
+            model.replace(shard, node, target);
+            steps--;
+        }
+    }
+
     /** A drain is allowed only while three other nodes are left. If they no longer are, a third copy matters more. */
     private @Nullable NodeModel lastResort(GroupModel group) {
         if (model.usable.size() >= REPLICATION_FACTOR || group.members.size() > REPLICATION_FACTOR) return null;
         if (!group.members.containsAll(model.usable)) return null;
         return model.nodes.stream()
-                .filter(node -> node.liveness == Liveness.UP && !group.members.contains(node) && canTake(node, group))
+                .filter(node -> node.liveness == Liveness.UP && !group.members.contains(node) && node.canTake(group))
                 .findFirst()
                 .orElse(null);
     }
@@ -156,17 +174,12 @@ public final class PlacementPlanner {
     /** The best node to join the group, in a member's place or not, if any has room and is not busy with copies. */
     static @Nullable NodeModel bestTarget(PlacementModel model, GroupModel group, @Nullable NodeModel replaced) {
         return model.usable.stream()
-                .filter(node -> !group.members.contains(node) && canTake(node, group))
+                .filter(node -> !group.members.contains(node) && node.canTake(group))
                 .min(Comparator.<NodeModel>comparingInt(node -> group.sharingHost(node, replaced))
                         .thenComparing(node -> !group.votes(node)) // It was on its way out, and has the data still.
-                        .thenComparingInt(NodeModel::load)
+                        .thenComparingDouble(node -> node.burden(node.load() + 1))
                         .thenComparing(node -> !node.isPartnerOf(group.home())))
                 .orElse(null);
-    }
-
-    static boolean canTake(NodeModel node, GroupModel group) {
-        if (group.fresh || group.votes(node)) return true;
-        return node.incoming < MAX_INCOMING && (group.bytes == 0 || node.freeBytes() >= group.bytes);
     }
 
     private void repairDirectory() {

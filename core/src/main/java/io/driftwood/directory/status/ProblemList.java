@@ -87,6 +87,7 @@ final class ProblemList {
         ofLinks(nodes);
         groups.forEach(this::ofMembers);
         ofStranded(nodes);
+        nodes.forEach(this::ofOverfull);
         ofHosts(groups, nodes);
         int[] full = shards.stream()
                 .filter(shard -> shard.members().stream().anyMatch(ProblemList::isCopy))
@@ -220,6 +221,18 @@ final class ProblemList {
         if (stranded.length > 0)
             add("No other node has room for a member of " + StatusFormat.list("shard", stranded)
                     + ", of those that are heard from. Add a node.");
+    }
+
+    private void ofOverfull(ClusterStatus.Node node) {
+        NodeReport report = liveness.report(node.id());
+        if (report == null || !liveness.isHeard(node.id())) return;
+        long bytes = report.members().stream()
+                .mapToLong(member -> member.stats().bytes())
+                .sum();
+        if (bytes > PlacementPlanner.MAX_FILL * node.memoryLimitBytes())
+            add("Node " + node.id() + " holds " + 100 * bytes / Math.max(1, node.memoryLimitBytes())
+                    + "% of its memory, so its shards take no new objects. It gives up members to any node that has room"
+                    + " for them. If this lasts, give it more memory, or add a node.");
     }
 
     private void ofHosts(List<ClusterStatus.Group> groups, List<ClusterStatus.Node> nodes) {

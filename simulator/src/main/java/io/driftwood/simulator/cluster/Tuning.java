@@ -41,6 +41,18 @@ public record Tuning(
         return new Tuning(limitBytes, turnNs, diskNs, directory, collector, replication, storage, budgetBytes);
     }
 
+    public Tuning withShardCap(long bytes) {
+        return new Tuning(
+                memoryLimitBytes,
+                turnNs,
+                diskNs,
+                directory.withShardCapBytes(bytes),
+                collector,
+                replication,
+                storage,
+                budgetBytes);
+    }
+
     /** Sizes so tiny that a few hundred requests meet every bound, slice, checkpoint and copy. */
     public static Tuning draw(SeededRandom random) {
         var directory = new DirectorySettings(

@@ -52,7 +52,9 @@ class DeadPlannerTest extends ClusterCase {
 
     /** @param room the fullest shard's limit, as a multiple of its live data */
     private void run(double room, int deaths) throws Exception {
-        var plan = plan(3).memory((long) (3 * room * PLAN_BYTES * PLANS * 2 / 3));
+        long memoryBytes = (long) (3 * room * PLAN_BYTES * PLANS * 2 / 3);
+        // Or the fullest shard would take the others' memory, and have more room than it is meant to.
+        var plan = plan(3).memory(memoryBytes).nodeOptions("--shard-cap=" + memoryBytes / 3);
         start(SPEED_UP == 1 ? plan : plan.nodeOptions("--lease=3s..60s"));
         cluster().awaitSettled(PATIENCE);
         Driftwood heap = closing(Driftwood.connect(

@@ -30,6 +30,7 @@ public final class ClusterRepair {
         BooleanSupplier patient = StatusPoller.within(OPERATOR_AFTER_MS);
         for (BooleanSupplier going = StatusPoller.within(LIMIT_MS); going.getAsBoolean(); ) {
             testbed.nodes().forEach(node -> reviveIfDead(node, recorder));
+            undrain(testbed, poller, recorder);
             Optional<ClusterStatus> whole = poller.await(status -> isRepaired(testbed, status), 2_000);
             if (whole.isPresent()) {
                 for (ClusterStatus.Node node : whole.get().nodes()) {
@@ -48,6 +49,17 @@ public final class ClusterRepair {
                 poller.ask().map(status -> status.problems().toString()).orElse("there is no coordinator");
         broken(recorder, "the cluster was not whole " + LIMIT_MS / 1000 + " s after the last fault: " + problems);
         return false;
+    }
+
+    /** A drain that was to be taken back may have found no coordinator to tell. */
+    private static void undrain(Testbed testbed, StatusPoller poller, Recorder recorder) {
+        for (ClusterStatus.Node node : poller.last().nodes()) {
+            boolean isDraining =
+                    node.state() == ClusterStatus.NodeState.DRAINING || node.state() == ClusterStatus.NodeState.DRAINED;
+            if (isDraining
+                    && testbed.nodes().stream().anyMatch(kept -> kept.address().equals(node.address())))
+                command(poller, recorder, AdminCommand.UNDRAIN, node.address());
+        }
     }
 
     static boolean isRepaired(Testbed testbed, StatusPoller poller) {

@@ -24,6 +24,8 @@ public enum Fault {
     DAMAGED_DISK(Target.DISK),
     GONE_FOR_GOOD(Target.DISK),
     GONE_AND_RESTART(Target.DISK_AND_ALL_NODES),
+    GROW(Target.NODE),
+    SHRINK(Target.DISK),
     KILL_SHARD(Target.ALL_NODES),
     KILL_ALL(Target.ALL_NODES),
     STOP_ALL(Target.ALL_NODES),
@@ -88,6 +90,8 @@ public enum Fault {
             case DAMAGED_DISK -> NodeFaults.damagedDisk(context);
             case GONE_FOR_GOOD -> NodeFaults.goneForGood(context);
             case GONE_AND_RESTART -> NodeFaults.goneAndRestart(context);
+            case GROW -> ResizeFaults.grow(context);
+            case SHRINK -> ResizeFaults.shrink(context);
             case KILL_SHARD -> NodeFaults.killShard(context);
             case KILL_ALL -> NodeFaults.killAll(context);
             case STOP_ALL -> NodeFaults.stopAll(context);

@@ -171,7 +171,7 @@ public final class Nemesis {
             };
             if (!Collections.disjoint(busy, claims)) continue;
             // New nodes are given the first ones' seeds, so one of those must last.
-            if (fault.destroysNode() && node == nodes.getFirst()) continue;
+            if ((fault.destroysNode() || fault == Fault.SHRINK) && node == nodes.getFirst()) continue;
             if (fault.losesDisk() && !claimDisk()) continue;
             deck.remove(fault);
             busy.addAll(claims);

@@ -27,6 +27,7 @@ public final class Testbed implements AutoCloseable {
     private final List<ProgramProcess> programs = new CopyOnWriteArrayList<>();
     private final ServerSocket portClaim = claimPorts();
     private int nodesMade;
+    private int firstSize;
     private boolean closed;
 
     /** @param nodeCommand starts a node, given its addresses, seeds and data directory */
@@ -70,6 +71,16 @@ public final class Testbed implements AutoCloseable {
 
     private InetSocketAddress address(int number) {
         return new InetSocketAddress("127.1." + number / 250 + "." + number % 250, portClaim.getLocalPort());
+    }
+
+    /** Makes the nodes that the cluster begins with. */
+    public synchronized void addFirstNodes(int count) {
+        firstSize = count;
+        for (int i = 0; i < count; i++) addNode();
+    }
+
+    public synchronized int firstSize() {
+        return firstSize;
     }
 
     /** It is not started yet. */

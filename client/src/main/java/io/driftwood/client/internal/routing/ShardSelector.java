@@ -6,6 +6,7 @@ import io.driftwood.client.internal.common.ByShard;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Fullness;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,7 +16,7 @@ import java.util.Map;
 
 /**
  * Turns a {@link Where} into a shard. Given a choice, it uses a few shards at a time, so that requests share frames,
- * and moves on slowly, so that over time the objects are spread evenly.
+ * and moves on slowly, so that over time the objects are spread evenly. It passes over shards that are short of room.
  */
 public final class ShardSelector {
     /** There is no such shard, as far as the map says. */
@@ -31,18 +32,22 @@ public final class ShardSelector {
     private final LeaderLocators locators;
     private final ForwardingCache forwarding;
 
-    /** When each shard last refused for want of room. */
-    private final ByShard<FullShard> full = new ByShard<>();
+    private final ByShard<Room> rooms = new ByShard<>();
 
     private final List<Integer> open = new ArrayList<>();
     private final BitSet isOpen = new BitSet();
     private final Map<Long, List<Integer>> byNode = new HashMap<>();
+    /** That of the shards with the most room, by the map. */
+    private Fullness least = Fullness.ROOMY;
+
     private long step;
     private long steppedNs;
     private int picks;
 
-    private static final class FullShard {
-        long refusedNs;
+    private static final class Room {
+        Fullness byMap = Fullness.ROOMY;
+        /** It counts as full until then, whatever the map says, since it has refused for want of room. */
+        long avoidUntilNs;
     }
 
     public ShardSelector(ProgramLoop loop, ClusterMapCache maps, LeaderLocators locators, ForwardingCache forwarding) {
@@ -59,11 +64,14 @@ public final class ShardSelector {
         open.clear();
         isOpen.clear();
         byNode.clear();
+        least = Fullness.FULL;
         for (var node : map.nodes()) byNode.put((long) node.id(), new ArrayList<>());
         for (var shard : map.shards()) {
             if (!shard.open() || shard.nodes().length == 0) continue;
             open.add(shard.id());
             isOpen.set(shard.id());
+            room(shard.id()).byMap = shard.fullness();
+            if (least.isFullerThan(shard.fullness())) least = shard.fullness();
             byNode.computeIfAbsent((long) shard.nodes()[0], node -> new ArrayList<>())
                     .add(shard.id());
         }
@@ -71,9 +79,30 @@ public final class ShardSelector {
 
     /** The shard has just refused for want of room, so others are preferred for a while. */
     public void foundFull(int shard) {
-        FullShard known = full.find(shard);
-        if (known == null) known = full.add(shard, new FullShard());
-        known.refusedNs = loop.now();
+        room(shard).avoidUntilNs = loop.now() + AVOID_FULL_NS;
+    }
+
+    private Room room(int shard) {
+        Room room = rooms.find(shard);
+        if (room != null) return room;
+        room = rooms.add(shard, new Room());
+        room.avoidUntilNs = loop.now();
+        return room;
+    }
+
+    /** The lower, the better for a new object. A refusal is surer than the map, so it ranks last. */
+    private int rank(int shard) {
+        Room room = rooms.find(shard);
+        if (room == null) return Fullness.ROOMY.code();
+        return loop.now() - room.avoidUntilNs < 0 ? Fullness.FULL.code() + 1 : room.byMap.code();
+    }
+
+    /** The shard itself, unless it is short of room and another is less so. */
+    public int orRoomier(int shard) {
+        int rank = rank(shard);
+        if (rank <= least.code()) return shard;
+        int other = pick(open, 0);
+        return other != NONE && rank(other) < rank && !locators.isSilent(other) ? other : shard;
     }
 
     public int choose(Where where) {
@@ -82,6 +111,7 @@ public final class ShardSelector {
             case ANYWHERE -> pick(open, picks % AT_A_TIME);
             case NODE -> pick(byNode.getOrDefault(value, List.of()), 0);
             case SHARD -> value > 0 && isOpen.get((int) value) ? (int) value : NONE;
+            case PREFERRED -> value > 0 && isOpen.get((int) value) ? orRoomier((int) value) : pick(open, 0);
             case NEAR -> Refs.shard(forwarding.locationOf(value));
             case HOME -> Refs.shard(value);
             case ROOTS -> maps.routes().map().rootShard();
@@ -119,9 +149,8 @@ public final class ShardSelector {
         for (int i = 0; i < shards.size(); i++) {
             int shard = shards.get((first + i) % shards.size());
             if (locators.isSilent(shard)) continue;
-            FullShard wasFull = full.find(shard);
-            if (wasFull == null || loop.now() - wasFull.refusedNs > AVOID_FULL_NS) return shard;
-            if (fallback == NONE) fallback = shard;
+            if (rank(shard) <= least.code()) return shard;
+            if (fallback == NONE || rank(shard) < rank(fallback)) fallback = shard;
         }
         return fallback == NONE ? shards.get(first) : fallback;
     }

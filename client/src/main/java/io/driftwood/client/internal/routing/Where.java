@@ -13,6 +13,8 @@ public record Where(Kind kind, long value) {
         ANYWHERE,
         ROOTS,
         SHARD,
+        /** That shard, unless it is short of room and another is not. */
+        PREFERRED,
         NODE,
         /** Where the object was last seen. */
         NEAR,

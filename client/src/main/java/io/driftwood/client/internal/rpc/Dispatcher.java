@@ -129,6 +129,10 @@ public final class Dispatcher implements OutcomeHandler {
             gather(request);
             return;
         }
+        if (request.mayLeaveNeighbour && selector.orRoomier(shard) != shard) {
+            request.leaveNeighbour();
+            shard = ShardSelector.NONE;
+        }
         if (shard == ShardSelector.NONE) shard = selector.choose(request.where);
         if (shard == ShardSelector.NONE) {
 
@@ -275,8 +279,8 @@ public final class Dispatcher implements OutcomeHandler {
                 String limit = in.hasMore() ? ", at its limit of " + in.i64() + " bytes" : "";
                 CallFailure full = new CallFailure(Kind.HEAP_FULL, "shard " + shard + " is full" + limit);
                 // A collection is probably under way, so give it half of the call's time.
-                if (request.mayWait() && loop.now() - request.startNs < request.deadlineNs - loop.now())
-                    retry(request, shard, full);
+                boolean mayWait = request.mayWait() && loop.now() - request.startNs < request.deadlineNs - loop.now();
+                if (mayWait && !request.hasRoomElsewhere(shard)) retry(request, shard, full);
                 else fail(request, full);
             }
             case CONFLICT -> fail(request, new CallFailure(Kind.CONFLICT, "something had changed since it was read"));

@@ -37,6 +37,9 @@ public abstract class Request {
     /** The one shard that it may go to, or 0. */
     int onlyAt;
 
+    /** It begins with a VISIT that it can do without. */
+    boolean mayLeaveNeighbour;
+
     boolean writes;
     /** I2: it goes unconfirmed, until a shard says that it can't. */
     boolean expectsImmutable;
@@ -111,6 +114,11 @@ public abstract class Request {
         return true;
     }
 
+    /** Whether its sender would rather make another plan than have it wait for room on that shard. */
+    protected boolean hasRoomElsewhere(int shard) {
+        return false;
+    }
+
     /** It ends with no effect, for a reason that its sender must deal with: see {@link #onlyAt} and {@link #mayWait}. */
     protected void onDeclined(Outcome outcome) {
         onFailure(new CallFailure(CallFailure.Kind.BROKEN, "a shard gave the unexpected answer " + outcome));
@@ -120,6 +128,24 @@ public abstract class Request {
     public final void onlyAt(int shard) {
         onlyAt = shard;
         where = Where.shard(shard);
+    }
+
+    /** Its only target is a neighbour, which its first operation visits. If that one's shard is short of room, any will do. */
+    public final void mayLeaveNeighbour() {
+        mayLeaveNeighbour = true;
+    }
+
+    /** Takes out the visit. The neighbour is still held, since a report may be part of the way through the references. */
+    final void leaveNeighbour() {
+        int visitBytes = 1 + Long.BYTES;
+        if (homes == null)
+            homes = IntStream.range(0, count).mapToLong(this::aim).toArray();
+        System.arraycopy(ops.array(), visitBytes, ops.array(), 0, ops.length() - visitBytes);
+        ops.truncate(ops.length() - visitBytes);
+        uses[0] = Use.MENTION.ordinal();
+        for (int i = 1; i < count; i++) uses[i] -= visitBytes << 2;
+        where = Where.ANYWHERE;
+        mayLeaveNeighbour = false;
     }
 
     /** I2: a hint that it reads nothing but immutable objects, with READ and FOLLOW. */

@@ -13,6 +13,7 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +36,9 @@ final class CommitPlan implements LongUnaryOperator {
     private final List<Access> atHome = new ArrayList<>();
     /** The other shards whose existing objects take part. */
     private Map<Integer, List<Access>> participants = Map.of();
+
+    /** The shards that get new objects by choice. */
+    private final BitSet chosen = new BitSet();
 
     // By the name of a new object.
     private final int[] shards;
@@ -111,12 +115,15 @@ final class CommitPlan implements LongUnaryOperator {
             Where place = changes.created().get(name).place();
             if (place == null) place = home == ShardSelector.NONE ? Where.ANYWHERE : null;
             if (place == null) {
-                shards[name] = home;
+                shards[name] = orRoomier(name, home);
             } else if (place.kind() == Where.Kind.NEAR && Refs.isName(place.value())) {
                 shards[name] = shards[Refs.slot(place.value())];
             } else if (place.kind() == Where.Kind.ANYWHERE) {
                 if (anywhere == ShardSelector.NONE) anywhere = selector.choose(place);
                 shards[name] = anywhere;
+                chosen.set(anywhere);
+            } else if (place.kind() == Where.Kind.NEAR || place.kind() == Where.Kind.PREFERRED) {
+                shards[name] = orRoomier(name, selector.choose(place));
             } else {
                 shards[name] = selector.choose(place);
             }
@@ -124,6 +131,28 @@ final class CommitPlan implements LongUnaryOperator {
             if (home == ShardSelector.NONE) home = shards[name];
         }
         return null;
+    }
+
+    /** A message must be on its channel's shard. Any other object need not be where it would be quickest to reach. */
+    private int orRoomier(int name, int preferred) {
+        int shard = selector.orRoomier(preferred);
+        if (shard != preferred && isMessage(name)) return preferred;
+        chosen.set(shard);
+        return shard;
+    }
+
+    private boolean isMessage(int name) {
+        return changes.writes().stream()
+                .anyMatch(write -> write instanceof Access.Send && write.stored() == Refs.name(name));
+    }
+
+    /** Whether it puts a new object on that shard which another plan would now put elsewhere. */
+    boolean hasRoomElsewhere(int shard) {
+        return chosen.get(shard) && selector.orRoomier(shard) != shard;
+    }
+
+    boolean hasRoomElsewhere() {
+        return chosen.stream().anyMatch(this::hasRoomElsewhere);
     }
 
     /** So that a huge transaction is refused before it takes blanks, or is copied on the loop. 0 if it is small. */

@@ -126,6 +126,8 @@ public final class Committer {
         private @Nullable Request decision;
         private int unanswered;
         private boolean mayPost;
+        /** When the first plan was made. */
+        private long firstNs = startNs;
         /** It is certain never to commit. */
         private boolean abandoned;
 
@@ -177,7 +179,14 @@ public final class Committer {
 
         @Override
         public void failed(CallFailure failure) {
-            if (abandon()) caller.failed(new CallFailure(failure.kind(), failure.message()));
+            if (failure.kind() == Kind.HEAP_FULL && maySeekRoom() && plan.hasRoomElsewhere())
+                planAgain(mayPost, failure.message());
+            else if (abandon()) caller.failed(new CallFailure(failure.kind(), failure.message()));
+        }
+
+        /** For half of its time, as a plain call does. An object may be too large for any shard. */
+        private boolean maySeekRoom() {
+            return loop.now() - firstNs < deadlineNs - loop.now();
         }
 
         /** Before the deciding write, a late answer can only be a vote. */
@@ -221,8 +230,13 @@ public final class Committer {
 
         /** X6: with a new number and new blanks. Were one request merely sent elsewhere, two shards could each decide. */
         private void planAgain(boolean posting, String ifTooLate) {
-            if (loop.now() - deadlineNs >= 0) failed(CallFailure.refused(ifTooLate));
-            else if (abandon()) new Commit(changes, rootSet, deadlineNs, trace, caller).start(posting);
+            if (loop.now() - deadlineNs >= 0) {
+                failed(CallFailure.refused(ifTooLate));
+            } else if (abandon()) {
+                Commit next = new Commit(changes, rootSet, deadlineNs, trace, caller);
+                next.firstNs = firstNs;
+                next.start(posting);
+            }
         }
 
         private abstract class Part extends Request {
@@ -236,6 +250,11 @@ public final class Committer {
             @Override
             protected boolean mayWait() {
                 return !plan.takesLocks();
+            }
+
+            @Override
+            protected boolean hasRoomElsewhere(int shard) {
+                return maySeekRoom() && plan.hasRoomElsewhere(shard);
             }
 
             @Override
