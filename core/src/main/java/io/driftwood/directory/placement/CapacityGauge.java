@@ -61,7 +61,7 @@ final class CapacityGauge {
     }
 
     boolean isEnough(long capacityBytes) {
-        return capacityBytes >= ENOUGH * Math.min(idealBytes, (double) model.shards.size() * capBytes);
+        return capacityBytes >= ENOUGH * Math.min((double) idealBytes, (double) model.shards.size() * capBytes);
     }
 
     /** Whether it is enough, or else as much as there is now. */
