@@ -567,3 +567,10 @@ way around a link. Now every frame but replication's has one ([routing](routing.
 
 Found by reading. A relay let a link hold 4 MiB of programs' frames, and replication holds back while its link holds one. A program that
 sent faster than that link drained could have kept a follower from its entries. The relay now stops at 512 KiB (`RelayTest`).
+
+## A program that filled a relay's link shut out all who shared it
+
+Found by an independent reading. A destination dropped any answer while its link to the relay held 512 KiB, and told nobody. One reply can be 3 MB, so a program
+that kept reading a large object could hold the link there. The relay still heard both ends, so other programs kept to it and got no answers, though their direct links were idle.
+Frames between nodes, such as marks and their acknowledgements, had the same limit. In `CrowdedRelayTest`, 0 of 100 of a node's requests were answered. Now the destination
+says `UNREACHABLE` through the relay, at most once for each frame that it takes, and the limit is only for programs' frames.

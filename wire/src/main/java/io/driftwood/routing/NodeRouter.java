@@ -66,11 +66,11 @@ public final class NodeRouter extends Router {
         boolean isForged = type.sender() == MessageType.Sender.NODE && message.from() <= 0;
         if (isForged || takes(type) || type == MessageType.JOIN || type == MessageType.REPLICATION)
             throw new MalformedException(type + " is not relayed");
-        handler.handle(type, group, returnLinks.to(message.from(), back, message.token()), message.inner());
+        handler.handle(type, group, returnLinks.answering(message, back), message.inner());
     }
 
     private void answer(PingMessage ping, Neighbor back, RelayedMessage message) {
-        if (relay.hasRoom(back, 0))
+        if (relay.hasRoom(back, message.from(), 0))
             envelopes.sendThrough(back, message.from(), new PongMessage(ping.link(), ping.sentNs(), 0));
         if (ping.isDetour() && (detours.size() < MAX_DETOURS_SHOWN || detours.containsKey(message.from())))
             detours.put(message.from(), new Sighting(new Detour(message.from(), message.relay()), loop.nanoTime()));

@@ -75,15 +75,19 @@ final class Relay {
     /** Returns whether it is likely to arrive. */
     private boolean toNode(int node, RelayedMessage onward) {
         RoutedLink route = node == envelopes.self() ? null : routes.to(node);
-        if (route == null || !hasRoom(route.direct, onward.inner().remaining())) return false;
+        if (route == null
+                || !hasRoom(route.direct, onward.from(), onward.inner().remaining())) return false;
         route.direct.isDestination = true;
         if (onward.from() < 0) route.direct.hurry();
         return envelopes.send(route.direct, onward) && !route.direct.isSilent();
     }
 
-    /** M1: what is relayed leaves room for the node's own frames. */
-    boolean hasRoom(Neighbor node, int bytes) {
-        return node.queuedBytes() < MAX_QUEUED_BYTES && output.admits(bytes, Priority.BULK);
+    /**
+     * M1: programs' frames leave room for those of nodes. Those have only the link's own bound, as they would going direct, or a
+     * program that kept the link at its limit would shut them out (N7).
+     */
+    boolean hasRoom(Neighbor node, int party, int bytes) {
+        return party > 0 || (node.queuedBytes() < MAX_QUEUED_BYTES && output.admits(bytes, Priority.BULK));
     }
 
     /** N5: senders are told before they next send, so that a write to a dead node is still refused. */

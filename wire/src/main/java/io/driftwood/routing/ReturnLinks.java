@@ -1,6 +1,8 @@
 package io.driftwood.routing;
 
 import io.driftwood.platform.Link;
+import io.driftwood.wire.message.RelayedMessage;
+import io.driftwood.wire.message.UnreachableMessage;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -18,7 +20,8 @@ final class ReturnLinks {
         this.rules = rules;
     }
 
-    Link to(int party, Neighbor relay, String token) {
+    Link answering(RelayedMessage message, Neighbor relay) {
+        int party = message.from();
         ReturnLink link = byParty.get(party);
         if (link == null) {
             if (byParty.size() == MAX_PARTIES) byParty.clear();
@@ -26,14 +29,19 @@ final class ReturnLinks {
             byParty.put(party, link);
         }
         link.relay = relay;
-        if (!token.isEmpty()) link.token = token;
+        link.relayNode = message.relay();
+        link.isWarned = false;
+        if (!message.token().isEmpty()) link.token = message.token();
         return link;
     }
 
     private final class ReturnLink implements Link {
         final int party;
         Neighbor relay;
+        int relayNode;
         String token = "";
+        /** Since its last frame, so that there are never more warnings than requests. */
+        boolean isWarned;
 
         ReturnLink(int party, Neighbor relay) {
             this.party = party;
@@ -43,7 +51,12 @@ final class ReturnLinks {
         @Override
         public boolean send(byte[] frame, int offset, int length) {
             if (party < 0) relay.hurry();
-            return rules.hasRoom(relay, length) && envelopes.sendThrough(relay, party, frame, offset, length);
+            if (rules.hasRoom(relay, party, length) && envelopes.sendThrough(relay, party, frame, offset, length))
+                return true;
+            // N5: the relay still hears us both, so nothing else would tell the party to leave it.
+            if (!isWarned) envelopes.sendThrough(relay, party, new UnreachableMessage(relayNode, envelopes.self()));
+            isWarned = true;
+            return false;
         }
 
         /** N7: never an operator's. */

@@ -223,6 +223,14 @@ final class RouteTable {
         if (route != null && relay != null && relay.node == news.relay()) leaveRelay(route, nowNs);
     }
 
+    /** N5: the node had no room for an answer on its link to the relay. A detour is kept, since there is nothing better. */
+    void answerDropped(int node, int relayNode, long nowNs) {
+        RoutedLink route = byNode.get(node);
+        if (route == null) return;
+        if (route.direct.isSilent()) route.direct.use();
+        else unreachable(new UnreachableMessage(relayNode, node), nowNs);
+    }
+
     /** N4. */
     void bypass(Neighbor silent, long nowNs) {
         for (int i = 0; i < routes.size() && silent.routesThrough > 0; i++)

@@ -4,7 +4,10 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
-/** The relay does not hear from the node, or has no room for frames to it (N5). */
+/**
+ * The relay does not hear from the node, or has no room for frames to it (N5). The node itself sends one through the relay if
+ * it has no room for an answer.
+ */
 public record UnreachableMessage(int relay, int node) implements MessageBody {
     public static UnreachableMessage read(Reader in) {
         return new UnreachableMessage(in.i32(), in.i32());

@@ -1,0 +1,205 @@
+package io.driftwood.routing;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import io.driftwood.platform.Grouping;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget;
+import io.driftwood.platform.Network;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** N7: a program that fills a relay's links shuts nobody else out. The links are full, and their pings still get through. */
+class CrowdedRelayTest implements Loop {
+    private static final long MS = 1_000_000;
+    /** The groups are 1 and 2, and 3 and 4. This program, like node 1, enters the second at node 3. */
+    private static final int PROGRAM = -2;
+
+    private static final int RELAY = 3;
+    private static final int DESTINATION = 4;
+
+    private final Map<Integer, Party> parties = new HashMap<>();
+    private final Set<List<Integer>> full = new HashSet<>();
+    private final Set<List<Integer>> cut = new HashSet<>();
+    private final ArrayDeque<Runnable> due = new ArrayDeque<>();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long nowNs;
+
+    CrowdedRelayTest() {
+        List<NodeEntry> nodes = IntStream.rangeClosed(1, 4)
+                .mapToObj(node -> new NodeEntry(node, "" + node, "host" + node))
+                .toList();
+        for (int id : new int[] {PROGRAM, 1, 2, 3, 4}) {
+            parties.put(id, new Party(id));
+            party(id).router.update(new ClusterMap(1, 1, nodes, new int[] {1}, List.of(), 0));
+        }
+    }
+
+    @Test
+    void aProgramWhoseAnswersFindNoRoomGoesDirect() {
+        goThroughRelay(PROGRAM);
+        full.add(List.of(DESTINATION, RELAY));
+        ask(PROGRAM, 1);
+        assertNull(route(PROGRAM).relay());
+        assertEquals(100, ask(PROGRAM, 100));
+    }
+
+    @Test
+    void aDetourIsKeptThoughAnAnswerFindsNoRoom() {
+        cut.add(List.of(PROGRAM, DESTINATION));
+        goThroughRelay(PROGRAM);
+        full.add(List.of(DESTINATION, RELAY));
+        ask(PROGRAM, 1);
+        full.clear();
+        assertEquals(1, ask(PROGRAM, 1));
+    }
+
+    @Test
+    void framesBetweenNodesAreNotHeldToTheLimitForPrograms() {
+        goThroughRelay(1);
+        full.addAll(List.of(List.of(DESTINATION, RELAY), List.of(RELAY, 1)));
+        assertEquals(100, ask(1, 100));
+    }
+
+    private void goThroughRelay(int id) {
+        ask(id, 200);
+        assertNotNull(route(id).relay());
+        assertEquals(RELAY, requireNonNull(route(id).relay()).node);
+    }
+
+    /** Asks every 10 ms, and returns how many answers came. */
+    private int ask(int id, int times) {
+        party(id).answers = 0;
+        for (int turn = 0; turn < 10 * times; turn++, nowNs += MS) {
+            if (turn % 10 == 0) route(id).send(new Writer().begin(MessageType.GET_MAP, 0));
+            for (int left = due.size(); left > 0; left--) due.remove().run();
+            for (Party party : parties.values()) party.router.flush();
+        }
+        return party(id).answers;
+    }
+
+    private Party party(int id) {
+        return requireNonNull(parties.get(id));
+    }
+
+    private RoutedLink route(int id) {
+        return requireNonNull(party(id).router.routes.to(DESTINATION));
+    }
+
+    @Override
+    public long nanoTime() {
+        return nowNs;
+    }
+
+    @Override
+    public void schedule(long delayNs, Runnable task) {
+        due.add(task);
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    private final class Party implements Network {
+        final int id;
+        final Router router;
+        final Map<Integer, Link> links = new HashMap<>();
+        int answers;
+
+        Party(int id) {
+            this.id = id;
+            if (id < 0) {
+                var program = new ProgramRouter(CrowdedRelayTest.this, this, this::handle, link -> {});
+                program.identify(-id, 0);
+                router = program;
+            } else {
+                var node = new NodeRouter(
+                        CrowdedRelayTest.this, this, new MemoryBudget(), (program, key) -> true, this::handle);
+                node.identify(id);
+                router = node;
+            }
+        }
+
+        void receive(Link from, Reader frame) {
+            if (router instanceof ProgramRouter program) {
+                program.receive(from, frame);
+                return;
+            }
+            MessageType type = MessageType.read(frame);
+            int group = frame.u16();
+            if (Router.takes(type)) ((NodeRouter) router).receive(type, from, frame);
+            else handle(type, group, from, frame);
+        }
+
+        void handle(MessageType type, int group, Link from, Reader body) {
+            if (type == MessageType.GET_MAP) from.send(new Writer().begin(MessageType.MAP, group));
+            else answers++;
+        }
+
+        Link to(int peer) {
+            return links.computeIfAbsent(peer, any -> new Pipe(id, peer));
+        }
+
+        @Override
+        public Link link(String address) {
+            return to(Integer.parseInt(address));
+        }
+
+        @Override
+        public Grouping grouping() {
+            return Grouping.ALWAYS;
+        }
+    }
+
+    private final class Pipe implements Link {
+        final int from;
+        final int to;
+
+        Pipe(int from, int to) {
+            this.from = from;
+            this.to = to;
+        }
+
+        @Override
+        public boolean send(byte[] frame, int offset, int length) {
+            Reader copy = Reader.of(Arrays.copyOfRange(frame, offset, offset + length));
+            if (!cut.contains(List.of(from, to)))
+                due.add(() -> party(to).receive(party(to).to(from), copy));
+            return true;
+        }
+
+        @Override
+        public Role role() {
+            return to < 0 ? Role.PROGRAM : Role.NODE;
+        }
+
+        @Override
+        public boolean isConnected() {
+            return true;
+        }
+
+        @Override
+        public int queuedBytes() {
+            return full.contains(List.of(from, to)) ? 2 << 20 : 0;
+        }
+    }
+}
