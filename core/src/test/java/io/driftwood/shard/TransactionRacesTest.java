@@ -14,6 +14,8 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.DeliverAckMessage;
+import io.driftwood.wire.message.DeliverMessage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +62,40 @@ class TransactionRacesTest {
         rig.barrierOn(1);
         rig.trace(1);
         assertEquals(Phase.TRACING, rig.poll().phase());
+    }
+
+    @Test
+    void g7AnOutboxThatOverflowsTheRemoteSatbQueueAtTraceEndsOnlyTheCycle() {
+        int refs = 60;
+        // The room that a cycle has for the outbox is used up by what is delivered before TRACE.
+        int delivered = Limit.OUTBOX_BYTES.max() / Long.BYTES / (1 + refs);
+        rig.barrierOn(1);
+        for (int slot = 0; slot < delivered + 10; slot++) {
+            Writer post = new Writer().code(Op.POST).i64(Refs.of(Rig.OTHER_SHARD, slot, 1));
+            post.i64(ObjectLayout.header(0, refs, 0, 0));
+            for (int field = 0; field < refs; field++) post.i64(Rig.REMOTE);
+            rig.results(post);
+            if (slot < delivered) acknowledgeDeliveries();
+        }
+        assertEquals(Phase.BARRIER_ON, rig.poll().phase());
+        rig.trace(1);
+        assertEquals(Phase.GAVE_UP, rig.poll().phase());
+    }
+
+    private void acknowledgeDeliveries() {
+        while (rig.leader.undeliveredBytes() > 0) {
+            rig.nowNs += 10_000_000;
+            rig.settle();
+            while (!rig.otherShard.frames.isEmpty()) {
+                Reader frame = Reader.of(rig.otherShard.frames.remove());
+                if (MessageType.read(frame) != MessageType.DELIVER) continue;
+                int destination = frame.u16();
+                DeliverMessage head = DeliverMessage.read(frame);
+                Writer ack = new Writer();
+                new DeliverAckMessage(destination, head.term(), head.position(), frame.remaining()).write(ack);
+                rig.fromOtherShard(MessageType.DELIVER_ACK, ack);
+            }
+        }
     }
 
     @Test

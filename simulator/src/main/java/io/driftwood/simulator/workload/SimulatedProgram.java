@@ -146,7 +146,7 @@ public final class SimulatedProgram {
             case FreedException _ -> world.fail("a held reference was reported freed", detail);
             case WrongTypeException wrong when call.isDoomed -> call.refused.accept(wrong);
             case BadArgumentException bad
-            when writesToImmutable(call) || !call.written.isEmpty() && hasExpired() -> call.refused.accept(bad);
+            when writesToImmutable(call) || (hasExpired() && writesToFreed(call)) -> call.refused.accept(bad);
             case BadArgumentException _, ClosedException _ -> world.fail("a sound call was rejected", detail);
             case RefusedException _, ConflictException _, NoTicketException _ ->
                 call.refused.accept((DriftwoodException) thrown);
@@ -161,6 +161,11 @@ public final class SimulatedProgram {
 
     private boolean writesToImmutable(WorkloadCall<?> call) {
         return call.written.stream().anyMatch(context.shadows::isImmutable);
+    }
+
+    /** What an expired program wrote to may be gone by now, and then nobody can tell whether it was immutable. */
+    private boolean writesToFreed(WorkloadCall<?> call) {
+        return !call.written.stream().allMatch(context.shadows::contains);
     }
 
     /** Often no time at all, so that some bodies are quick. */
