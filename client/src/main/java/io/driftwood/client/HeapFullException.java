@@ -1,6 +1,6 @@
 package io.driftwood.client;
 
-/** A refusal because the shard has no room. It passes once references are dropped and collected. */
+/** A refusal because the shard has no room. Its message gives the cause, as the coordinator last saw it. */
 public final class HeapFullException extends RefusedException {
     private static final long serialVersionUID = 1;
 

@@ -275,6 +275,7 @@ final class Stage implements Loop {
                             .i32(leaders[group])
                     : frame(isPing ? MessageType.REPLY : MessageType.RENEWED, group)
                             .i64(isPing ? frame.number() : 1);
+            if (!isPing && leaders[group] == at) answer.i32(0); // no shortages
             answer(at, answer);
             return true;
         }

@@ -8,6 +8,7 @@ import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
 import io.driftwood.wire.ProcessStats;
 import io.driftwood.wire.ShardStats;
+import io.driftwood.wire.Shortage;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
@@ -86,6 +87,14 @@ final class Metrics {
         gauge("cycle.phase.seconds", status.cycle().phaseMs() / 1e3, "How long the cycle has been in its phase");
         gauge("cluster.problems", status.problems().size(), "How many problems `driftwood status` would list");
         gauge("programs", status.programs().size(), "Programs that have a lease");
+        status.shortages().forEach(this::shortage);
+    }
+
+    private void shortage(Shortage shortage) {
+        tags = Tags.of("cause", shortage.cause().name().toLowerCase(Locale.ROOT));
+        gauge("shortage.shards", shortage.shards().length, "Shards that are running out of room, for this cause");
+        if (shortage.fullInMs() != Shortage.UNKNOWN)
+            gauge("shortage.left.seconds", shortage.fullInMs() / 1e3, "Until the first of them is full, at this rate");
     }
 
     private void budget(MemoryBudget.Usage share) {

@@ -100,7 +100,7 @@ class FullHeapTest extends SmallCluster {
                 try (Scope brief = heap.scope(Duration.ofMillis(400))) {
                     holder.keep(allocate(brief, shard, size));
                 } catch (HeapFullException full) {
-                    assertTrue(String.valueOf(full.getMessage()).matches(".*at its limit of \\d+ bytes"));
+                    assertTrue(String.valueOf(full.getMessage()).matches(".*at its limit of \\d+ bytes\\. .*"));
                     break;
                 } catch (RefusedException slow) {
                     // A busy machine may not answer in so short a time.

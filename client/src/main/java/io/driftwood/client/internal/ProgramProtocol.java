@@ -245,7 +245,9 @@ public final class ProgramProtocol implements Actor {
             case JOIN_REFUSED -> lease.refused(JoinRefusedMessage.read(in));
             case RENEWED -> {
                 lease.heard(from);
-                maps.heardOf(from, RenewedMessage.read(in).mapVersion());
+                RenewedMessage renewed = RenewedMessage.read(in);
+                sessions.shortages.update(renewed.shortages());
+                maps.heardOf(from, renewed.mapVersion());
             }
             case ROOTS -> {
                 if (id() != 0 && isRunning()) roots.report().asked(from, RootsMessage.read(in));

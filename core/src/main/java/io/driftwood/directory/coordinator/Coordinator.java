@@ -24,6 +24,7 @@ import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Shortage;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.JoinMessage;
 import io.driftwood.wire.message.LeaveMessage;
@@ -50,9 +51,12 @@ public final class Coordinator {
     private final MapEditor editor;
     private final LeaseManager leases;
     private final EarlyExpiry earlyExpiry;
+    private final RoomMonitor room;
     private final AdminCommandHandler commands;
     private final StatusService statusService;
     private @Nullable GcCoordinator gcCoordinator;
+    private List<Shortage> shortages = List.of();
+    private long nextDiagnosisNs;
     private long lastCompleted;
     private long completedAtNs;
     private int unfinished;
@@ -71,6 +75,7 @@ public final class Coordinator {
                 state, proposals, liveness, settings, host.loop(), clock, () -> host.announce(group.term()));
         leases = new LeaseManager(state, proposals, host, clock);
         earlyExpiry = new EarlyExpiry(state, liveness, leases, settings, () -> gc().hurry());
+        room = new RoomMonitor(state, liveness, leases, settings.shardCapBytes());
         commands = new AdminCommandHandler(state, editor, liveness, leases);
         statusService = new StatusService(host.loop(), this::snapshot);
         state.departuresKeptBoundary = false;
@@ -97,8 +102,15 @@ public final class Coordinator {
         } else {
             leases.expireSilent();
             if (earlyExpiry.isDue(clock.getAsLong())) earlyExpiry.tick(clock.getAsLong(), cycle());
+            if (clock.getAsLong() >= nextDiagnosisNs) diagnose(clock.getAsLong());
             editor.tick();
         }
+    }
+
+    private void diagnose(long nowNs) {
+        nextDiagnosisNs =
+                nowNs + 2 * host.settings().intervalNs(state.map().nodes().size());
+        shortages = room.diagnose(nowNs, cycle());
     }
 
     /** The log must have a map, and none older than the nodes have, before anything else is put in it. */
@@ -148,7 +160,7 @@ public final class Coordinator {
     public void fromProgram(MessageType type, int program, Link from, Reader body) {
         if (!leases.heard(program, from)) return;
         switch (type) {
-            case RENEW -> leases.renew(program, from, RenewMessage.read(body).handles());
+            case RENEW -> leases.renew(program, from, RenewMessage.read(body).handles(), shortages);
             case LEAVE -> leases.leave(program, from, LeaveMessage.read(body).boundary());
             case REPORTED -> gc().reported(program, ReportedMessage.read(body));
             default -> throw new MalformedException(type + " is not for the directory");
@@ -187,6 +199,7 @@ public final class Coordinator {
                 cycle(),
                 new CycleProgress(
                         state.boundary(), lastCompleted, unfinished, (clock.getAsLong() - completedAtNs) / 1_000_000),
+                shortages,
                 leases.list(),
                 leases.hasFullToken());
     }
@@ -238,6 +251,7 @@ public final class Coordinator {
         @Override
         public void beginCycle(OutageBoundary boundary, LongConsumer begun) {
             unfinished++;
+            room.cycleBegun(clock.getAsLong());
             proposals.commit(
                     new DirectoryRecord.BeginCycle(boundary),
                     () -> begun.accept(state.cycles().begun()));
@@ -259,6 +273,7 @@ public final class Coordinator {
             lastCompleted = cycle;
             completedAtNs = clock.getAsLong();
             unfinished = 0;
+            room.cycleCompleted(completedAtNs, full, gc().keptBytes());
             proposals.commit(new DirectoryRecord.CompleteCycle(cycle, full, tookMs), () -> {});
         }
 

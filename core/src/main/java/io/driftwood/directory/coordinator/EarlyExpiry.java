@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.DirectoryState;
 import io.driftwood.directory.NodeLiveness;
-import io.driftwood.directory.NodeReport.MemberReport;
-import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.OutageBoundary;
 import java.util.Arrays;
@@ -62,7 +60,8 @@ final class EarlyExpiry {
         long gapNs = Math.max(settings.intervalNs(nodes), Math.max(minLeaseNs, leadNs) / (HeapForecast.SAMPLES - 2));
         nextSampleNs = nowNs + gapNs;
         if (!liveness.isComplete()) return;
-        sample(nowNs);
+        forecast.sample(nowNs, state.map(), liveness);
+        leases.setHeapBytes(forecast.totalBytes());
 
         Set<Integer> overdue = leases.pastMinimum();
         if (overdue.isEmpty() && state.boundary().absentPrograms().length == 0) forecast.forgetOutage();
@@ -73,17 +72,6 @@ final class EarlyExpiry {
         if (shard == 0) return;
         LOG.warn("Shard {} has no room to wait any longer for the silent programs {}", shard, overdue);
         for (int program : overdue) leases.expireEarly(program, collect);
-    }
-
-    private void sample(long nowNs) {
-        forecast.advance(nowNs);
-        for (ShardEntry shard : state.map().shards()) {
-            // A member that is still replaying its log would seem to grow at a great rate.
-            MemberReport leader = liveness.leader(shard);
-            if (shard.open() && leader != null && leader.status().caughtUp())
-                forecast.record(shard.id(), leader.node(), leader.stats(), shard.limitBytes());
-        }
-        leases.setHeapBytes(forecast.totalBytes());
     }
 
     /** Old garbage waits for every absent party, so nobody is expired for nothing while another must be waited for. */

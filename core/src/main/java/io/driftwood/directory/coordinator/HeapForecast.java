@@ -1,14 +1,18 @@
 package io.driftwood.directory.coordinator;
 
+import io.driftwood.directory.NodeLiveness;
+import io.driftwood.directory.NodeReport.MemberReport;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ShardStats;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Whether the heap has room to go on waiting for a silent program (T3). It expects each shard to grow in the near future
- * as it did in the recent past. That is growth in stored bytes, not allocation: garbage that is freed in spite of the
- * silence costs no room. See journal/leases.md.
+ * Whether the heap has room to go on waiting for a silent program (T3), and how long its room will last. It expects each
+ * shard to grow in the near future as it did in the recent past. That is growth in stored bytes, not allocation: garbage
+ * that is freed in spite of the silence costs no room. See journal/leases.md.
  */
 final class HeapForecast {
     /** How many samples of each shard are kept. */
@@ -26,6 +30,8 @@ final class HeapForecast {
         /** Whether it has refused an allocation since the sample before. */
         boolean isRefusing;
 
+        long refusedAtNs = -1;
+
         /** The most that it has grown within one minimum lease, since programs began to be silent. */
         long steepestGrowth;
     }
@@ -37,8 +43,19 @@ final class HeapForecast {
     /** The latest sample at which no program was absent. */
     private long lastCalmSample;
 
+    void sample(long nowNs, ClusterMap map, NodeLiveness liveness) {
+        advance(nowNs);
+        if (shards.size() > map.shards().size()) shards.keySet().removeIf(id -> map.shard(id) == null);
+        for (ShardEntry shard : map.shards()) {
+            // A member that is still replaying its log would seem to grow at a great rate.
+            MemberReport leader = liveness.leader(shard);
+            if (shard.open() && leader != null && leader.status().caughtUp())
+                record(shard.id(), leader.node(), leader.stats(), shard.limitBytes());
+        }
+    }
+
     /** Begins a sample, in which each shard is as it was last until {@link #record} says otherwise. */
-    void advance(long nowNs) {
+    private void advance(long nowNs) {
         samples++;
         sampledAtNs[slot(0)] = nowNs;
         for (SizeHistory shard : shards.values()) {
@@ -47,7 +64,7 @@ final class HeapForecast {
         }
     }
 
-    void record(int id, int leader, ShardStats stats, long limitBytes) {
+    private void record(int id, int leader, ShardStats stats, long limitBytes) {
         SizeHistory shard = shards.get(id);
         if (shard == null) {
             shard = new SizeHistory();
@@ -57,6 +74,7 @@ final class HeapForecast {
         shard.bytes[slot(0)] = stats.bytes();
         // Each member has a count of its own.
         shard.isRefusing = leader == shard.leader && stats.refusedAllocations() > shard.refusals;
+        if (shard.isRefusing) shard.refusedAtNs = sampledAtNs[slot(0)];
         shard.leader = leader;
         shard.refusals = stats.refusedAllocations();
         shard.limitBytes = limitBytes;
@@ -100,6 +118,20 @@ final class HeapForecast {
             if (isFilling || shard.isRefusing) return entry.getKey();
         }
         return 0;
+    }
+
+    boolean hasRefusedWithin(int id, long spanNs) {
+        SizeHistory shard = shards.get(id);
+        return shard != null && shard.refusedAtNs >= 0 && sampledAtNs[slot(0)] - shard.refusedAtNs <= spanNs;
+    }
+
+    /** The shard's growth over at most about that span. */
+    double bytesPerSecond(int id, long spanNs) {
+        SizeHistory shard = shards.get(id);
+        if (shard == null) return 0;
+        int age = ageOf(spanNs);
+        if (age > 1 && elapsedNs(age) > spanNs) age--;
+        return age == 0 ? 0 : growth(shard, age) * 1e9 / elapsedNs(age);
     }
 
     /** From its lowest point since the sample of that age, so that a sweep in between hides nothing. */

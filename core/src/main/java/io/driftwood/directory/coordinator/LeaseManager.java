@@ -12,6 +12,7 @@ import io.driftwood.wire.Invariants;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.Shortage;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.JoinMessage;
@@ -166,12 +167,12 @@ final class LeaseManager {
         heapBytes = bytes;
     }
 
-    void renew(int program, Link from, long handles) {
+    void renew(int program, Link from, long handles, List<Shortage> shortages) {
         LeaseState lease = lease(program);
         lease.link = from;
         lease.handles = handles;
         count(lease, from);
-        send(from, new RenewedMessage(state.map().version()));
+        send(from, new RenewedMessage(state.map().version(), shortages));
     }
 
     void leave(int program, Link from, long boundary) {

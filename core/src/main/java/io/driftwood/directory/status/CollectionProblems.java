@@ -71,7 +71,7 @@ final class CollectionProblems {
                 + ". If you know that it is dead, 'driftwood evict " + program.id() + "' ends the wait.";
     }
 
-    private static String parties(int[] shards, int[] programs) {
+    static String parties(int[] shards, int[] programs) {
         List<String> parts = new ArrayList<>();
         if (shards.length > 0) parts.add(StatusFormat.list("shard", shards));
         if (programs.length > 0) parts.add(StatusFormat.list("program", programs));

@@ -38,16 +38,11 @@ final class ProblemList {
     private final ClusterMap map;
     private final NodeLiveness liveness;
     private final String observer;
-    private final boolean garbageWaits;
     private final List<String> found = new ArrayList<>();
 
-    /**
-     * @param observer who has gathered the reports, as the start of a sentence
-     * @param garbageWaits whether the latest cycle began without some party
-     */
-    ProblemList(ClusterMap map, NodeLiveness liveness, String observer, boolean garbageWaits) {
+    /** @param observer who has gathered the reports, as the start of a sentence */
+    ProblemList(ClusterMap map, NodeLiveness liveness, String observer) {
         this.observer = observer;
-        this.garbageWaits = garbageWaits;
         this.map = map;
         this.liveness = liveness;
     }
@@ -89,6 +84,10 @@ final class ProblemList {
         ofStranded(nodes);
         nodes.forEach(this::ofOverfull);
         ofHosts(groups, nodes);
+    }
+
+    /** For a node that is not the coordinator, and so has no {@link RoomDiagnosis}. */
+    void ofFullShards(List<ClusterStatus.Group> shards) {
         int[] full = shards.stream()
                 .filter(shard -> shard.members().stream().anyMatch(ProblemList::isCopy))
                 .filter(shard -> shard.open() && shard.bytes() >= shard.limitBytes() - shard.limitBytes() / 20)
@@ -96,9 +95,7 @@ final class ProblemList {
                 .toArray();
         if (full.length > 0)
             add("Memory is nearly or quite full on " + StatusFormat.list("shard", full)
-                    + (garbageWaits
-                            ? ". Some of it may be garbage that waits for whoever is absent."
-                            : ". Drop references, or add nodes."));
+                    + ". Some of it may be garbage that waits for a cycle.");
     }
 
     private void ofLeaderless(ClusterStatus.Group group) {

@@ -43,11 +43,8 @@ public final class StatusBuilder {
                 && isAtRest(directory, map.directoryGroup())
                 && isEveryShardAtRest(shards)
                 && snapshot.isPlanned();
-        ProblemList problems = new ProblemList(
-                map,
-                liveness,
-                "The coordinator",
-                !snapshot.progress().boundary().isNone());
+        ProblemList problems = new ProblemList(map, liveness, "The coordinator");
+        snapshot.shortages().forEach(shortage -> problems.add(shortage.explanation()));
         CollectionProblems.of(snapshot.cycle(), snapshot.progress(), snapshot.programs())
                 .forEach(problems::add);
         problems.ofPrograms(snapshot.programs().size(), snapshot.aTokenIsFull());
@@ -59,6 +56,7 @@ public final class StatusBuilder {
                 ready,
                 settled,
                 problems.list(),
+                snapshot.shortages(),
                 shards.stream().mapToLong(ClusterStatus.Group::objects).sum(),
                 shards.stream().mapToLong(ClusterStatus.Group::bytes).sum(),
                 snapshot.counts().full(),
@@ -76,7 +74,7 @@ public final class StatusBuilder {
         List<ClusterStatus.Node> nodes = map.nodes().stream().map(this::node).toList();
         List<ClusterStatus.Group> shards =
                 map.shards().stream().map(this::group).toList();
-        ProblemList problems = new ProblemList(map, liveness, "Node " + surveyor, false);
+        ProblemList problems = new ProblemList(map, liveness, "Node " + surveyor);
         int coordinator = liveness.leaderNode(map.directoryGroup());
         problems.add(
                 "Node " + surveyor + " has no answer from "
@@ -84,6 +82,7 @@ public final class StatusBuilder {
                         + ", so it has asked the others itself. Reads and writes need no coordinator; cycles, repairs and new programs do.");
         ClusterStatus.Group directory = group(map.directoryGroup());
         problems.ofPlacement(nodes, directory, shards);
+        problems.ofFullShards(shards);
         return withoutCoordinator(problems.list(), nodes, directory, shards);
     }
 
@@ -115,6 +114,7 @@ public final class StatusBuilder {
                 false,
                 false,
                 problems,
+                List.of(),
                 shards.stream().mapToLong(ClusterStatus.Group::objects).sum(),
                 shards.stream().mapToLong(ClusterStatus.Group::bytes).sum(),
                 0,

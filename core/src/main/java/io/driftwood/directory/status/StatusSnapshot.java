@@ -7,6 +7,7 @@ import io.driftwood.directory.placement.PlacementPlanner;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.CycleStatus;
+import io.driftwood.wire.Shortage;
 import java.util.List;
 
 /**
@@ -24,6 +25,7 @@ public record StatusSnapshot(
         CycleCounts counts,
         CycleStatus cycle,
         CycleProgress progress,
+        List<Shortage> shortages,
         List<ClusterStatus.Program> programs,
         boolean aTokenIsFull) {
     public ClusterStatus status() {

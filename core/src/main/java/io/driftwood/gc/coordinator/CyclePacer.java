@@ -4,7 +4,9 @@ import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.ShardGcStatus;
 import io.driftwood.wire.Routes;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Decides when the next cycle starts. A cycle costs the same however much it frees, so it starts as late as still keeps
@@ -28,6 +30,9 @@ final class CyclePacer {
 
     /** What the last cycle kept of the objects that there were at its BARRIER_ON. */
     private long liveObjects;
+
+    /** The same for each shard, taking its objects to be of one size. */
+    private Map<Integer, Long> keptBytes = Map.of();
 
     private long startedAtNs;
     private long endedAtNs;
@@ -68,8 +73,18 @@ final class CyclePacer {
         markedAfterNs = cycleNs - sweepNs;
         workNs = Math.min(cycleNs, 2 * (cycleNs - rootsNs));
         liveObjects = objects(shards) - allocatedSinceStart(shards);
+        keptBytes = shards.stream().collect(Collectors.toUnmodifiableMap(ShardGcStatus::shard, this::keptBytes));
         lastCycleWasBusy |= liveObjects != objects(atStart.values());
         idleBackoff = lastCycleWasBusy ? 1 : Math.min(2 * idleBackoff, MAX_IDLE_BACKOFF);
+    }
+
+    Map<Integer, Long> keptBytes() {
+        return keptBytes;
+    }
+
+    private long keptBytes(ShardGcStatus shard) {
+        long kept = shard.objects() - allocatedSinceStart(List.of(shard));
+        return kept <= 0 ? 0 : (long) ((double) shard.bytes() * kept / shard.objects());
     }
 
     long lastCycleNs() {

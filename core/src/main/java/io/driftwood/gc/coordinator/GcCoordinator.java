@@ -229,6 +229,11 @@ public final class GcCoordinator {
         pacer.hurry();
     }
 
+    /** About how much of each shard the latest cycle found in use. */
+    public Map<Integer, Long> keptBytes() {
+        return pacer.keptBytes();
+    }
+
     public CycleStatus status() {
         long lastCycleMs = pacer.lastCycleNs() / 1_000_000;
         OutageBoundary shown = boundary.id() == DirectoryView.NEW_BOUNDARY ? OutageBoundary.NONE : boundary;

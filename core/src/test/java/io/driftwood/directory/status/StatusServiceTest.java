@@ -83,6 +83,7 @@ class StatusServiceTest {
                 CycleCounts.NONE,
                 idle,
                 CycleProgress.NONE,
+                List.of(),
                 programs,
                 false);
     }

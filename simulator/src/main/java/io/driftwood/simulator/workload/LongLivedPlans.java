@@ -20,6 +20,7 @@ public final class LongLivedPlans {
     private @Nullable Ref book;
     private int plans;
     private int refusals;
+    private String lastRefusal = "";
 
     public LongLivedPlans(Workload workload) {
         workload.launch(Workload.LONG_LEASE_MS, 5000, program -> {
@@ -68,11 +69,18 @@ public final class LongLivedPlans {
                         scope -> scope.async().allocate(place, Draft.of().bytes(new byte[PLAN_BYTES])))
                 .whenDone(plan -> program.start(new WorkloadCall<>(
                         "publish", scope -> scope.async().setRef(orders, order, scope.keep(plan)), orders, plan)))
-                .whenRefused(_ -> refusals++));
+                .whenRefused(refusal -> {
+                    refusals++;
+                    lastRefusal = String.valueOf(refusal.getMessage());
+                }));
     }
 
     public int plans() {
         return plans;
+    }
+
+    public String lastRefusal() {
+        return lastRefusal;
     }
 
     /** How many allocations have been refused. */

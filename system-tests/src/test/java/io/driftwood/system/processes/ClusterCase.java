@@ -83,6 +83,33 @@ abstract class ClusterCase {
         return closing(Driftwood.connect(Options.seeds(cluster().seeds()).connectTimeout(PATIENCE)));
     }
 
+    /** A process that connects and holds nothing, to be killed. */
+    Process startIdleProgram() throws IOException {
+        Process program = new ProcessBuilder(
+                        Path.of(Objects.requireNonNull(System.getProperty("java.home")), "bin", "java")
+                                .toString(),
+                        "-Xmx128m",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Idler.class.getName(),
+                        cluster().address(1))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        closing(program::destroyForcibly);
+        return program;
+    }
+
+    static final class Idler {
+        private Idler() {}
+
+        static void main(String[] arguments) throws IOException {
+            try (var _ = Driftwood.connect(Options.seeds(arguments[0]).connectTimeout(PATIENCE))) {
+                System.in.readAllBytes();
+            }
+        }
+    }
+
     <T extends AutoCloseable> T closing(T resource) {
         toClose.add(resource);
         return resource;

@@ -10,11 +10,8 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.wire.ClusterStatus;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -61,7 +58,7 @@ class DeadPlannerTest extends ClusterCase {
                 Options.seeds(cluster().seeds()).connectTimeout(PATIENCE).deadline(PATIENCE)));
         load(heap, room);
         List<Process> victims = new ArrayList<>();
-        for (int i = 0; i < deaths; i++) victims.add(startVictim());
+        for (int i = 0; i < deaths; i++) victims.add(startIdleProgram());
         cluster().await("list them", PATIENCE, status -> status.programs().size() == deaths + 1);
 
         long longestSilenceMs = 0;
@@ -144,31 +141,5 @@ class DeadPlannerTest extends ClusterCase {
                         .map(program -> program.silentMs() / 1000)
                         .filter(seconds -> seconds > 0)
                         .toList());
-    }
-
-    private Process startVictim() throws IOException {
-        Process victim = new ProcessBuilder(
-                        Path.of(Objects.requireNonNull(System.getProperty("java.home")), "bin", "java")
-                                .toString(),
-                        "-Xmx128m",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Idler.class.getName(),
-                        cluster().address(1))
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .start();
-        closing(victim::destroyForcibly);
-        return victim;
-    }
-
-    static final class Idler {
-        private Idler() {}
-
-        static void main(String[] arguments) throws IOException {
-            try (var _ = Driftwood.connect(Options.seeds(arguments[0]).connectTimeout(PATIENCE))) {
-                System.in.readAllBytes();
-            }
-        }
     }
 }

@@ -2,12 +2,18 @@ package io.driftwood.wire.message;
 
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Shortage;
 import io.driftwood.wire.Writer;
+import java.util.List;
 
-/** The lease is renewed. */
-public record RenewedMessage(long mapVersion) implements MessageBody {
+/**
+ * The lease is renewed.
+ *
+ * @param shortages empty unless room is running out
+ */
+public record RenewedMessage(long mapVersion, List<Shortage> shortages) implements MessageBody {
     public static RenewedMessage read(Reader in) {
-        return new RenewedMessage(in.i64());
+        return new RenewedMessage(in.i64(), in.list(Shortage::read));
     }
 
     @Override
@@ -17,6 +23,6 @@ public record RenewedMessage(long mapVersion) implements MessageBody {
 
     @Override
     public void write(Writer out) {
-        out.i64(mapVersion);
+        out.i64(mapVersion).list(shortages, Shortage::write);
     }
 }

@@ -277,7 +277,7 @@ public final class Dispatcher implements OutcomeHandler {
             case HEAP_FULL -> {
                 selector.foundFull(shard);
                 String limit = in.hasMore() ? ", at its limit of " + in.i64() + " bytes" : "";
-                CallFailure full = new CallFailure(Kind.HEAP_FULL, "shard " + shard + " is full" + limit);
+                CallFailure full = heapFull(shard, " is full" + limit);
                 // A collection is probably under way, so give it half of the call's time.
                 boolean mayWait = request.mayWait() && loop.now() - request.startNs < request.deadlineNs - loop.now();
                 if (mayWait && !request.hasRoomElsewhere(shard)) retry(request, shard, full);
@@ -290,6 +290,10 @@ public final class Dispatcher implements OutcomeHandler {
             case BAD_ARGUMENT -> fail(request, CallFailure.badArgument(in.string()));
             case OK -> throw new AssertionError(outcome);
         }
+    }
+
+    CallFailure heapFull(int shard, String what) {
+        return new CallFailure(Kind.HEAP_FULL, "shard " + shard + what + sessions.shortages.whyFull(shard));
     }
 
     /** That is progress, so it does not back off. */

@@ -75,9 +75,7 @@ public final class Migrator {
                     switch (presence) {
                         case MOVING ->
                             watch(source, Math.min(2 * delayNs, Dispatcher.pauseNs(loop.now() - startNs, MAX_POLL_NS)));
-                        case HERE ->
-                            caller.failed(new CallFailure(
-                                    CallFailure.Kind.HEAP_FULL, "shard " + destination + " had no room"));
+                        case HERE -> caller.failed(dispatcher.heapFull(destination, " had no room"));
                         case FORWARDED, GONE -> {
                             if (presence == Presence.FORWARDED) forwarding.put(home, next);
                             caller.done(null);

@@ -42,6 +42,8 @@ public final class ShardSessions {
     private boolean inTurn;
     private long lookedNs;
 
+    public final KnownShortages shortages;
+
     final BatchPacer pacer = new BatchPacer();
 
     /** For one request's part of a reply. */
@@ -51,6 +53,7 @@ public final class ShardSessions {
         this.loop = loop;
         this.encoder = encoder;
         this.locators = locators;
+        shortages = new KnownShortages(loop);
     }
 
     /** Gives every session a listener. The layers above call this as they are made, before there is a session. */
