@@ -24,7 +24,7 @@ found: its symptom, cause and fix.
 
 | entry | decision | what decided it |
 |---|---|---|
-| [Transactions](transactions.md) | Commit at one shard: in one write through its outbox, or in two rounds with no-wait locks | A replan's packets alone took 6.7 round trips, and 4.0 in this shape |
+| [Transactions](transactions.md) | Commit at one shard: in one write through its outbox, or in two rounds with wait-die locks | A replan's packets alone took 6.7 round trips, and 4.0 in this shape |
 
 ## Replication and storage
 

@@ -1,7 +1,7 @@
 # Transactions
 
 **Decision.** A transaction is validated by value, and commits at one shard, its home. Other shards' new objects go through the home's outbox, so
-a replan is one write. Anything else takes two rounds, in which participants write in place behind no-wait locks.
+a replan is one write. Anything else takes two rounds, in which participants write in place behind wait-die locks.
 [docs/transactions.md](../docs/transactions.md) has the rules.
 
 ## The problem
@@ -40,6 +40,9 @@ immutable ones from the outbox. A decision frees locks, so it leaves at once.
 
 ## Wrong guesses
 
+- **Locks were no-wait at first:** meeting one was a conflict at once. But two transfers in opposite directions each lock what the other's home must write, and then both lose. Torture saw one pair do that ten times running, until the deadline.
+  With 40 ms each way, opposed pairs took 13.3 attempts each. A backoff as long as an attempt made that 3.6, and torture still saw a refusal. Wait-die lets one win. By itself it gave 3.9, because
+  half of a patience of 250 ms had gone before there was anything to wait for. With patience that follows the first round's length it gave 2.5, in one run. Choosing the home by the order of shards would have done for two shards, but not for three, nor with a channel.
 - The bit that makes an object immutable was first taken from the count of byte fields, since nobody would want 4,095 of them. The registry of types does: it has one for each. It now comes
   from the count of longs.
 - `EXPECT_IMAGE` compared a channel's whole image, hidden references included, which let a program test a guess at them. The fuzzer's model disagreed at its 21st seed.

@@ -1,5 +1,7 @@
 package io.driftwood.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
@@ -11,13 +13,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
-import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * X5: the transactions that are prepared here and await their decisions, with their shared and exclusive locks. Nobody
- * queues for a lock ("no-wait" locking), so nothing can deadlock. It is replicated.
+ * queues here: a request that meets a lock is refused, and told whose it is. It is replicated.
  */
 final class LockTable {
     /** Smaller before-images are bounded by their number, and so a few large ones can't keep them out. */
@@ -25,7 +26,7 @@ final class LockTable {
 
     private final TreeMap<TransactionId, Prepared> prepared = new TreeMap<>();
     private final Long2ObjectHashMap<Prepared> writers = new Long2ObjectHashMap<>();
-    private final Long2LongCounterMap readers = new Long2LongCounterMap(0);
+    private final Long2ObjectHashMap<List<Prepared>> readers = new Long2ObjectHashMap<>();
     private int count;
     private int largeBytes;
     /** The transaction whose prepare is running, and which its own locks do not stop. */
@@ -65,16 +66,24 @@ final class LockTable {
     void checkReadable(long ref) {
         if (count == 0) return;
         Prepared writer = writers.get(ref);
-        if (writer != null && writer != running) throw new RequestFailure(Outcome.LOCKED);
+        if (writer != null && writer != running) throw locked(ref);
     }
 
     /** X8. The reader's values must stand until its home has validated its own. Call {@link #checkReadable} too. */
     void checkUnread(long ref) {
-        if (count > 0 && readers.containsKey(ref)) throw new RequestFailure(Outcome.LOCKED);
+        if (count > 0 && readers.containsKey(ref)) throw locked(ref);
     }
 
     boolean isLocked(long ref) {
         return writers.containsKey(ref) || readers.containsKey(ref);
+    }
+
+    /** The refusal for an object that is locked. */
+    RequestFailure locked(long ref) {
+        Prepared writer = writers.get(ref);
+        long rank = writer == null ? Long.MIN_VALUE : writer.id.rank();
+        for (Prepared reader : readers.getOrDefault(ref, List.of())) rank = Math.max(rank, reader.id.rank());
+        return new RequestFailure(Outcome.LOCKED, rank);
     }
 
     /** Until {@link #endRequest}, locks are taken for this transaction. */
@@ -106,7 +115,9 @@ final class LockTable {
     private void add(Prepared owner, Lock lock) {
         owner.locks.add(lock);
         if (lock.isExclusive()) writers.put(lock.object(), owner);
-        else readers.incrementAndGet(lock.object());
+        else
+            readers.computeIfAbsent(lock.object(), (long _) -> new ArrayList<>(2))
+                    .add(owner);
         count++;
     }
 
@@ -120,11 +131,17 @@ final class LockTable {
         if (owner == null) return List.of();
         for (Lock lock : owner.locks) {
             if (lock.isExclusive()) writers.remove(lock.object());
-            else readers.decrementAndGet(lock.object());
+            else releaseShared(lock.object(), owner);
         }
         count -= owner.locks.size();
         largeBytes -= owner.largeBytes;
         return owner.locks;
+    }
+
+    private void releaseShared(long ref, Prepared owner) {
+        List<Prepared> sharers = requireNonNull(readers.get(ref));
+        sharers.remove(owner);
+        if (sharers.isEmpty()) readers.remove(ref);
     }
 
     /** An abort will put the old references back, and the program that knew of them may be gone. */

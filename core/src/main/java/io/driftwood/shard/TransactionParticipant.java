@@ -48,7 +48,7 @@ final class TransactionParticipant {
             throw new RequestFailure("a channel can take part in a transaction only at its home shard");
         // T4, even to read. The copy will take writes at another shard, where this lock means nothing.
         if (heap.isFrozen(slot)) throw new RequestFailure(Outcome.FROZEN);
-        if (isExclusive && locks.isLocked(ref)) throw new RequestFailure(Outcome.LOCKED);
+        if (isExclusive && locks.isLocked(ref)) throw locks.locked(ref);
         long beforeImage = isExclusive ? mutator.copy(slot, ObjectLayout.BEFORE_IMAGE) : Refs.NULL;
         locks.add(new LockTable.Lock(ref, beforeImage), isExclusive ? heap.imageBytes(slot) : 0);
     }

@@ -9,6 +9,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -171,11 +172,21 @@ final class ShardModel {
         return ref;
     }
 
+    private void requireUnlocked(long ref, boolean isUnlocked) {
+        if (isUnlocked) return;
+        long rank = state.prepared.entrySet().stream()
+                .filter(holder -> holder.getValue().stream().anyMatch(lock -> lock.object() == ref))
+                .mapToLong(holder -> new TransactionId(1, holder.getKey()).rank())
+                .max()
+                .orElseThrow();
+        throw new RequestFailure(Outcome.LOCKED, rank);
+    }
+
     private void checkSettled(long ref) {
         require(state.get(ref).type() != ObjectLayout.BLANK, Outcome.UNDELIVERED);
-        require(
-                state.locks().noneMatch(lock -> lock.object() == ref && lock.isExclusive() && !own.contains(lock)),
-                Outcome.LOCKED);
+        requireUnlocked(
+                ref,
+                state.locks().noneMatch(lock -> lock.object() == ref && lock.isExclusive() && !own.contains(lock)));
     }
 
     private long unfrozen(long ref) {
@@ -191,7 +202,7 @@ final class ShardModel {
 
     private long movable() {
         long ref = unfrozen(target());
-        require(state.locks().noneMatch(lock -> lock.object() == ref && !lock.isExclusive()), Outcome.LOCKED);
+        requireUnlocked(ref, state.locks().noneMatch(lock -> lock.object() == ref && !lock.isExclusive()));
         require(state.get(ref).type() <= ObjectLayout.MAX_USER_TYPE);
         return ref;
     }
@@ -460,7 +471,7 @@ final class ShardModel {
         ModelObject object = state.get(readable(ref));
         require(object.type() <= ObjectLayout.MAX_USER_TYPE);
         require(!state.isFrozen(ref), Outcome.FROZEN);
-        require(!isExclusive || state.locks().noneMatch(lock -> lock.object() == ref), Outcome.LOCKED);
+        requireUnlocked(ref, !isExclusive || state.locks().noneMatch(lock -> lock.object() == ref));
         workBytes += object.bytes();
         long before = isExclusive ? state.put(state.create(), object.withType(ObjectLayout.BEFORE_IMAGE)) : Refs.NULL;
         own.add(new LockTable.Lock(ref, before));

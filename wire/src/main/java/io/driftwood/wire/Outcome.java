@@ -27,7 +27,7 @@ public enum Outcome implements Coded {
     BAD_ARGUMENT(9),
     /** {@code string}: an EXPECT_TYPE did not hold. */
     WRONG_TYPE(10),
-    /** A transaction has a lock on an object that is in the way (X7). Ask again shortly. */
+    /** {@code rank:i64}: transactions have locks that are in the way, and this is the highest of their ranks (X5, X7). Ask again shortly. */
     LOCKED(11),
     /** An object is a blank, whose image is on its way from another shard (X4). Ask again shortly. */
     UNDELIVERED(12),

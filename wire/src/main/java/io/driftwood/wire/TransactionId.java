@@ -12,6 +12,12 @@ public record TransactionId(int program, long number) implements Comparable<Tran
         out.i32(program).i64(number);
     }
 
+    /** X5: its place in an order that all agree on, and that favours no program. */
+    public long rank() {
+        long mixed = (number ^ ((long) program << 40)) * 0x9E3779B97F4A7C15L;
+        return (mixed ^ (mixed >>> 32)) * 0xBF58476D1CE4E5B9L;
+    }
+
     @Override
     public int compareTo(TransactionId other) {
         return program != other.program ? Integer.compare(program, other.program) : Long.compare(number, other.number);

@@ -98,7 +98,7 @@ public final class ProgramProtocol implements Actor {
         admin = new AdminClient(loop, encoder, maps);
 
         pools = new BlankPools(loop, dispatcher, selector, roots);
-        committer = new Committer(loop, dispatcher, selector, forwarding, roots, pools, sessions);
+        committer = new Committer(loop, dispatcher, selector, forwarding, roots, pools, sessions, this::id);
         channels = new ChannelTable(loop, dispatcher, sessions, roots);
         lease = new Lease(loop, encoder, maps, coordinator, roots, why -> close(why, () -> {}));
     }

@@ -261,7 +261,11 @@ public final class Dispatcher implements OutcomeHandler {
                 redirect(request, shard);
             }
             case FROZEN -> awaitObject(request, shard, outcome, "the object is being migrated");
-            case LOCKED -> awaitObject(request, shard, outcome, "the object is locked by a transaction");
+            case LOCKED -> {
+                if (request.mayWaitForLocks(in.i64()))
+                    retryAfterMove(request, shard, "the object is locked by a transaction");
+                else decline(request, outcome);
+            }
             case UNDELIVERED ->
                 awaitObject(request, shard, outcome, "the object has yet to come from its transaction's home shard");
             case OUTBOX_FULL, ABORTED -> decline(request, outcome);

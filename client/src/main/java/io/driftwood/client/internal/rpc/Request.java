@@ -119,6 +119,11 @@ public abstract class Request {
         return false;
     }
 
+    /** The same, for locks whose holders have at most this rank. */
+    protected boolean mayWaitForLocks(long rank) {
+        return mayWait();
+    }
+
     /** It ends with no effect, for a reason that its sender must deal with: see {@link #onlyAt} and {@link #mayWait}. */
     protected void onDeclined(Outcome outcome) {
         onFailure(new CallFailure(CallFailure.Kind.BROKEN, "a shard gave the unexpected answer " + outcome));

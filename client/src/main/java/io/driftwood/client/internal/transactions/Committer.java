@@ -19,11 +19,13 @@ import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.TransactionId;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +47,13 @@ public final class Committer {
     private final ProgramRoots roots;
     private final BlankPools pools;
     private final IntPredicate postingPays;
+    private final IntSupplier program;
     private long lastNumber;
     private final Set<Caller<Void>> backingOff = new LinkedHashSet<>();
     /** X7: how long a participant is to hold locks before it asks the home. It grows only when that has proved too short. */
     private int patienceMs = MIN_PATIENCE_MS;
+    /** How long the last two first rounds took. One slow one may have met an election. */
+    private final long[] roundNs = new long[2];
 
     public Committer(
             ProgramLoop loop,
@@ -57,7 +62,9 @@ public final class Committer {
             ForwardingCache forwarding,
             ProgramRoots roots,
             BlankPools pools,
-            ShardSessions sessions) {
+            ShardSessions sessions,
+            IntSupplier program) {
+        this.program = program;
         this.loop = loop;
         this.dispatcher = dispatcher;
         this.selector = selector;
@@ -105,6 +112,11 @@ public final class Committer {
         });
     }
 
+    /** On a slow network, enough for the second round, and for two more tries at it behind another's locks. */
+    private int patienceMs() {
+        return (int) Math.min(MAX_PATIENCE_MS, Math.max(patienceMs, 4 * Math.min(roundNs[0], roundNs[1]) / MS));
+    }
+
     public void end(CallFailure why) {
         for (Caller<Void> caller : backingOff) caller.failed(why);
         backingOff.clear();
@@ -119,7 +131,7 @@ public final class Committer {
         private final Caller<long[]> caller;
         private final CommitPlan plan;
         private final long number = ++lastNumber;
-        private final int patienceGivenMs = patienceMs;
+        private final int patienceGivenMs = patienceMs();
         private final long startNs = loop.now();
         private List<Request> firstRound = List.of();
         private List<Integer> prepared = List.of();
@@ -246,10 +258,22 @@ public final class Committer {
                 traceBy(trace);
             }
 
-            /** X5: it waits for nothing while it holds locks elsewhere. */
+            /** X5: others may be waiting for the locks that it holds elsewhere. */
             @Override
             protected boolean mayWait() {
                 return !plan.takesLocks();
+            }
+
+            /**
+             * X5, wait-die. Two that have each locked what the other needs would otherwise both lose. The higher waits while the
+             * lower lets go, and since waits go only one way there is no deadlock.
+             */
+            @Override
+            protected boolean mayWaitForLocks(long rank) {
+                if (mayWait()) return true;
+                // Later than this, its own locks would be taken from it before it could commit (X7).
+                boolean hasTime = 4 * (loop.now() - startNs) < 3L * patienceGivenMs * MS;
+                return !abandoned && hasTime && new TransactionId(program.getAsInt(), number).rank() > rank;
             }
 
             @Override
@@ -265,6 +289,7 @@ public final class Committer {
 
         private final class FirstRound extends Part {
             private final int shard;
+            private final long sentNs = loop.now();
 
             FirstRound(int shard) {
                 super(shard, 256);
@@ -275,6 +300,8 @@ public final class Committer {
             @Override
             protected void onReply(Reader in) {
                 if (plan.isParticipant(shard)) {
+                    roundNs[0] = roundNs[1];
+                    roundNs[1] = loop.now() - sentNs;
                     if (prepared.isEmpty()) prepared = new ArrayList<>();
                     prepared.add(shard);
                     if (abandoned) abort(shard);
