@@ -195,9 +195,10 @@ class CommitSceneTest {
     @Test
     void anAbandonedCommitHoldsNothingForAShardThatItCannotReach() {
         Ref z = one.cell(THIRD, "z");
-        Runnable heal = net.drop(frame -> frame.from() == one.host && frame.group() == THIRD);
+        // From everybody, or the program would get through by a relay. Cycles go on without it, over what is born later.
+        Runnable heal = net.drop(frame -> frame.group() == THIRD);
         var _ = one.heap.getLong(z, 0);
-        world.runFor(2 * SECOND);
+        world.runFor(10 * SECOND);
         Runnable goOn = other.stallWritesTo(HOME);
         var holdsY = other.setBoth(othersX, othersY, 1);
         Scope scope = one.client.scope();
