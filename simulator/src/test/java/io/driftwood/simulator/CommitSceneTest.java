@@ -195,7 +195,8 @@ class CommitSceneTest {
     @Test
     void anAbandonedCommitHoldsNothingForAShardThatItCannotReach() {
         Ref z = one.cell(THIRD, "z");
-        // From everybody, or the program would get through by a relay. Cycles go on without it, over what is born later.
+        // From everybody, or the program would get through by a relay. Cycles go on without it, over what is born
+        // later.
         Runnable heal = net.drop(frame -> frame.group() == THIRD);
         var _ = one.heap.getLong(z, 0);
         world.runFor(10 * SECOND);
