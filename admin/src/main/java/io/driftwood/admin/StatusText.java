@@ -135,6 +135,7 @@ public final class StatusText {
                 "HEAP LIMIT",
                 "RESIDENT",
                 "BUFFERS",
+                "DISK",
                 "UP",
                 "JVM PAUSE",
                 "GC SLICE");
@@ -153,6 +154,10 @@ public final class StatusText {
                     Units.bytes(node.memoryLimitBytes()),
                     stale ? "-" : Units.bytes(node.process().residentBytes()),
                     stale ? "-" : buffers(node.process()),
+                    stale
+                            ? "-"
+                            : Units.bytes(node.disk().usedBytes()) + " of "
+                                    + Units.bytes(node.disk().limitBytes()),
                     stale ? "-" : Units.time(node.uptimeMs()),
                     stale ? "-" : jvmPause(node.process()),
                     stale ? "-" : slices(status, node.id()));

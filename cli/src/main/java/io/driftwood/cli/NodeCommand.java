@@ -9,6 +9,7 @@ import io.driftwood.node.NodeSettings;
 import io.driftwood.server.Server;
 import io.driftwood.server.ServerSettings;
 import io.driftwood.server.jvm.MaxHeapSize;
+import io.driftwood.storage.StorageSettings;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.Credentials;
 import java.io.IOException;
@@ -33,6 +34,9 @@ import picocli.CommandLine.Spec;
 @Command(name = "node", description = "Runs one node, until SIGTERM stops it gracefully.")
 final class NodeCommand implements Runnable {
     private static final int EXIT_BROKEN = 70;
+
+    /** With less, one large entry could take the room that is kept for checkpoints. */
+    private static final long MIN_DISK_BYTES = 128 << 20;
 
     @Spec
     private @Nullable CommandSpec spec;
@@ -70,6 +74,12 @@ final class NodeCommand implements Runnable {
             paramLabel = "SIZE",
             description = "Such as 6g. Default: three quarters of the machine's.")
     private @Nullable String memory;
+
+    @Option(
+            names = "--disk",
+            paramLabel = "SIZE",
+            description = "The most that its files may take. Three times --memory is enough. Default: what is free.")
+    private @Nullable String disk;
 
     @Option(names = "--credentials", paramLabel = "DIR", description = "The node directory from `certs`. Turns TLS on.")
     private @Nullable Path credentials;
@@ -192,6 +202,14 @@ final class NodeCommand implements Runnable {
                 Units.parseTime(ends[ends.length - 1]).toMillis());
     }
 
+    private StorageSettings storage() {
+        if (disk == null) return StorageSettings.DEFAULT;
+        long bytes = Units.parseBytes(disk);
+        if (bytes < MIN_DISK_BYTES)
+            throw new CommandException("--disk must be at least " + (MIN_DISK_BYTES >> 20) + "m");
+        return StorageSettings.DEFAULT.withDiskBytes(bytes);
+    }
+
     ServerSettings settings() {
         if (data == null) throw new CommandException("a node needs --data, a directory of its own");
         if (seeds.isEmpty())
@@ -203,6 +221,7 @@ final class NodeCommand implements Runnable {
                         seeds.stream().map(Address::toString).toList(),
                         memory == null ? ClusterPlan.machineBytes() * 3 / 4 : Units.parseBytes(memory))
                 .withElectionNs(election.toNanos())
+                .with(storage())
                 .with(DirectorySettings.DEFAULT
                         .withShardsPerNode(shardsPerNode)
                         .withShardCapBytes(Units.parseBytes(shardCap))

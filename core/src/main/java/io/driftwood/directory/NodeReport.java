@@ -3,6 +3,7 @@ package io.driftwood.directory;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.routing.Detour;
 import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.DiskStats;
 import io.driftwood.wire.ProcessStats;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.ShardStats;
@@ -23,6 +24,7 @@ public record NodeReport(
         long uptimeNs,
         long mapVersion,
         ProcessStats process,
+        DiskStats disk,
         String diskProblem,
         List<MemberReport> members,
         List<Detour> detours) {
@@ -69,6 +71,7 @@ public record NodeReport(
         node.write(out);
         out.i64(incarnation).i64(uptimeNs).i64(mapVersion);
         process.write(out);
+        disk.write(out);
         out.string(diskProblem).list(members, MemberReport::write).list(detours, Detour::write);
     }
 
@@ -79,6 +82,7 @@ public record NodeReport(
                 in.i64(),
                 in.i64(),
                 ProcessStats.read(in),
+                DiskStats.read(in),
                 in.string(),
                 in.list(MemberReport::read),
                 in.list(Detour::read));

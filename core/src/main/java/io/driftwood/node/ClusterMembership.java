@@ -96,6 +96,7 @@ final class ClusterMembership {
                 self.loop.nanoTime() - startedAtNs,
                 self.map().version(),
                 host.stats(),
+                self.disk.stats(self.loop.nanoTime()),
                 Objects.requireNonNullElse(self.storage.trouble(), ""),
                 groups == null ? List.of() : groups.report(),
                 self.router.detours());

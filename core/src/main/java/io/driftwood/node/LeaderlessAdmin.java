@@ -11,6 +11,7 @@ import io.driftwood.node.MembershipMessage.ReportRequest;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
+import io.driftwood.wire.DiskStats;
 import io.driftwood.wire.ProcessStats;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
@@ -126,7 +127,16 @@ final class LeaderlessAdmin {
             nodes.add(node);
             reports.put(
                     node.id(),
-                    new NodeReport(node, applicant.incarnation, 0, 0, ProcessStats.NONE, "", List.of(), List.of()));
+                    new NodeReport(
+                            node,
+                            applicant.incarnation,
+                            0,
+                            0,
+                            ProcessStats.NONE,
+                            DiskStats.NONE,
+                            "",
+                            List.of(),
+                            List.of()));
         }
         return map.withNodes(nodes, highest);
     }

@@ -30,6 +30,7 @@ final class NodeContext {
     final NodeSettings settings;
     final Loop loop;
     final Storage storage;
+    final DiskForecast disk;
     /** Its links are direct, and outside the budget of packets: for replication, and for finding the cluster. */
     final ClusterIdFilter network;
 
@@ -53,6 +54,7 @@ final class NodeContext {
         this.settings = settings;
         this.loop = loop;
         this.storage = storage;
+        disk = new DiskForecast(storage.budget(), settings.memoryLimitBytes());
         network = new ClusterIdFilter(unfiltered);
         router = new NodeRouter(
                 loop, network, memory, (program, key) -> keys != null && keys.isValid(program, key), relayed);
@@ -83,7 +85,7 @@ final class NodeContext {
     }
 
     NodeEntry entry() {
-        return new NodeEntry(id, settings.address(), settings.host(), settings.memoryLimitBytes(), false);
+        return new NodeEntry(id, settings.address(), settings.host(), disk.offeredBytes(), false);
     }
 
     Bootstrap.SeedReport asSeed(long term) {

@@ -66,6 +66,7 @@ public final class ServerNode implements Actor {
     }
 
     public void start() {
+        self.disk.warnIfSmall();
         membership.startGroups();
         self.loop.schedule(0, this::tick);
     }
@@ -73,6 +74,7 @@ public final class ServerNode implements Actor {
     private void tick() {
         if (closed) return;
         self.loop.schedule(self.settings.directory().tickNs(), this::tick);
+        self.disk.tick(self.loop.nanoTime());
         membership.tick();
         // R8. Nobody knows which groups these files held, so they stay until the node has all that it should.
         if (self.storage.quarantine().of(Quarantine.UNKNOWN_GROUPS) != null && health().ready())

@@ -2,12 +2,14 @@ package io.driftwood.raft;
 
 import io.driftwood.raft.pacing.Throttle;
 import io.driftwood.raft.pacing.TurnClock;
+import io.driftwood.storage.DiskBudget;
 import io.driftwood.storage.Storage;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How fast a node writes checkpoints: half as fast as it writes its log, or at a minimum rate. One is due when the log
  * has grown by three times the state, so they keep up under any load, and take no more of the loop and disk than that.
+ * On a small disk they go faster: fast enough for every group to have had one before the log has used up its room.
  */
 final class CheckpointPace {
     private final Storage storage;
@@ -21,12 +23,17 @@ final class CheckpointPace {
     }
 
     boolean allows() {
-        return paidBytes < storage.writtenBytes() || minRate.allows();
+        return paidBytes < storage.writtenBytes()
+                || storage.budget().pressure() == DiskBudget.Pressure.URGENT
+                || minRate.allows();
     }
 
     void spend(int bytes) {
+        DiskBudget budget = storage.budget();
+        double logPerByte = Math.clamp(budget.logRoomBytes() / (budget.stateBytes() + 1.0), 0, 2);
         // What was logged while no checkpoint was being written is no reason to rush now.
-        paidBytes = Math.clamp(paidBytes, storage.writtenBytes() - (256 << 10), storage.writtenBytes()) + 2L * bytes;
+        paidBytes = Math.clamp(paidBytes, storage.writtenBytes() - (256 << 10), storage.writtenBytes())
+                + (long) (logPerByte * bytes);
         minRate.spend(bytes);
     }
 

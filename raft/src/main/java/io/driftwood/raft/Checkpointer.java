@@ -2,6 +2,7 @@ package io.driftwood.raft;
 
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.storage.CheckpointWriter;
+import io.driftwood.storage.DiskBudget;
 import io.driftwood.storage.EntryCallback;
 import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.Reader;
@@ -30,6 +31,11 @@ final class Checkpointer {
     private boolean wasRehearsal;
     private long retryAtNs;
 
+    /** The machine's own idea of its size when the latest checkpoint began, and how much larger than that it came out. */
+    private long beganAtBytes;
+
+    private long excessBytes;
+
     /** From 1 to 1.25, so that the members of a group do not all slow down at once. */
     private double spread;
 
@@ -43,6 +49,18 @@ final class Checkpointer {
     /** How much log is worth a checkpoint of this machine. */
     long thresholdBytes(@Nullable StateMachine machine) {
         return Math.max(context.settings().checkpointLogBytes(), machine == null ? 0 : 3 * machine.sizeBytes());
+    }
+
+    long currentBytes() {
+        StoredCheckpoint current = log.checkpoint();
+        return current == null ? 0 : current.bytes();
+    }
+
+    /** What a checkpoint would take now, erring on the high side. */
+    long nextBytes(@Nullable StateMachine machine) {
+        if (machine == null) return currentBytes();
+        long bytes = machine.sizeBytes() + excessBytes;
+        return bytes + bytes / 16;
     }
 
     /**
@@ -66,14 +84,18 @@ final class Checkpointer {
                 || appliedIndex - from > maxEntries
                 || log.configurationsSinceCheckpoint() > MAX_CONFIGURATIONS
                 || (squeezed && log.baseIndex() == from);
-        // Large ones take turns: each is then over sooner, and has less to copy on write.
+        // Large ones take turns: each is then over sooner, and has less to copy on write. On a small disk all do,
+        // since the reserve is for one at a time (S9).
+        DiskBudget budget = context.storage().budget();
+        boolean takesTurns = isLarge || budget.isTight();
         if (due
                 && writer == null
                 && appliedIndex > from
                 && context.nowNs() >= retryAtNs
-                && (!isLarge || context.checkpoints().claim(this))) {
+                && (!takesTurns || context.checkpoints().claim(this))) {
             writer = log.beginCheckpoint(log.positionAt(appliedIndex));
             source = machine.beginCheckpoint();
+            beganAtBytes = machine.sizeBytes();
             hasBegunOne = true;
             wasRehearsal = isRehearsal;
             spread = context.random().nextDouble(1, 1.25);
@@ -82,6 +104,8 @@ final class Checkpointer {
         // Some log is kept behind the checkpoint, so that a member that was away briefly needs no whole copy.
         long spare = squeezed ? from : keeping(thresholdBytes / 2, maxEntries / 2);
         long forFollowers = Math.max(wantedIndex, keeping(3 * thresholdBytes, 2 * maxEntries));
+        // A follower that is waiting for room itself would otherwise keep its leader from ever making any.
+        if (squeezed && budget.pressure() == DiskBudget.Pressure.URGENT) forFollowers = from;
         log.release(Math.min(from, Math.min(spare, forFollowers)));
     }
 
@@ -90,10 +114,9 @@ final class Checkpointer {
      * they would keep all that the node's other groups have logged since, until the disk was full.
      */
     private void repeatUncommitted() {
-        if (repeating != null
-                || log.lastIndex() == log.baseIndex()
-                || !context.storage().hasRoom()) return;
-        if (log.bytes(log.baseIndex(), log.lastIndex()) > MAX_REPEAT_BYTES) return;
+        if (repeating != null || log.lastIndex() == log.baseIndex()) return;
+        long bytes = log.bytes(log.baseIndex(), log.lastIndex());
+        if (bytes > MAX_REPEAT_BYTES || !context.storage().hasRoomToRepeat(bytes)) return;
         repeating = new Repeat();
         for (long index = log.baseIndex() + 1; index <= log.lastIndex(); index++) log.read(index, repeating);
     }
@@ -160,8 +183,12 @@ final class Checkpointer {
     private void finished(@Nullable StoredCheckpoint checkpoint) {
         writer = null;
         context.checkpoints().release(this);
-        if (checkpoint != null) log.adopt(checkpoint);
-        else retryAtNs = context.nowNs() + 3 * context.settings().electionNs();
+        if (checkpoint == null) {
+            retryAtNs = context.nowNs() + 3 * context.settings().electionNs();
+            return;
+        }
+        excessBytes = Math.max(0, checkpoint.bytes() - beganAtBytes);
+        log.adopt(checkpoint);
     }
 
     private void abandon() {

@@ -11,6 +11,7 @@ import io.driftwood.raft.message.RecoveryQueryMessage;
 import io.driftwood.raft.message.RecoveryReportMessage;
 import io.driftwood.raft.pacing.Throttle;
 import io.driftwood.raft.pacing.TurnClock;
+import io.driftwood.storage.DiskBudget;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Reader;
@@ -47,6 +48,7 @@ public final class Replication {
     private final TermCheckReplyMessage termCheckReply = new TermCheckReplyMessage();
     private List<StateMachine> machines = List.of();
     private int worker;
+    private long reviewedNs;
     private boolean avoidsLeading;
 
     /**
@@ -186,7 +188,7 @@ public final class Replication {
         for (int i = members.size() - 1; i >= 0; i--) if (members.get(i).isRemoved()) remove(members.get(i));
         for (int i = 0; i < members.size(); i++) more |= members.get(i).sendMessages();
         context.storage().flush(); // Followers apply while the disk works.
-        if (context.clock().isTick()) reviewLogs();
+        if (context.clock().isTick() || isDiskWaitedFor()) reviewLogs();
         more |= work();
         context.clock().endTurn();
         return more;
@@ -207,14 +209,38 @@ public final class Replication {
         return more;
     }
 
+    /** A small log can fill between two ticks, and each group that holds up its trimming would cost another. */
+    private boolean isDiskWaitedFor() {
+        return context.storage().budget().pressure() != DiskBudget.Pressure.NONE
+                && context.clock().reached(reviewedNs + context.settings().heartbeatNs() / 8);
+    }
+
+    /** S9. No segment may be freed until every group has had its turn, and by then each has a larger checkpoint. */
+    private void reviewDisk() {
+        long stateBytes = 0;
+        long growthBytes = 0;
+        long overlapBytes = 0;
+        for (Member member : members) {
+            Checkpointer checkpointer = member.applier().checkpointer();
+            long nextBytes = checkpointer.nextBytes(member.applier().machine());
+            stateBytes += nextBytes;
+            growthBytes += Math.max(0, nextBytes - checkpointer.currentBytes());
+            overlapBytes = Math.max(overlapBytes, Math.min(nextBytes, checkpointer.currentBytes()));
+        }
+        context.storage().budget().review(stateBytes, growthBytes + overlapBytes);
+    }
+
     private void reviewLogs() {
+        reviewedNs = context.nowNs();
+        reviewDisk();
         // Busy groups checkpoint by themselves within this. Beyond it, an idle one is holding old segments.
         long expectedBytes = 2 * context.settings().checkpointLogBytes();
         for (Member member : members)
             expectedBytes += member.applier()
                     .checkpointer()
                     .thresholdBytes(member.applier().machine());
-        boolean isLong = context.storage().logBytes() > 2 * expectedBytes;
+        boolean isLong = context.storage().logBytes() > 2 * expectedBytes
+                || context.storage().budget().pressure() != DiskBudget.Pressure.NONE;
         for (Member member : members) member.reviewLog(MAX_ENTRIES / members.size(), isLong);
     }
 

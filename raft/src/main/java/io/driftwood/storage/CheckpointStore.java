@@ -9,19 +9,21 @@ final class CheckpointStore {
     private static final int SPARE_FILES = 64;
     private static final int SPARE_PAGES = 128;
 
-    final Disk disk;
+    final MeteredDisk disk;
+    final DiskBudget budget;
     final Loop loop;
     final DiskHealth health;
     final FilePool files;
     final int pageBytes;
     private final ArrayDeque<ByteBuffer> pages = new ArrayDeque<>();
 
-    CheckpointStore(Disk disk, Loop loop, DiskHealth health, int pageBytes, Quarantine quarantine) {
-        this.disk = disk;
+    CheckpointStore(DiskBudget budget, Loop loop, DiskHealth health, int pageBytes, Quarantine quarantine) {
+        this.budget = budget;
+        disk = budget.disk();
         this.loop = loop;
         this.health = health;
         this.pageBytes = pageBytes;
-        files = new FilePool(disk, loop, "checkpoint-", SPARE_FILES, quarantine);
+        files = new FilePool(disk, loop, "checkpoint-", MeteredDisk.Use.UNFINISHED, SPARE_FILES, quarantine);
     }
 
     ByteBuffer takePage() {

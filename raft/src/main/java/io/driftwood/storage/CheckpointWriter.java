@@ -40,13 +40,13 @@ public final class CheckpointWriter {
     private @Nullable String failure;
     private Consumer<@Nullable StoredCheckpoint> whenFinished = _ -> {};
 
-    CheckpointWriter(CheckpointStore store, int group, long index, long term, byte[] metadata) {
+    CheckpointWriter(CheckpointStore store, int group, long lastBytes, long index, long term, byte[] metadata) {
         this.store = store;
         this.group = group;
         this.index = index;
         this.term = term;
         this.metadata = metadata;
-        name = store.files.take(group);
+        name = store.budget.isTight() ? store.files.takeNearest(lastBytes + store.pageBytes) : store.files.take(group);
         salt = store.loop.random().nextLong();
         page = store.takePage();
         format.putStamp(page);
@@ -136,7 +136,9 @@ public final class CheckpointWriter {
             long bytes = pageOffset + pageFilled;
             store.health.report(DiskHealth.Part.CHECKPOINTS, null);
             // The file may have held a far larger checkpoint before.
-            store.disk.shrink(name, 2 * (pageOffset + store.pageBytes), _ -> {});
+            long endBytes = pageOffset + store.pageBytes;
+            store.disk.shrink(name, store.budget.isTight() ? endBytes : 2 * endBytes, _ -> {});
+            store.disk.mark(name, MeteredDisk.Use.KEPT);
             var file = new CheckpointFile(name, salt, bytes, chunks, index, term, metadata);
             whenFinished.accept(new StoredCheckpoint(store, group, file));
         }

@@ -2,6 +2,7 @@ package io.driftwood.storage;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,14 @@ public interface Disk {
     interface Completion {
         /** @param failure null, or why it failed, in words for an operator */
         void completed(@Nullable String failure);
+    }
+
+    /** The file system's size, and how much more of it this node could fill. */
+    record Space(long totalBytes, long freeBytes) {
+        /** So large that it is never reached, and so small that sums don't overflow. */
+        public static final long UNLIMITED_BYTES = 1L << 56;
+
+        public static final Space UNLIMITED = new Space(UNLIMITED_BYTES, UNLIMITED_BYTES);
     }
 
     /** A power of two, at least 64. A crash can damage only blocks that were written and not yet synced. */
@@ -55,4 +64,10 @@ public interface Disk {
 
     /** Gives back a file's space beyond a length, or with 0 removes it, in the bulk queue. It may not happen. */
     void shrink(String file, long bytes, Completion completion);
+
+    /** Measures the file system, in the bulk queue. It calls back as a {@link Completion} is, with null if it can't tell. */
+    void space(Consumer<@Nullable Space> callback);
+
+    /** Blocks, so it is for recovery only. */
+    Space spaceNow();
 }

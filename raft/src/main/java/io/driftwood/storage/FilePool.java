@@ -3,6 +3,7 @@ package io.driftwood.storage;
 import io.driftwood.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +22,10 @@ final class FilePool {
 
     private record Spare(String file, int owner, long sinceNs) {}
 
-    private final Disk disk;
+    private final MeteredDisk disk;
     private final Loop loop;
     private final String prefix;
+    private final MeteredDisk.Use use;
     private final int maxSpares;
     private final ArrayDeque<Spare> spares = new ArrayDeque<>();
     private final Quarantine quarantine;
@@ -34,11 +36,12 @@ final class FilePool {
     private long nextNumber = 1;
     private boolean shedding;
 
-    FilePool(Disk disk, Loop loop, String prefix, int maxSpares, Quarantine quarantine) {
+    FilePool(MeteredDisk disk, Loop loop, String prefix, MeteredDisk.Use use, int maxSpares, Quarantine quarantine) {
         this.quarantine = quarantine;
         this.disk = disk;
         this.loop = loop;
         this.prefix = prefix;
+        this.use = use;
         this.maxSpares = maxSpares;
         for (String file : existing()) {
             nextNumber = Math.max(nextNumber, Long.parseLong(file.substring(prefix.length())) + 1);
@@ -62,9 +65,29 @@ final class FilePool {
     String take(int owner) {
         Spare spare = latestOf(owner);
         if (spare == null) spare = latestOf(ANYONE);
-        if (spare == null) return prefix + nextNumber++;
-        spares.remove(spare);
-        return spare.file;
+        return take(spare);
+    }
+
+    /** For when owners can't each keep a spare: the one nearest to a size, whoever had it, unless that is far too large. */
+    String takeNearest(long bytes) {
+        return take(spares.stream()
+                .filter(spare -> disk.bytes(spare.file) <= 2 * bytes)
+                .min(Comparator.comparingLong(spare -> Math.abs(disk.bytes(spare.file) - bytes)))
+                .orElse(null));
+    }
+
+    private String take(@Nullable Spare spare) {
+        if (spare != null) spares.remove(spare);
+        String file = spare == null ? prefix + nextNumber++ : spare.file;
+        disk.mark(file, use);
+        return file;
+    }
+
+    /** Removes the oldest spare, if there are more than so many, and says whether it did. */
+    boolean removeSpare(int keep) {
+        if (spares.size() <= keep) return false;
+        remove(spares.removeFirst().file);
+        return true;
     }
 
     boolean hasSpare() {
@@ -79,6 +102,7 @@ final class FilePool {
     /** The only way in which a file that was in use comes to be written over or deleted. */
     void giveBack(String file, int owner) {
         if (quarantine.holds(file)) {
+            disk.mark(file, MeteredDisk.Use.SET_ASIDE);
             withheld.add(file); // S7
             return;
         }
@@ -86,6 +110,7 @@ final class FilePool {
             remove(file);
             return;
         }
+        disk.mark(file, MeteredDisk.Use.SPARE);
         spares.addLast(new Spare(file, owner, loop.nanoTime()));
         if (!shedding) loop.schedule(KEEP_NS, this::shed);
         shedding = true;
@@ -99,7 +124,9 @@ final class FilePool {
     }
 
     void remove(String file) {
-        disk.shrink(file, 0, _ -> {}); // if it stays, the next recovery finds it unused
+        disk.shrink(file, 0, (@Nullable String failure) -> {
+            if (failure != null) loop.schedule(SHED_INTERVAL_NS, () -> remove(file));
+        });
     }
 
     private void shed() {

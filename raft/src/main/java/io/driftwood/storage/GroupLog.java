@@ -145,7 +145,8 @@ public final class GroupLog {
 
     /** Starts a file for the state as of an entry. It changes nothing until it is adopted or reset to. */
     public CheckpointWriter beginCheckpoint(long index, long term, byte[] metadata) {
-        return new CheckpointWriter(storage.checkpoints(), id, index, term, metadata);
+        return new CheckpointWriter(
+                storage.checkpoints(), id, checkpoint == null ? 0 : checkpoint.bytes(), index, term, metadata);
     }
 
     /** Makes a checkpoint of this log's own entries current (S4). Those that it covers stay readable until released. */

@@ -18,6 +18,7 @@ public final class Storage {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
     private final StorageSettings settings;
+    private final DiskBudget budget;
     private final DiskHealth health = new DiskHealth();
     private final TreeMap<Integer, GroupLog> groups = new TreeMap<>();
     private final SortedMap<Integer, String> lost;
@@ -43,11 +44,13 @@ public final class Storage {
         return storage;
     }
 
-    private Storage(Disk disk, Loop loop, StorageSettings settings) {
-        this.settings = settings;
+    private Storage(Disk unmetered, Loop loop, StorageSettings wanted) {
+        budget = new DiskBudget(unmetered, loop, wanted);
+        settings = budget.settings();
+        MeteredDisk disk = budget.disk();
         records = new NamedRecords(disk, loop, health);
-        checkpoints = new CheckpointStore(disk, loop, health, settings.pageBytes(), quarantine);
-        segmentFiles = new FilePool(disk, loop, "log-", settings.spareSegments(), quarantine);
+        checkpoints = new CheckpointStore(budget, loop, health, settings.pageBytes(), quarantine);
+        segmentFiles = new FilePool(disk, loop, "log-", MeteredDisk.Use.LOG, settings.spareSegments(), quarantine);
         List<String> unusedSegments = new ArrayList<>(segmentFiles.existing());
         List<String> unusedCheckpoints = new ArrayList<>(checkpoints.files.existing());
 
@@ -59,7 +62,10 @@ public final class Storage {
         lost.forEach((group, why) -> quarantine.add(group, why, all));
         if (found.unreadable() != null && !all.isEmpty())
             quarantine.add(Quarantine.UNKNOWN_GROUPS, found.unreadable(), all);
-        for (Segment segment : found.segments()) unusedSegments.remove(segment.file());
+        for (Segment segment : found.segments()) {
+            unusedSegments.remove(segment.file());
+            disk.mark(segment.file(), MeteredDisk.Use.LOG);
+        }
         unusedSegments.forEach(file -> segmentFiles.giveBack(file, FilePool.ANYONE));
         log = new SharedLog(disk, loop, settings, segmentFiles, health, found);
         reader = new LogReader(disk, loop, log, health, settings.pageBytes());
@@ -72,6 +78,13 @@ public final class Storage {
         for (int id : quarantine.groups()) {
             if (id != Quarantine.UNKNOWN_GROUPS) groups.putIfAbsent(id, new GroupLog(this, id));
         }
+        // The latest spare checkpoint goes last, since the next checkpoint will be written over it.
+        budget.takeSparesFrom(() ->
+                checkpoints.files.removeSpare(1) || segmentFiles.removeSpare(0) || checkpoints.files.removeSpare(0));
+    }
+
+    public DiskBudget budget() {
+        return budget;
     }
 
     /** The groups stored here, by id. */
@@ -161,8 +174,17 @@ public final class Storage {
         log.whenDurable(position, task);
     }
 
-    /** False while the disk is behind or failing. Appends are never refused, so whoever makes them must ask. */
+    /** False while the disk is behind, full or failing. Appends are never refused, so whoever makes them must ask. */
     public boolean hasRoom() {
+        return keepsUp() && log.pendingBytes() < budget.logRoomBytes(); // S9
+    }
+
+    /** The same for {@link GroupLog#repeat}, which makes room, and so may go on when appends may not. */
+    public boolean hasRoomToRepeat(long bytes) {
+        return keepsUp() && budget.hasSlackFor(log.pendingBytes() + bytes);
+    }
+
+    private boolean keepsUp() {
         return log.pendingBytes() < settings.pendingBytes() && health.failure(DiskHealth.Part.LOG) == null;
     }
 
@@ -172,7 +194,8 @@ public final class Storage {
      */
     public @Nullable String writeTrouble() {
         String ofLog = health.failure(DiskHealth.Part.LOG);
-        return ofLog != null ? ofLog : health.failure(DiskHealth.Part.RECORDS);
+        String failure = ofLog != null ? ofLog : health.failure(DiskHealth.Part.RECORDS);
+        return failure != null ? failure : budget.trouble();
     }
 
     /** Why a read is failing, or null. It is tried again for as long as it is wanted (S6). */

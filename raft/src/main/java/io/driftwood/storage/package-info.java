@@ -15,6 +15,9 @@
  *       bytes that were read and fail their checksum, or a file that a whole listing lacks, are damage.
  *   <li><b>S7.</b> The files of a copy that is damaged or set aside stay as they are, across restarts too, until the
  *       caller says that it has been replaced.
+ *   <li><b>S8.</b> No write takes the files beyond the {@code disk} setting, not counting those that S7 keeps.
+ *   <li><b>S9.</b> The log takes an entry only while there is room left for every group to checkpoint, and for the records
+ *       that then let it be trimmed. Spare files or a ballast hold that room against others on the file system.
  * </ul>
  */
 package io.driftwood.storage;

@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A well-behaved disk for unit tests: each operation takes effect whole, after a fixed delay. */
 public final class MemoryDisk implements Disk {
@@ -86,6 +88,16 @@ public final class MemoryDisk implements Disk {
             if (bytes == 0) files.remove(file);
             else files.computeIfPresent(file, (_, old) -> Arrays.copyOf(old, (int) Math.min(bytes, old.length)));
         });
+    }
+
+    @Override
+    public Space spaceNow() {
+        return Space.UNLIMITED;
+    }
+
+    @Override
+    public void space(Consumer<@Nullable Space> callback) {
+        later(_ -> callback.accept(spaceNow()), () -> {});
     }
 
     /** Relies on the loop running timers that are due together in the order they were set. */

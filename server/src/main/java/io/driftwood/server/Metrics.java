@@ -6,6 +6,7 @@ import io.driftwood.platform.MemoryBudget;
 import io.driftwood.transport.Traffic;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
+import io.driftwood.wire.DiskStats;
 import io.driftwood.wire.ProcessStats;
 import io.driftwood.wire.ShardStats;
 import io.driftwood.wire.Shortage;
@@ -43,7 +44,9 @@ final class Metrics {
         metrics.health(seen.health());
         metrics.traffic(seen.traffic());
         for (var node : status.nodes()) {
-            if (node.id() == self) metrics.process(node.process(), node.memoryLimitBytes());
+            if (node.id() != self) continue;
+            metrics.process(node.process(), node.memoryLimitBytes());
+            metrics.disk(node.disk());
         }
         if (seen.cluster() != null) metrics.cluster(seen.cluster().status());
         for (var share : seen.budget()) metrics.budget(share);
@@ -75,9 +78,18 @@ final class Metrics {
     private void process(ProcessStats process, long memoryLimitBytes) {
         counter("cpu.seconds", process.cpuNs() / 1e9, "Processor time");
         gauge("resident.bytes", process.residentBytes(), "Resident memory");
-        gauge("memory.limit.bytes", memoryLimitBytes, "The node's --memory");
+        gauge("memory.limit.bytes", memoryLimitBytes, "The node's --memory, or what its disk can hold if that is less");
         if (process.longestJvmPauseNs() != ProcessStats.UNKNOWN)
             gauge("longest.jvm.pause.seconds", process.longestJvmPauseNs() / 1e9, "The JVM's longest pause");
+    }
+
+    private void disk(DiskStats disk) {
+        gauge("disk.used.bytes", disk.usedBytes(), "What its files take, spare ones included");
+        gauge("disk.limit.bytes", disk.limitBytes(), "Its --disk, or what it uses and is free if that is less");
+        gauge("disk.state.bytes", disk.stateBytes(), "What a checkpoint of each of its members would take");
+        gauge("disk.state.limit.bytes", disk.stateLimitBytes(), "The most of that which the limit is sure to hold");
+        if (disk.leftMs() != DiskStats.NOT_FILLING)
+            gauge("disk.left.seconds", disk.leftMs() / 1e3, "When that will be reached, at the last minute's rate");
     }
 
     private void cluster(ClusterStatus status) {

@@ -39,7 +39,7 @@ record SeedPlan(
             boolean drawn = random.chance(percent);
             if (allowed.contains(fault) && (drawn || allowed.size() <= 3)) faults.add(fault);
         }
-        return new SeedPlan(
+        var plan = new SeedPlan(
                 random.chance(4) ? random.oneOf(6, 7, 9, 12) : random.oneOf(3, 3, 3, 3, 4, 4, 5),
                 random.oneOf(200, 1000, 1000, 4000) * US,
                 random.oneOf(1500, 3000, 3000, 6000) * MS,
@@ -48,6 +48,13 @@ record SeedPlan(
                 Tuning.draw(random),
                 WorkloadMix.draw(random),
                 random.pick(GROUPINGS));
+        return random.chance(30) ? plan.withTightDisks() : plan;
+    }
+
+    /** A disk's size limits the heap, so a heap that is not meant to be cramped needs some megabytes. */
+    private SeedPlan withTightDisks() {
+        Tuning tight = tuning.withDisk(tuning.memoryLimitBytes() < 1 << 20 ? 256 << 10 : 3 << 20);
+        return new SeedPlan(nodes, latencyNs, stormNs, stormWhileForming, faults, tight, mix, groupings);
     }
 
     @Override

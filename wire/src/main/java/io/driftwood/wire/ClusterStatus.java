@@ -80,11 +80,13 @@ public record ClusterStatus(
             long incarnation,
             long uptimeMs,
             long memoryLimitBytes,
-            ProcessStats process) {
+            ProcessStats process,
+            DiskStats disk) {
         void write(Writer out) {
             out.i32(id).string(address).string(host).code(state).i64(silentMs);
             out.i64(incarnation).i64(uptimeMs).i64(memoryLimitBytes);
             process.write(out);
+            disk.write(out);
         }
 
         static Node read(Reader in) {
@@ -97,7 +99,8 @@ public record ClusterStatus(
                     in.i64(),
                     in.i64(),
                     in.i64(),
-                    ProcessStats.read(in));
+                    ProcessStats.read(in),
+                    DiskStats.read(in));
         }
     }
 

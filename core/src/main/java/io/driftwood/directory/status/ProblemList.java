@@ -15,6 +15,7 @@ import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
 import io.driftwood.wire.ClusterStatus.NodeState;
+import io.driftwood.wire.DiskStats;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -135,7 +136,16 @@ final class ProblemList {
                     + (timed ? " for " + StatusFormat.duration(node.silentMs()) : "") + "." + aboutSilent(node));
         } else if (report != null && !report.diskProblem().isEmpty() && liveness.isHeard(node.id())) {
             add(StatusFormat.capital(name) + " " + report.diskProblem());
+        } else if (node.disk().isRunningOut() && liveness.isHeard(node.id())) {
+            add("The disk of " + name + " is running out" + aboutDisk(node.disk()));
         }
+    }
+
+    private static String aboutDisk(DiskStats disk) {
+        String when = disk.leftMs() > 0 ? ", in about " + StatusFormat.duration(disk.leftMs()) + " at this rate" : "";
+        return when + ". Its " + StatusFormat.bytes(disk.limitBytes()) + " hold about "
+                + StatusFormat.bytes(disk.stateLimitBytes()) + " of objects, and it has "
+                + StatusFormat.bytes(disk.stateBytes()) + ". Give it more disk, drop references, or add nodes.";
     }
 
     /** N6. Each of two nodes may report the same link. */

@@ -13,6 +13,7 @@ import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
 import io.driftwood.wire.ClusterStatus.NodeState;
 import io.driftwood.wire.CycleStatus;
+import io.driftwood.wire.DiskStats;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.ProcessStats;
 import io.driftwood.wire.ShardStats;
@@ -152,7 +153,9 @@ public final class StatusBuilder {
         return node(
                 node,
                 state,
-                report != null ? report : new NodeReport(node, 0, 0, 0, ProcessStats.NONE, "", List.of(), List.of()));
+                report != null
+                        ? report
+                        : new NodeReport(node, 0, 0, 0, ProcessStats.NONE, DiskStats.NONE, "", List.of(), List.of()));
     }
 
     private ClusterStatus.Node node(NodeEntry node, NodeState state, NodeReport report) {
@@ -165,7 +168,8 @@ public final class StatusBuilder {
                 report.incarnation(),
                 NANOSECONDS.toMillis(report.uptimeNs()),
                 node.memoryLimitBytes(),
-                report.process());
+                report.process(),
+                report.disk());
     }
 
     private ClusterStatus.Group group(ShardEntry group) {

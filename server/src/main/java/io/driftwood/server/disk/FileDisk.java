@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.driftwood.storage.Disk;
 import io.driftwood.storage.StorageException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -14,6 +15,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
@@ -23,7 +25,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -212,6 +217,28 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void shrink(String file, long bytes, Completion completion) {
         threads.get(IoQueue.BULK.ordinal()).submit(file, files -> files.shrink(file, bytes), completion);
+    }
+
+    @Override
+    public Space spaceNow() {
+        return patiently(directory, this::measure);
+    }
+
+    @Override
+    public void space(Consumer<@Nullable Space> callback) {
+        var found = new AtomicReference<Space>();
+        threads.get(IoQueue.BULK.ordinal()).submit(".", _ -> found.set(measure()), _ -> callback.accept(found.get()));
+    }
+
+    /** Some file systems, such as a tmpfs with no limit, give their size as 0. */
+    private Space measure() throws IOException {
+        File where = directory.toFile();
+        long freeBytes = where.getUsableSpace();
+        long totalBytes = where.getTotalSpace();
+        if (totalBytes > 0)
+            return new Space(Math.min(totalBytes, Space.UNLIMITED_BYTES), Math.min(freeBytes, Space.UNLIMITED_BYTES));
+        if (!Files.isDirectory(directory)) throw new NoSuchFileException(directory.toString());
+        return Space.UNLIMITED;
     }
 
     /** Stops the threads and unlocks the directory. What has not completed is lost, as in a crash. */

@@ -9,6 +9,7 @@ import io.driftwood.raft.MemberStatus;
 import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardObserver;
 import io.driftwood.simulator.check.CopyWatch;
+import io.driftwood.simulator.check.DiskBoundCheck;
 import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedHost;
@@ -75,12 +76,19 @@ public final class Machine {
         }
         node = started;
         CopyWatch.Life copies = cluster.copies.started(toString(), started, disk);
+        var bound = new DiskBoundCheck(
+                cluster.world,
+                toString(),
+                started.storage(),
+                disk,
+                tuning.storage().diskBytes());
         loop.begin(started, () -> {
             freedAsLeader.forEach(cluster.shadows::seenGone);
             freedAsLeader.clear();
             cluster.shadows.seenAtLeaders(id -> termLeading(id) < 0 ? null : shard(id));
             cluster.observe(started);
             copies.afterTurn(cluster.map());
+            bound.afterTurn();
         });
         started.start();
     }

@@ -53,6 +53,11 @@ public record Tuning(
                 budgetBytes);
     }
 
+    public Tuning withDisk(long limitBytes) {
+        StorageSettings limited = storage.withDiskBytes(limitBytes);
+        return new Tuning(memoryLimitBytes, turnNs, diskNs, directory, collector, replication, limited, budgetBytes);
+    }
+
     /** Sizes so tiny that a few hundred requests meet every bound, slice, checkpoint and copy. */
     public static Tuning draw(SeededRandom random) {
         var directory = new DirectorySettings(

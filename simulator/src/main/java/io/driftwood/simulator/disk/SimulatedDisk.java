@@ -26,6 +26,7 @@ public final class SimulatedDisk {
     private long minLatencyNs = 100_000;
     private long maxLatencyNs = 1_000_000;
     private Consumer<String> destroyed = _ -> {};
+    private long roomBytes = Disk.Space.UNLIMITED_BYTES;
     private boolean full;
     private boolean failing;
     private int readErrorPercent;
@@ -55,6 +56,7 @@ public final class SimulatedDisk {
         var copy = new SimulatedDisk(random);
         files.forEach((name, file) -> copy.files.put(name, file.copy()));
         copy.hasRotted = hasRotted;
+        copy.roomBytes = roomBytes;
         copy.setLatencyNs(minLatencyNs, maxLatencyNs);
         return copy;
     }
@@ -114,6 +116,16 @@ public final class SimulatedDisk {
         full = isFull;
     }
 
+    /** Something else takes all that is free now, and keeps it. What the node frees later, it can use again. */
+    public void fill() {
+        roomBytes = usedBytes();
+    }
+
+    private long freeBytes() {
+        if (full) return 0;
+        return roomBytes == Disk.Space.UNLIMITED_BYTES ? roomBytes : Math.max(0, roomBytes - usedBytes());
+    }
+
     /** While it is failing, every write fails, after doing some or all of its work. */
     public void setFailing(boolean isFailing) {
         failing = isFailing;
@@ -127,6 +139,12 @@ public final class SimulatedDisk {
 
     public long usedBytes() {
         return files.values().stream().mapToLong(SimulatedFile::size).sum();
+    }
+
+    /** 0 if there is no such file. */
+    public long bytesOf(String name) {
+        SimulatedFile file = files.get(name);
+        return file == null ? 0 : file.size();
     }
 
     /** An operation: what it does when its queue reaches it, and what it does when its time is up. */
@@ -209,6 +227,16 @@ public final class SimulatedDisk {
             submit(IoQueue.BULK, new Operation(() -> {}, end, completion));
         }
 
+        @Override
+        public Space spaceNow() {
+            return new Space(Space.UNLIMITED_BYTES, freeBytes());
+        }
+
+        @Override
+        public void space(Consumer<@Nullable Space> callback) {
+            submit(IoQueue.BULK, new Operation(() -> {}, () -> null, _ -> callback.accept(spaceNow())));
+        }
+
         private void submit(IoQueue kind, Operation operation) {
             ArrayDeque<Operation> queue = queues.get(kind.ordinal());
             queue.addLast(operation);
@@ -254,7 +282,7 @@ public final class SimulatedDisk {
             if (failing) {
                 failure = name + ": Input/output error";
                 count = random.nextBoolean() ? count : random.nextInt(count) & -BLOCK_BYTES;
-            } else if (full && offset + count > file.size()) {
+            } else if (offset + count - file.size() > freeBytes()) {
                 failure = name + ": No space left on device";
                 count = Math.max(0, file.size() - offset);
             }

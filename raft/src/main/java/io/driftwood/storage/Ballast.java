@@ -1,0 +1,54 @@
+package io.driftwood.storage;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A file of zeros, which holds room that something else on the file system could otherwise take (S9). */
+final class Ballast {
+    private static final String FILE = "reserve";
+
+    /** Each time that it is asked to grow, so that it takes little of the disk's time. */
+    private static final int PAGES_AT_A_TIME = 16;
+
+    private final MeteredDisk disk;
+    private final int pageBytes;
+    private @Nullable ByteBuffer zeros;
+    private boolean writing;
+
+    Ballast(MeteredDisk disk, int pageBytes) {
+        this.disk = disk;
+        this.pageBytes = pageBytes;
+        disk.mark(FILE, MeteredDisk.Use.SPARE);
+    }
+
+    long bytes() {
+        return disk.bytes(FILE);
+    }
+
+    void growBy(long bytes) {
+        if (!writing) grow(Math.min(PAGES_AT_A_TIME, bytes / pageBytes));
+    }
+
+    private void grow(long pages) {
+        writing = pages > 0;
+        if (!writing) return;
+        if (zeros == null) zeros = disk.allocate(pageBytes);
+        long offset = bytes() / pageBytes * pageBytes;
+        disk.mark(FILE, MeteredDisk.Use.SPARE);
+        // If it has been cut meanwhile, the room is wanted.
+        disk.write(Disk.IoQueue.BULK, FILE, offset, zeros, false, (@Nullable String failure) -> {
+            if (failure != null) shrinkBy(bytes() - offset);
+            grow(failure == null && bytes() > offset ? pages - 1 : 0);
+        });
+    }
+
+    /** False if there was nothing to give up. */
+    boolean shrinkBy(long bytes) {
+        if (bytes() == 0 || bytes <= 0) return false;
+        disk.shrink(
+                FILE,
+                Math.max(0, bytes() - bytes) / pageBytes * pageBytes,
+                _ -> disk.mark(FILE, MeteredDisk.Use.SPARE));
+        return true;
+    }
+}

@@ -1,0 +1,210 @@
+package io.driftwood.storage;
+
+import io.driftwood.platform.Loop;
+import io.driftwood.storage.MeteredDisk.Use;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares out a node's disk (S8, S9). Its <em>limit</em> is the {@code disk} setting, or what its files take and the file
+ * system has free, if that is less:
+ *
+ * <pre>| checkpoints | log | room for the log | reserve: for the next checkpoints | slack: for records |</pre>
+ *
+ * Spare files count as free, and are removed when another file has to grow.
+ */
+public final class DiskBudget {
+    /** How much of the log's share is gone. */
+    public enum Pressure {
+        NONE,
+        /** Half: whoever holds the oldest segment should checkpoint. */
+        HIGH,
+        /** Seven eighths: nothing should hold up a checkpoint, or the trimming after it. */
+        URGENT
+    }
+
+    /** With this many times its objects, a node runs at full speed. */
+    public static final int FULL_SPEED_FACTOR = 3;
+
+    private static final long MEASURE_EVERY_NS = 200_000_000;
+
+    /** A shorter wait for a checkpoint is only back-pressure. */
+    private static final long FULL_AFTER_NS = 1_000_000_000;
+
+    private final Loop loop;
+    private final MeteredDisk disk;
+    private final Ballast ballast;
+    private final StorageSettings settings;
+    private final long sizeBytes;
+    private final long slackBytes;
+    private BooleanSupplier removeSpare = () -> false;
+
+    /** What the files took and the file system had free, when it was last asked. */
+    private long availableBytes;
+
+    /** What the files took at the start. A node whose setting was lowered needs that room to get below it. */
+    private long inheritedBytes;
+
+    private long reserveBytes;
+    private long stateBytes;
+    private long measuredNs;
+    private long hadRoomNs;
+    private boolean isMeasuring;
+    private boolean isFull;
+
+    DiskBudget(Disk unmetered, Loop loop, StorageSettings wanted) {
+        this.loop = loop;
+        disk = new MeteredDisk(unmetered, loop, new Rules());
+        Disk.Space space = disk.spaceNow();
+        inheritedBytes = disk.usedBytes();
+        availableBytes = inheritedBytes + space.freeBytes();
+        sizeBytes = Math.min(wanted.diskBytes(), space.totalBytes());
+        settings = wanted.scaledTo(sizeBytes, disk.blockBytes());
+        slackBytes = 4L * settings.segmentBytes();
+        ballast = new Ballast(disk, settings.pageBytes());
+        measuredNs = loop.nanoTime();
+        hadRoomNs = measuredNs;
+    }
+
+    MeteredDisk disk() {
+        return disk;
+    }
+
+    StorageSettings settings() {
+        return settings;
+    }
+
+    /** @param remover starts removing one spare file, and says whether there was any */
+    void takeSparesFrom(BooleanSupplier remover) {
+        removeSpare = remover;
+    }
+
+    public long usedBytes() {
+        return disk.usedBytes() + disk.freeingBytes();
+    }
+
+    /** Copies that are set aside don't count against the setting: they could leave no room for their replacements (S7). */
+    public long limitBytes() {
+        return Math.min(allowedBytes(), availableBytes);
+    }
+
+    private long allowedBytes() {
+        return settings.diskBytes() + disk.bytes(Use.SET_ASIDE);
+    }
+
+    /** The setting, or the size of the file system if that is less. It does not change while the node runs. */
+    public long sizeBytes() {
+        return sizeBytes;
+    }
+
+    /** The most state that so much disk can always hold: two checkpoints of it, with a fifth left for the log and slack. */
+    public static long stateLimitBytes(long diskBytes) {
+        return diskBytes / 5 * 2;
+    }
+
+    /** What a checkpoint of every group would take, as last {@link #review}ed. */
+    public long stateBytes() {
+        return stateBytes;
+    }
+
+    /** How much more the log may take. It is negative if the log has taken some of the slack. */
+    public long logRoomBytes() {
+        long takenBytes = disk.usedBytes() - disk.bytes(Use.SPARE);
+        return limitBytes() - takenBytes - Math.max(0, reserveBytes - disk.bytes(Use.UNFINISHED)) - slackBytes;
+    }
+
+    public Pressure pressure() {
+        long roomBytes = logRoomBytes();
+        long logBytes = disk.bytes(Use.LOG);
+        return roomBytes >= logBytes
+                ? Pressure.NONE
+                : 7 * Math.max(0, roomBytes) > logBytes ? Pressure.HIGH : Pressure.URGENT;
+    }
+
+    /** Whether there is too little room for each group to keep a spare checkpoint file, or for two to write at once. */
+    public boolean isTight() {
+        return limitBytes() < 8 * stateBytes + 4 * slackBytes || pressure() != Pressure.NONE;
+    }
+
+    /** Whether the slack can take a write that lets the log be trimmed. */
+    boolean hasSlackFor(long bytes) {
+        return bytes <= logRoomBytes() + slackBytes / 2;
+    }
+
+    /** Why no entry has been taken for some time, or null. */
+    @Nullable
+    String trouble() {
+        if (!isFull) return null;
+        String limit = allowedBytes() <= availableBytes ? "its `disk` setting is used up" : "No space left on device";
+        return limit + " (it keeps the rest of its " + (limitBytes() >> 20) + " MB for checkpoints)";
+    }
+
+    /**
+     * Call it several times a second.
+     *
+     * @param stateBytes what a checkpoint of every group would take
+     * @param reserveBytes the most that the files would grow by, if each group in turn wrote one
+     */
+    public void review(long stateBytes, long reserveBytes) {
+        this.stateBytes = stateBytes;
+        this.reserveBytes = reserveBytes;
+        long nowNs = loop.nanoTime();
+        boolean hasRoom = logRoomBytes() > 0;
+        if (hasRoom) hadRoomNs = nowNs;
+        isFull = nowNs - hadRoomNs > FULL_AFTER_NS;
+        if (pressure() == Pressure.NONE && stateBytes > 0) inheritedBytes = 0;
+        removeSparesBeyond(allowedBytes());
+        adjustBallast();
+        if (!isMeasuring && nowNs - measuredNs >= MEASURE_EVERY_NS) measure();
+    }
+
+    /** S9. Spare files hold room just as well, so under steady load the ballast is left alone. */
+    private void adjustBallast() {
+        long logBytes = disk.bytes(Use.LOG);
+        // A node that holds next to nothing has nothing to trim.
+        long wantedBytes = logBytes + stateBytes <= settings.segmentBytes()
+                ? 0
+                : reserveBytes + slackBytes + 2L * settings.segmentBytes();
+        long lackingBytes = wantedBytes - disk.bytes(Use.SPARE) - disk.bytes(Use.UNFINISHED);
+        ballast.growBy(Math.min(lackingBytes, limitBytes() - slackBytes - usedBytes()));
+        if (ballast.bytes() > 2 * (stateBytes + 2 * slackBytes)) ballast.shrinkBy(settings.pageBytes());
+    }
+
+    private void measure() {
+        isMeasuring = true;
+        // The answer comes after all that is in the bulk queue now, removals included.
+        long usedBytes = disk.usedBytes();
+        disk.space((Disk.@Nullable Space space) -> {
+            isMeasuring = false;
+            measuredNs = loop.nanoTime();
+            if (space == null) return;
+            availableBytes = usedBytes + space.freeBytes();
+            // A write that has failed is counted already, so its next try would not ask for room.
+            if (space.freeBytes() < slackBytes / 4) removeSparesBeyond(availableBytes - slackBytes / 2);
+        });
+    }
+
+    private void removeSparesBeyond(long bytes) {
+        if (disk.usedBytes() > bytes) ballast.shrinkBy(Math.max(disk.usedBytes() - bytes, settings.segmentBytes()));
+        while (disk.usedBytes() > bytes && removeSpare.getAsBoolean()) {}
+    }
+
+    private final class Rules implements MeteredDisk.Quota {
+        /** Removing takes time, so it begins early. */
+        @Override
+        public void makeRoom(long bytes) {
+            removeSparesBeyond(limitBytes() - slackBytes / 2 - bytes);
+        }
+
+        @Override
+        public long limitBytes() {
+            return DiskBudget.this.limitBytes();
+        }
+
+        /** A checkpoint must leave room for the record that makes it current (S4). */
+        @Override
+        public long ceilingBytes(Use use) {
+            return Math.max(allowedBytes(), inheritedBytes) - (use == Use.UNFINISHED ? slackBytes / 8 : 0);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package io.driftwood.storage;
+
+import io.driftwood.platform.Loop;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A disk that knows how large each file is and what it is for, and asks before it lets one grow (S8). Growth counts from
+ * when it is asked for, and shrinking from when it is done, so the sum is never too low.
+ */
+final class MeteredDisk implements Disk {
+    enum Use {
+        LOG,
+        /** A checkpoint that is being written. */
+        UNFINISHED,
+        /** Checkpoints, named records and anything unknown. */
+        KEPT,
+        SET_ASIDE,
+        /** It holds nothing, and can be written over or removed. */
+        SPARE
+    }
+
+    interface Quota {
+        /** Starts removing spares, if a file can't grow by so much otherwise. */
+        void makeRoom(long bytes);
+
+        /** What the files should keep within. */
+        long limitBytes();
+
+        /** What they must keep within, after a write to a file of this use. */
+        long ceilingBytes(Use use);
+    }
+
+    private static final class Entry {
+        long bytes;
+        Use use = Use.KEPT;
+    }
+
+    private final Disk disk;
+    private final Loop loop;
+    private final Quota quota;
+    private final Map<String, Entry> files = new HashMap<>();
+    private final long[] bytesByUse = new long[Use.values().length];
+    private long usedBytes;
+    private long freeingBytes;
+
+    /** The log's one write (S1), while it waits for a removal. */
+    private @Nullable Runnable waiting;
+
+    MeteredDisk(Disk disk, Loop loop, Quota quota) {
+        this.disk = disk;
+        this.loop = loop;
+        this.quota = quota;
+        for (String file : disk.list()) resize(entry(file), disk.size(file));
+    }
+
+    private Entry entry(String file) {
+        return files.computeIfAbsent(file, _ -> new Entry());
+    }
+
+    private void resize(Entry entry, long bytes) {
+        usedBytes += bytes - entry.bytes;
+        bytesByUse[entry.use.ordinal()] += bytes - entry.bytes;
+        entry.bytes = bytes;
+    }
+
+    void mark(String file, Use use) {
+        Entry entry = entry(file);
+        bytesByUse[entry.use.ordinal()] -= entry.bytes;
+        bytesByUse[use.ordinal()] += entry.bytes;
+        entry.use = use;
+    }
+
+    /** Once the removals that have been asked for are done. */
+    long usedBytes() {
+        return usedBytes;
+    }
+
+    long freeingBytes() {
+        return freeingBytes;
+    }
+
+    long bytes(Use use) {
+        return bytesByUse[use.ordinal()];
+    }
+
+    long bytes(String file) {
+        Entry entry = files.get(file);
+        return entry == null ? 0 : entry.bytes;
+    }
+
+    @Override
+    public void write(IoQueue queue, String file, long offset, ByteBuffer from, boolean sync, Completion completion) {
+        Entry entry = entry(file);
+        long growth = offset + from.limit() - entry.bytes;
+        if (growth > 0) {
+            quota.makeRoom(growth);
+            // Removals are in the bulk queue, so a write there comes after them anyway.
+            if (queue == IoQueue.LOG && freeingBytes > 0 && usedBytes + freeingBytes + growth > quota.limitBytes()) {
+                waiting = () -> write(queue, file, offset, from, sync, completion);
+                return;
+            }
+            if (usedBytes + growth > quota.ceilingBytes(entry.use)) {
+                loop.schedule(0, () -> completion.completed(file + ": the node's `disk` setting allows no more"));
+                return;
+            }
+            resize(entry, entry.bytes + growth);
+        }
+        disk.write(queue, file, offset, from, sync, completion);
+    }
+
+    @Override
+    public void shrink(String file, long bytes, Completion completion) {
+        Entry entry = entry(file);
+        long freed = Math.max(0, entry.bytes - bytes);
+        resize(entry, entry.bytes - freed);
+        if (bytes == 0) files.remove(file);
+        freeingBytes += freed;
+        disk.shrink(file, bytes, (@Nullable String failure) -> {
+            freeingBytes -= freed;
+            if (failure != null) resize(entry(file), Math.max(bytes(file), bytes + freed));
+            Runnable write = waiting;
+            waiting = null;
+            if (write != null) write.run();
+            completion.completed(failure);
+        });
+    }
+
+    @Override
+    public int blockBytes() {
+        return disk.blockBytes();
+    }
+
+    @Override
+    public ByteBuffer allocate(int bytes) {
+        return disk.allocate(bytes);
+    }
+
+    @Override
+    public List<String> list() {
+        return disk.list();
+    }
+
+    @Override
+    public long size(String file) {
+        return disk.size(file);
+    }
+
+    @Override
+    public void readNow(String file, long offset, ByteBuffer into) {
+        disk.readNow(file, offset, into);
+    }
+
+    @Override
+    public void read(String file, long offset, ByteBuffer into, Completion completion) {
+        disk.read(file, offset, into, completion);
+    }
+
+    @Override
+    public Space spaceNow() {
+        return disk.spaceNow();
+    }
+
+    @Override
+    public void space(Consumer<@Nullable Space> callback) {
+        disk.space(callback);
+    }
+}
