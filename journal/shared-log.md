@@ -67,8 +67,8 @@ At 25 MB/s the picture is the same: the p99 was 70 and 199 ms for `APPEND`, and 
 ## Costs and limits
 
 - Disk use is the untrimmed log, up to 4 GiB of spare segments after a burst, and two checkpoints for each group.
-- On a full disk the log can't record the checkpoint that would let it be trimmed. The node says why, acknowledges
-  nothing and retries every 100 ms, but someone has to make room.
+- At first nothing limited that, and on a full disk the log could not record the checkpoint that would let it be trimmed.
+  [disk-limit.md](disk-limit.md) tells what was done.
 
 ## How it is tested
 

@@ -4,7 +4,8 @@ import static io.driftwood.storage.DiskBudget.FULL_SPEED_FACTOR;
 
 import io.driftwood.storage.DiskBudget;
 import io.driftwood.wire.DiskStats;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,11 +17,13 @@ final class DiskForecast {
     /** Long enough to span several cycles, each of which gives room back. */
     private static final int SAMPLES = 60;
 
+    private static final int RECENT_SAMPLES = 15;
+
     private record Sample(long atNs, long roomBytes) {}
 
     private final DiskBudget budget;
     private final long memoryBytes;
-    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    private final List<Sample> samples = new ArrayList<>();
 
     DiskForecast(DiskBudget budget, long memoryBytes) {
         this.budget = budget;
@@ -30,7 +33,8 @@ final class DiskForecast {
     /**
      * What the node tells the directory that it can hold. So a disk that is too small refuses allocations, as a full heap
      * does, while there is still room to log the unlinking and collecting that get it out. Free space has no part in
-     * this: one node's full disk must not make its shards refuse what the other members can take.
+     * this: one node's full disk must not make its shards refuse what the other members can take. Each leader
+     * sees to that, by {@link io.driftwood.raft.Group#stateLimitBytes}.
      */
     long offeredBytes() {
         return Math.min(memoryBytes, DiskBudget.stateLimitBytes(budget.sizeBytes()));
@@ -48,7 +52,7 @@ final class DiskForecast {
     }
 
     private long stateLimitBytes() {
-        return DiskBudget.stateLimitBytes(budget.limitBytes());
+        return Math.min(DiskBudget.stateLimitBytes(budget.limitBytes()), budget.stateBytes() + budget.growthBytes());
     }
 
     private long roomBytes() {
@@ -71,11 +75,13 @@ final class DiskForecast {
                 leftMs(nowNs));
     }
 
-    /** By the trend since the oldest sample. */
+    /** By the recent rate, so that a load which has ended is soon forgotten; but only if the longer trend agrees. */
     private long leftMs(long nowNs) {
-        if (roomBytes() <= 0) return 0;
-        Sample oldest = samples.peekFirst();
-        if (oldest == null || oldest.roomBytes <= roomBytes()) return DiskStats.NOT_FILLING;
-        return (long) ((nowNs - oldest.atNs) / 1e6 * roomBytes() / (oldest.roomBytes - roomBytes()));
+        long roomBytes = roomBytes();
+        if (roomBytes <= 0) return 0;
+        if (samples.isEmpty() || samples.getFirst().roomBytes <= roomBytes) return DiskStats.NOT_FILLING;
+        Sample recent = samples.get(Math.max(0, samples.size() - RECENT_SAMPLES));
+        if (recent.roomBytes <= roomBytes) return DiskStats.NOT_FILLING;
+        return (long) ((nowNs - recent.atNs) / 1e6 * roomBytes / (recent.roomBytes - roomBytes));
     }
 }

@@ -158,7 +158,7 @@ final class ProposalBatcher implements GcLog {
         byte[] bytes = next.array();
         bytes[0] = (byte) group.epoch();
         Bytes.putI64(bytes, 1, clockMs.getAsLong());
-        Bytes.putI64(bytes, 9, routes.limitBytes(group.id()));
+        Bytes.putI64(bytes, 9, Math.min(routes.limitBytes(group.id()), group.stateLimitBytes()));
         group.propose(bytes, next.length());
         proposed++;
     }

@@ -51,7 +51,11 @@ final class DurableReplies {
                 member.sender().send(reply.to, reply.term, new VoteReplyMessage(true));
                 timer.voted();
             } else if (!isCoveredByNext(reply, durable)) {
-                appendOk.set(reply.matchIndex, member.applier().isReady(), member.isWillingToLead());
+                appendOk.set(
+                        reply.matchIndex,
+                        member.applier().isReady(),
+                        member.isWillingToLead(),
+                        member.stateLimitBytes());
                 member.sender().send(reply.to, reply.term, appendOk);
             }
         }

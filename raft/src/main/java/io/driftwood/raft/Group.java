@@ -31,6 +31,11 @@ public interface Group {
         return canPropose();
     }
 
+    /** How large the state machine may grow before the members' disks are too small for it. Only a leader knows. */
+    default long stateLimitBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /**
      * Copies an entry into the log (R1). It is applied later, never within this call: in the order proposed, and
      * before {@link StateMachine#stopLeading} or else perhaps never. Call only if {@link #canPropose}.

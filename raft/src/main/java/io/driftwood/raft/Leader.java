@@ -326,6 +326,33 @@ final class Leader implements Role {
         return false;
     }
 
+    /**
+     * The most that a majority has disk for, of the voters that answer. Beyond that the group could commit nothing, not
+     * even what would make it smaller. A minority with less is left behind, like any member whose disk fails.
+     */
+    long stateLimitBytes() {
+        int answering = 1;
+        for (int i = 0; i < followers.size(); i++) if (counts(followers.get(i))) answering++;
+        int needed = Math.min(answering, log.configuration().majority());
+        long mostBytes = votersWithRoomFor(member.stateLimitBytes()) >= needed ? member.stateLimitBytes() : 0;
+        for (int i = 0; i < followers.size(); i++) {
+            long bytes = followers.get(i).stateLimitBytes();
+            if (bytes > mostBytes && votersWithRoomFor(bytes) >= needed) mostBytes = bytes;
+        }
+        return mostBytes;
+    }
+
+    private int votersWithRoomFor(long bytes) {
+        int voters = member.stateLimitBytes() >= bytes ? 1 : 0;
+        for (int i = 0; i < followers.size(); i++)
+            if (counts(followers.get(i)) && followers.get(i).stateLimitBytes() >= bytes) voters++;
+        return voters;
+    }
+
+    private static boolean counts(Progress progress) {
+        return progress.isVoter() && progress.isAnswering();
+    }
+
     long wantedIndex() {
         long wanted = Long.MAX_VALUE;
         for (Progress progress : followers) wanted = Math.min(wanted, progress.wantedIndex());

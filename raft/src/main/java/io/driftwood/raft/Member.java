@@ -273,6 +273,12 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         applier.checkpointer().review(machine, applier.appliedIndex(), maxEntries, squeezed, wantedIndex);
     }
 
+    void allowGrowth(long bytes) {
+        StateMachine machine = applier.machine();
+        shared.setStateLimitBytes(
+                bytes + (machine == null ? applier.checkpointer().currentBytes() : machine.sizeBytes()));
+    }
+
     /** Gives away the leadership now, if any voter can take it, and avoids it from now on. */
     void avoidLeading() {
         shared.avoidLeading();
@@ -433,6 +439,11 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     @Override
     public boolean canProposeFull() {
         return role instanceof Leader leader && leader.canPropose(true);
+    }
+
+    @Override
+    public long stateLimitBytes() {
+        return role instanceof Leader leader ? leader.stateLimitBytes() : Long.MAX_VALUE;
     }
 
     @Override

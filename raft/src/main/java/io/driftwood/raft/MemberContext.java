@@ -21,6 +21,7 @@ final class MemberContext {
     private final MemberSender sender;
     private @Nullable GroupPlacement placement;
     private boolean avoidsLeading;
+    private long stateLimitBytes = Long.MAX_VALUE;
 
     MemberContext(int group, RaftContext context, Identity identity, Supplier<StateMachine> machines) {
         this.group = group;
@@ -69,6 +70,15 @@ final class MemberContext {
 
     void avoidLeading() {
         avoidsLeading = true;
+    }
+
+    /** How large this node's disk lets the state machine grow. */
+    long stateLimitBytes() {
+        return stateLimitBytes;
+    }
+
+    void setStateLimitBytes(long bytes) {
+        stateLimitBytes = bytes;
     }
 
     boolean isWillingToLead() {

@@ -94,6 +94,7 @@ final class Progress {
     // As its latest acknowledgement said.
     private boolean isReady;
     private boolean isWilling;
+    private long stateLimitBytes = Long.MAX_VALUE;
 
     /** The {@link Leader}'s choice. */
     boolean eager;
@@ -172,6 +173,10 @@ final class Progress {
     /** Whether it would take over: it is not stopping, and its disk works. */
     boolean isWilling() {
         return isWilling;
+    }
+
+    long stateLimitBytes() {
+        return stateLimitBytes;
     }
 
     /** The log must be kept after this entry, if it is to catch up without another snapshot. */
@@ -291,6 +296,7 @@ final class Progress {
         long index = ack.matchIndex();
         isReady = ack.isReady();
         isWilling = ack.isWilling();
+        stateLimitBytes = ack.stateLimitBytes();
         matchIndex = Math.max(matchIndex, index);
         if (index < settledIndex) return;
         settledIndex = index;

@@ -218,16 +218,20 @@ public final class Replication {
     /** S9. No segment may be freed until every group has had its turn, and by then each has a larger checkpoint. */
     private void reviewDisk() {
         long stateBytes = 0;
+        long largestBytes = 0;
         long growthBytes = 0;
         long overlapBytes = 0;
         for (Member member : members) {
             Checkpointer checkpointer = member.applier().checkpointer();
             long nextBytes = checkpointer.nextBytes(member.applier().machine());
             stateBytes += nextBytes;
+            largestBytes = Math.max(largestBytes, nextBytes);
             growthBytes += Math.max(0, nextBytes - checkpointer.currentBytes());
             overlapBytes = Math.max(overlapBytes, Math.min(nextBytes, checkpointer.currentBytes()));
         }
-        context.storage().budget().review(stateBytes, growthBytes + overlapBytes);
+        DiskBudget budget = context.storage().budget();
+        budget.review(stateBytes, largestBytes, growthBytes + overlapBytes);
+        for (Member member : members) member.allowGrowth(budget.growthBytes() / members.size());
     }
 
     private void reviewLogs() {

@@ -26,6 +26,9 @@ public final class DiskBudget {
     /** With this many times its objects, a node runs at full speed. */
     public static final int FULL_SPEED_FACTOR = 3;
 
+    /** The head, the next, and one that waits to be trimmed. */
+    private static final long MIN_LOG_SEGMENTS = 3;
+
     private static final long MEASURE_EVERY_NS = 200_000_000;
 
     /** A shorter wait for a checkpoint is only back-pressure. */
@@ -33,7 +36,7 @@ public final class DiskBudget {
 
     private final Loop loop;
     private final MeteredDisk disk;
-    private final Ballast ballast;
+    private final ReserveFile reserveFile;
     private final StorageSettings settings;
     private final long sizeBytes;
     private final long slackBytes;
@@ -47,6 +50,7 @@ public final class DiskBudget {
 
     private long reserveBytes;
     private long stateBytes;
+    private long largestBytes;
     private long measuredNs;
     private long hadRoomNs;
     private boolean isMeasuring;
@@ -61,7 +65,7 @@ public final class DiskBudget {
         sizeBytes = Math.min(wanted.diskBytes(), space.totalBytes());
         settings = wanted.scaledTo(sizeBytes, disk.blockBytes());
         slackBytes = 4L * settings.segmentBytes();
-        ballast = new Ballast(disk, settings.pageBytes());
+        reserveFile = new ReserveFile(disk, settings.pageBytes());
         measuredNs = loop.nanoTime();
         hadRoomNs = measuredNs;
     }
@@ -107,6 +111,20 @@ public final class DiskBudget {
         return stateBytes;
     }
 
+    /**
+     * How much the state may grow, and still leave a few segments for the log. It is unlimited while the node has nearly all
+     * of {@link #sizeBytes} to itself, since the caller then keeps within {@link #stateLimitBytes} of that.
+     */
+    public long growthBytes() {
+        long ownBytes = limitBytes() - disk.bytes(Use.SET_ASIDE);
+        if (ownBytes >= sizeBytes - sizeBytes / 16) return Disk.Space.UNLIMITED_BYTES;
+        // A byte more may take two: one in its checkpoint, and one in the reserve.
+        return Math.max(
+                        0,
+                        ownBytes - stateBytes - largestBytes - slackBytes - MIN_LOG_SEGMENTS * settings.segmentBytes())
+                / 2;
+    }
+
     /** How much more the log may take. It is negative if the log has taken some of the slack. */
     public long logRoomBytes() {
         long takenBytes = disk.usedBytes() - disk.bytes(Use.SPARE);
@@ -143,9 +161,11 @@ public final class DiskBudget {
      * Call it several times a second.
      *
      * @param stateBytes what a checkpoint of every group would take
+     * @param largestBytes what the largest of those would
      * @param reserveBytes the most that the files would grow by, if each group in turn wrote one
      */
-    public void review(long stateBytes, long reserveBytes) {
+    public void review(long stateBytes, long largestBytes, long reserveBytes) {
+        this.largestBytes = largestBytes;
         this.stateBytes = stateBytes;
         this.reserveBytes = reserveBytes;
         long nowNs = loop.nanoTime();
@@ -154,20 +174,20 @@ public final class DiskBudget {
         isFull = nowNs - hadRoomNs > FULL_AFTER_NS;
         if (pressure() == Pressure.NONE && stateBytes > 0) inheritedBytes = 0;
         removeSparesBeyond(allowedBytes());
-        adjustBallast();
+        adjustReserveFile();
         if (!isMeasuring && nowNs - measuredNs >= MEASURE_EVERY_NS) measure();
     }
 
-    /** S9. Spare files hold room just as well, so under steady load the ballast is left alone. */
-    private void adjustBallast() {
+    /** S9. Spare files hold room just as well, so under steady load the file is left alone. */
+    private void adjustReserveFile() {
         long logBytes = disk.bytes(Use.LOG);
         // A node that holds next to nothing has nothing to trim.
         long wantedBytes = logBytes + stateBytes <= settings.segmentBytes()
                 ? 0
-                : reserveBytes + slackBytes + 2L * settings.segmentBytes();
+                : reserveBytes + slackBytes + MIN_LOG_SEGMENTS * settings.segmentBytes();
         long lackingBytes = wantedBytes - disk.bytes(Use.SPARE) - disk.bytes(Use.UNFINISHED);
-        ballast.growBy(Math.min(lackingBytes, limitBytes() - slackBytes - usedBytes()));
-        if (ballast.bytes() > 2 * (stateBytes + 2 * slackBytes)) ballast.shrinkBy(settings.pageBytes());
+        reserveFile.growBy(Math.min(lackingBytes, limitBytes() - slackBytes - usedBytes()));
+        if (reserveFile.bytes() > 2 * (stateBytes + 2 * slackBytes)) reserveFile.shrinkBy(settings.pageBytes());
     }
 
     private void measure() {
@@ -185,7 +205,7 @@ public final class DiskBudget {
     }
 
     private void removeSparesBeyond(long bytes) {
-        if (disk.usedBytes() > bytes) ballast.shrinkBy(Math.max(disk.usedBytes() - bytes, settings.segmentBytes()));
+        if (disk.usedBytes() > bytes) reserveFile.shrinkBy(Math.max(disk.usedBytes() - bytes, settings.segmentBytes()));
         while (disk.usedBytes() > bytes && removeSpare.getAsBoolean()) {}
     }
 

@@ -17,7 +17,7 @@
  *       caller says that it has been replaced.
  *   <li><b>S8.</b> No write takes the files beyond the {@code disk} setting, not counting those that S7 keeps.
  *   <li><b>S9.</b> The log takes an entry only while there is room left for every group to checkpoint, and for the records
- *       that then let it be trimmed. Spare files or a ballast hold that room against others on the file system.
+ *       that then let it be trimmed. Spare files or a file of zeros hold that room against others on the file system.
  * </ul>
  */
 package io.driftwood.storage;

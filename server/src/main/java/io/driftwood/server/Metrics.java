@@ -89,7 +89,7 @@ final class Metrics {
         gauge("disk.state.bytes", disk.stateBytes(), "What a checkpoint of each of its members would take");
         gauge("disk.state.limit.bytes", disk.stateLimitBytes(), "The most of that which the limit is sure to hold");
         if (disk.leftMs() != DiskStats.NOT_FILLING)
-            gauge("disk.left.seconds", disk.leftMs() / 1e3, "When that will be reached, at the last minute's rate");
+            gauge("disk.left.seconds", disk.leftMs() / 1e3, "When that will be reached, at the recent rate");
     }
 
     private void cluster(ClusterStatus status) {

@@ -8,16 +8,18 @@ public final class AppendOkMessage implements RaftMessageBody {
     private long matchIndex;
     private boolean isReady;
     private boolean isWilling;
+    private long stateLimitBytes;
 
-    public AppendOkMessage set(long matchIndex, boolean isReady, boolean isWilling) {
+    public AppendOkMessage set(long matchIndex, boolean isReady, boolean isWilling, long stateLimitBytes) {
         this.matchIndex = matchIndex;
         this.isReady = isReady;
         this.isWilling = isWilling;
+        this.stateLimitBytes = stateLimitBytes;
         return this;
     }
 
     public AppendOkMessage read(Reader in) {
-        return set(in.i64(), in.bool(), in.bool());
+        return set(in.i64(), in.bool(), in.bool(), in.i64());
     }
 
     @Override
@@ -27,7 +29,7 @@ public final class AppendOkMessage implements RaftMessageBody {
 
     @Override
     public void write(Writer out) {
-        out.i64(matchIndex).bool(isReady).bool(isWilling);
+        out.i64(matchIndex).bool(isReady).bool(isWilling).i64(stateLimitBytes);
     }
 
     public long matchIndex() {
@@ -42,5 +44,10 @@ public final class AppendOkMessage implements RaftMessageBody {
     /** Whether it would take over: it is not stopping, and its disk works. */
     public boolean isWilling() {
         return isWilling;
+    }
+
+    /** How large its disk lets the state machine grow. */
+    public long stateLimitBytes() {
+        return stateLimitBytes;
     }
 }

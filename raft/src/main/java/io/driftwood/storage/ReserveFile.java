@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A file of zeros, which holds room that something else on the file system could otherwise take (S9). */
-final class Ballast {
+final class ReserveFile {
     private static final String FILE = "reserve";
 
     /** Each time that it is asked to grow, so that it takes little of the disk's time. */
@@ -15,7 +15,7 @@ final class Ballast {
     private @Nullable ByteBuffer zeros;
     private boolean writing;
 
-    Ballast(MeteredDisk disk, int pageBytes) {
+    ReserveFile(MeteredDisk disk, int pageBytes) {
         this.disk = disk;
         this.pageBytes = pageBytes;
         disk.mark(FILE, MeteredDisk.Use.SPARE);
