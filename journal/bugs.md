@@ -578,3 +578,13 @@ says `UNREACHABLE` through the relay, at most once for each frame that it takes,
 
 Nothing tied the log to the disk's size, and the checkpoint that would have let it be trimmed needed room too. Every fault that filled a disk
 also emptied it again, so no test asked the node to get out by itself ([the disk's limit](disk-limit.md)).
+
+## Two costs of wait-die
+
+Both were found by an independent reading, before the rule had been released.
+
+- To name the highest rank, each refusal went through all of an object's readers. With 4,096 of them, one frame of 16,384 writes took every member 200 ms in
+  one record (M4). The ranks are now kept in order, and that frame takes about 10 ms.
+- Patience followed the last two first rounds, so that one election would not count. But two commits in flight meet the same election. After one stall of 2 s, a
+  program that stopped between its rounds held its locks past the promised second (`CommitSceneTest`). Time spent waiting for locks counted too, and that wait is itself a share
+  of the patience. A round is now timed only if it met no lock, and its commit began after the last was timed.

@@ -10,6 +10,7 @@ import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -26,7 +27,9 @@ final class LockTable {
 
     private final TreeMap<TransactionId, Prepared> prepared = new TreeMap<>();
     private final Long2ObjectHashMap<Prepared> writers = new Long2ObjectHashMap<>();
-    private final Long2ObjectHashMap<List<Prepared>> readers = new Long2ObjectHashMap<>();
+    /** The ranks of each object's readers, in order. M4: one frame can meet thousands of readers, thousands of times. */
+    private final Long2ObjectHashMap<List<Long>> readers = new Long2ObjectHashMap<>();
+
     private int count;
     private int largeBytes;
     /** The transaction whose prepare is running, and which its own locks do not stop. */
@@ -82,7 +85,8 @@ final class LockTable {
     RequestFailure locked(long ref) {
         Prepared writer = writers.get(ref);
         long rank = writer == null ? Long.MIN_VALUE : writer.id.rank();
-        for (Prepared reader : readers.getOrDefault(ref, List.of())) rank = Math.max(rank, reader.id.rank());
+        List<Long> ranks = readers.get(ref);
+        if (ranks != null) rank = Math.max(rank, ranks.getLast());
         return new RequestFailure(Outcome.LOCKED, rank);
     }
 
@@ -115,10 +119,14 @@ final class LockTable {
     private void add(Prepared owner, Lock lock) {
         owner.locks.add(lock);
         if (lock.isExclusive()) writers.put(lock.object(), owner);
-        else
-            readers.computeIfAbsent(lock.object(), (long _) -> new ArrayList<>(2))
-                    .add(owner);
+        else addShared(lock.object(), owner.id.rank());
         count++;
+    }
+
+    private void addShared(long ref, long rank) {
+        List<Long> ranks = readers.computeIfAbsent(ref, (long _) -> new ArrayList<>(2));
+        int at = Collections.binarySearch(ranks, rank);
+        ranks.add(at < 0 ? ~at : at, rank);
     }
 
     void endRequest() {
@@ -131,17 +139,17 @@ final class LockTable {
         if (owner == null) return List.of();
         for (Lock lock : owner.locks) {
             if (lock.isExclusive()) writers.remove(lock.object());
-            else releaseShared(lock.object(), owner);
+            else releaseShared(lock.object(), id.rank());
         }
         count -= owner.locks.size();
         largeBytes -= owner.largeBytes;
         return owner.locks;
     }
 
-    private void releaseShared(long ref, Prepared owner) {
-        List<Prepared> sharers = requireNonNull(readers.get(ref));
-        sharers.remove(owner);
-        if (sharers.isEmpty()) readers.remove(ref);
+    private void releaseShared(long ref, long rank) {
+        List<Long> ranks = requireNonNull(readers.get(ref));
+        ranks.remove(Collections.binarySearch(ranks, rank));
+        if (ranks.isEmpty()) readers.remove(ref);
     }
 
     /** An abort will put the old references back, and the program that knew of them may be gone. */

@@ -147,6 +147,18 @@ class CommitSceneTest {
     }
 
     @Test
+    void x7OneStallThatSeveralCommitsMetIsNotTakenForASlowNetwork() {
+        Ref z = one.cell(AWAY, "z");
+        Runnable goOn = one.stallWritesTo(AWAY);
+        var commits = List.of(one.setBoth(x, y, 0), one.setBoth(x, z, 0));
+        world.runFor(2 * SECOND);
+        goOn.run();
+        commits.forEach(this::await);
+        world.runFor(SECOND);
+        x7AProgramThatStopsBetweenTheRoundsHoldsNobodyUpForASecondAndThenLoses();
+    }
+
+    @Test
     void x7AnInquiryThatCrossesTheCommitLosesEvenIfBothLeadersChange() {
         Runnable ask = net.stall(frame -> frame.type() == MessageType.INQUIRE);
         Runnable goOn = one.stallWritesTo(HOME);

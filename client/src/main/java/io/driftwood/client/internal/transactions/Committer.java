@@ -54,6 +54,8 @@ public final class Committer {
     private int patienceMs = MIN_PATIENCE_MS;
     /** How long the last two first rounds took. One slow one may have met an election. */
     private final long[] roundNs = new long[2];
+    /** The commits up to this one had begun when a round was last timed, so they may have met the same election. */
+    private long timedThrough;
 
     public Committer(
             ProgramLoop loop,
@@ -115,6 +117,12 @@ public final class Committer {
     /** On a slow network, enough for the second round, and for two more tries at it behind another's locks. */
     private int patienceMs() {
         return (int) Math.min(MAX_PATIENCE_MS, Math.max(patienceMs, 4 * Math.min(roundNs[0], roundNs[1]) / MS));
+    }
+
+    private void noteRound(long tookNs) {
+        roundNs[0] = roundNs[1];
+        roundNs[1] = tookNs;
+        timedThrough = lastNumber;
     }
 
     public void end(CallFailure why) {
@@ -290,6 +298,7 @@ public final class Committer {
         private final class FirstRound extends Part {
             private final int shard;
             private final long sentNs = loop.now();
+            private boolean hasMetLocks;
 
             FirstRound(int shard) {
                 super(shard, 256);
@@ -297,11 +306,17 @@ public final class Committer {
                 plan.writeFirstRound(shard, this, number, patienceGivenMs);
             }
 
+            /** The wait is a share of the patience, which would feed on itself if such a round were timed. */
+            @Override
+            protected boolean mayWaitForLocks(long rank) {
+                hasMetLocks = true;
+                return super.mayWaitForLocks(rank);
+            }
+
             @Override
             protected void onReply(Reader in) {
                 if (plan.isParticipant(shard)) {
-                    roundNs[0] = roundNs[1];
-                    roundNs[1] = loop.now() - sentNs;
+                    if (number > timedThrough && !hasMetLocks) noteRound(loop.now() - sentNs);
                     if (prepared.isEmpty()) prepared = new ArrayList<>();
                     prepared.add(shard);
                     if (abandoned) abort(shard);
