@@ -45,8 +45,8 @@ In the simulator, with production's timers (`OutOfRoomSceneTest`). No other caus
 | a silent program | 5 | 90 to 107 s | 56 to 69 s |
 
 The last errs on the safe side, since growth slows as more of what dies is young enough for partial cycles. A heap at 74% live, with garbage
-that would use up the rest in under four seconds, raised no warning in 600 looks. `OutOfRoomTest` does live data, a full shard and a silent
-program with real processes. `RoomDiagnosisTest` has the other cases: a long cycle that does end, an absent shard, new nodes, and the disk.
+that would use up the rest in under four seconds, raised no warning in 600 looks. `OutOfRoomTest` does live data, a full shard, a silent
+program and a small disk with real processes. `RoomDiagnosisTest` has the other cases: a long cycle that does end, an absent shard, new nodes, and disks that stop.
 
 ## What it does not solve
 

@@ -12,6 +12,7 @@ import io.driftwood.directory.status.RoomFacts;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.CycleStatus;
+import io.driftwood.wire.DiskStats;
 import io.driftwood.wire.Shortage;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -91,11 +92,14 @@ final class RoomMonitor {
     private RoomFacts.NodeRoom nodeRoom(NodeEntry node) {
         NodeReport report = liveness.report(node.id());
         boolean isStaying = !node.draining() && liveness.stateOf(node.id()) != Liveness.DEAD;
-        boolean hasDiskStopped = report != null
-                && liveness.isHeard(node.id())
-                && !report.diskProblem().isEmpty();
+        if (report == null || !liveness.isHeard(node.id()))
+            return new RoomFacts.NodeRoom(node.id(), node.memoryLimitBytes(), isStaying, DiskStats.NONE, false);
         return new RoomFacts.NodeRoom(
-                node.id(), node.memoryLimitBytes(), isStaying, false, hasDiskStopped ? 0 : Shortage.UNKNOWN);
+                node.id(),
+                node.memoryLimitBytes(),
+                isStaying,
+                report.disk(),
+                !report.diskProblem().isEmpty());
     }
 
     private RoomFacts.Cycles collection(long nowNs, CycleStatus cycle) {

@@ -8,6 +8,7 @@ import io.driftwood.directory.status.RoomFacts.Cycles;
 import io.driftwood.directory.status.RoomFacts.NodeRoom;
 import io.driftwood.directory.status.RoomFacts.ShardRoom;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.DiskStats;
 import io.driftwood.wire.Shortage;
 import io.driftwood.wire.Shortage.Cause;
 import java.util.ArrayList;
@@ -44,13 +45,14 @@ public final class RoomDiagnosis {
     private static final double UNEVEN = 0.15;
 
     private static final long SLOW_CYCLE_MS = 2000;
+    private static final long NEVER = Long.MAX_VALUE;
 
     /** @param ceiling null if it is not memory that is short, but disks to write to */
     private record Finding(
             Cause cause, ShardEntry shard, @Nullable Ceiling ceiling, long fullInMs) {}
 
     private static final Comparator<Finding> MOST_URGENT = Comparator.comparingLong(
-                    (Finding finding) -> finding.fullInMs == UNKNOWN ? Long.MAX_VALUE : finding.fullInMs)
+                    (Finding finding) -> finding.fullInMs == UNKNOWN ? NEVER : finding.fullInMs)
             .thenComparingDouble(finding -> finding.ceiling == null ? 0 : -finding.ceiling.fill());
 
     private final Cycles cycles;
@@ -77,7 +79,10 @@ public final class RoomDiagnosis {
         for (NodeRoom node : facts.nodes()) {
             Contents contents = held.get(node.id());
             if (contents != null) memories.put(node.id(), new Ceiling(node, node.memoryBytes(), contents));
-            if (isWithin(node.diskFullInMs(), HORIZON_MS)) diskFullInMs.put(node.id(), node.diskFullInMs());
+            DiskStats disk = node.disk();
+            if (node.hasDiskStopped()) diskFullInMs.put(node.id(), 0L);
+            else if (disk.isRunningOut())
+                diskFullInMs.put(node.id(), disk.leftMs() == DiskStats.NOT_FILLING ? NEVER : disk.leftMs());
         }
         clusterFill = (double) live / Math.max(1, Math.max(limits, capacityBytes(facts.nodes())));
     }
@@ -163,7 +168,7 @@ public final class RoomDiagnosis {
     /** For a ceiling that live data has reached, or will. */
     private Cause whyNoMoreRoom(Ceiling ceiling) {
         NodeRoom node = ceiling.node();
-        if (node != null && node.isDiskBound()) return Cause.DISK;
+        if (node != null && node.disk().isBottleneck()) return Cause.DISK;
         return clusterFill >= Math.min(1, ceiling.liveFill()) - UNEVEN ? Cause.LIVE_DATA : Cause.FULL_SHARD;
     }
 
@@ -171,7 +176,7 @@ public final class RoomDiagnosis {
         return fullInMs != UNKNOWN && fullInMs <= spanMs;
     }
 
-    /** A shard goes on until most of its members can't write. */
+    /** A shard goes on until most of its members have no disk to grow into. */
     private @Nullable Finding ofDisks(ShardRoom shard) {
         if (diskFullInMs.isEmpty()) return null;
         int[] nodes = shard.entry().nodes();
@@ -181,7 +186,9 @@ public final class RoomDiagnosis {
                 .sorted()
                 .toArray();
         int spare = (nodes.length - 1) / 2;
-        return times.length > spare ? new Finding(Cause.DISK, shard.entry(), null, times[spare]) : null;
+        if (times.length <= spare) return null;
+        long fullInMs = times[spare] == NEVER ? UNKNOWN : times[spare];
+        return new Finding(Cause.DISK, shard.entry(), null, shard.isRefusing() ? 0 : fullInMs);
     }
 
     private Shortage summarize(List<Finding> findings) {

@@ -1,7 +1,7 @@
 package io.driftwood.directory.status;
 
 import io.driftwood.wire.ClusterMap.ShardEntry;
-import io.driftwood.wire.Shortage;
+import io.driftwood.wire.DiskStats;
 import java.util.List;
 
 /**
@@ -36,10 +36,9 @@ public record RoomFacts(List<ShardRoom> shards, List<NodeRoom> nodes, long shard
 
     /**
      * @param isStaying false if it is dead or draining
-     * @param isDiskBound whether its disk has room for fewer objects than its memory
-     * @param diskFullInMs 0 if its disk has stopped it, or {@link Shortage#UNKNOWN} if that is not known to be filling
+     * @param hasDiskStopped whether it says that it can't write or read
      */
-    public record NodeRoom(int id, long memoryBytes, boolean isStaying, boolean isDiskBound, long diskFullInMs) {}
+    public record NodeRoom(int id, long memoryBytes, boolean isStaying, DiskStats disk, boolean hasDiskStopped) {}
 
     /**
      * @param lastMs how long the latest to be completed took

@@ -56,11 +56,11 @@ final class ShortageText {
     }
 
     static String ofDisks(int[] shards, long fullInMs, int[] nodes) {
-        return StatusFormat.capital(StatusFormat.list("shard", shards))
-                + (fullInMs == 0
-                        ? " can take no writes. The cause is the disk: it is full or failing on "
-                        : " may take no writes in " + roughly(fullInMs) + ". The cause is the disk: it is filling on ")
-                + StatusFormat.nodes(nodes) + ". Give them more disk, or mend it.";
+        String when = fullInMs > 0 ? ", and at this rate will run out in " + roughly(fullInMs) : "";
+        return (fullInMs == 0 ? "Room has run out on " : "Room is short on ") + StatusFormat.list("shard", shards)
+                + when
+                + ". The cause is the disk: it is " + (fullInMs == 0 ? "full or failing" : "filling") + " on "
+                + StatusFormat.nodes(nodes) + ". Give them more disk, or drop references.";
     }
 
     private static String live(Ceiling ceiling, Cycles cycles) {

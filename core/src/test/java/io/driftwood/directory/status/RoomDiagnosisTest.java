@@ -9,6 +9,7 @@ import io.driftwood.directory.status.RoomFacts.Cycles;
 import io.driftwood.directory.status.RoomFacts.NodeRoom;
 import io.driftwood.directory.status.RoomFacts.ShardRoom;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.DiskStats;
 import io.driftwood.wire.Shortage;
 import io.driftwood.wire.Shortage.Cause;
 import java.util.ArrayList;
@@ -69,7 +70,7 @@ class RoomDiagnosisTest {
     @Test
     void aNodeThatItsDiskKeepsSmall() {
         holding(49, 49);
-        nodes.set(0, new NodeRoom(1, 150, true, true, Shortage.UNKNOWN));
+        nodes.set(0, new NodeRoom(1, 150, true, new DiskStats(200, 375, 100, 150, true, DiskStats.NOT_FILLING), false));
         only(Cause.DISK);
     }
 
@@ -114,10 +115,10 @@ class RoomDiagnosisTest {
 
     @Test
     void aShardLastsUntilItsSecondDiskIsFull() {
-        nodes.set(0, new NodeRoom(1, 300, true, false, 0));
+        nodes.set(0, new NodeRoom(1, 300, true, DiskStats.NONE, true));
         assertEquals(List.of(), diagnose());
-        nodes.set(1, new NodeRoom(2, 300, true, false, 40_000));
-        nodes.set(2, new NodeRoom(3, 300, true, false, 90_000));
+        nodes.set(1, new NodeRoom(2, 300, true, new DiskStats(200, 250, 90, 100, true, 40_000), false));
+        nodes.set(2, new NodeRoom(3, 300, true, new DiskStats(200, 250, 90, 100, true, 90_000), false));
         assertEquals(40_000, only(Cause.DISK).fullInMs());
     }
 
@@ -127,7 +128,7 @@ class RoomDiagnosisTest {
     }
 
     private static NodeRoom node(int id, long memoryBytes) {
-        return new NodeRoom(id, memoryBytes, true, false, Shortage.UNKNOWN);
+        return new NodeRoom(id, memoryBytes, true, DiskStats.NONE, false);
     }
 
     private List<Shortage> diagnose() {

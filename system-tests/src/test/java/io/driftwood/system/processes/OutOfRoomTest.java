@@ -53,6 +53,17 @@ class OutOfRoomTest extends ClusterCase {
         assertFalse(cluster().status().problems().toString().contains("add nodes"));
     }
 
+    @Test
+    void theDisk() throws IOException {
+        start(plan(3).nodeOptions("--disk=128m")).awaitSettled(PATIENCE);
+        heap = connect();
+        Scope holder = closing(heap.scope());
+        String refusal = fill(Cause.DISK, scope -> {
+            for (int shard = 1; shard <= 3; shard++) holder.keep(scope.allocate(Place.onShard(shard), BLOCK));
+        });
+        assertTrue(refusal.contains("The cause is the disk"), refusal);
+    }
+
     /** A book on one shard holds blocks on another, so only cycles can free them. Each replacement leaves old garbage. */
     @Test
     void aSilentProgram() throws IOException {

@@ -35,10 +35,11 @@ public final class KnownShortages {
         return found == null ? ". The coordinator has given no cause." : quote(found);
     }
 
-    /** To follow the words that say that it has not answered, which is all that a program sees of full disks. */
+    /** To follow the words that say that it has not answered, which is all that a program sees of disks that have stopped. */
     String whyStalled(int shard) {
         for (Shortage shortage : shortages) {
-            if (shortage.cause() == Cause.DISK && shortage.affects(shard)) return quote(shortage);
+            boolean isDue = shortage.fullInMs() >= 0 && shortage.fullInMs() <= (loop.now() - heardNs) / MS;
+            if (shortage.cause() == Cause.DISK && shortage.affects(shard) && isDue) return quote(shortage);
         }
         return "";
     }
