@@ -588,3 +588,7 @@ Both were found by an independent reading, before the rule had been released.
 - Patience followed the last two first rounds, so that one election would not count. But two commits in flight meet the same election. After one stall of 2 s, a
   program that stopped between its rounds held its locks past the promised second (`CommitSceneTest`). Time spent waiting for locks counted too, and that wait is itself a share
   of the patience. A round is now timed only if it met no lock, and its commit began after the last was timed.
+## A shard that was given up still counted against its nodes
+
+Found by `BootstrapTest` and by seed 479, before the change was merged. Limits count the members that have yet to leave a node. A shard that was dropped before it had opened stayed
+in that list, though it was no longer in the map, and the planner threw. Only open shards are now counted as leaving.

@@ -20,6 +20,10 @@ final class MemoryBalancer {
     private static final int MAX_SHARDS_FACTOR = 2;
 
     private static final int MAX_MOVES_AT_ONCE = 16;
+
+    /** How many of the emptiest nodes are tried for each full one, so that a plan doesn't look at every pair. */
+    private static final int MAX_TARGETS = 4;
+
     private static final int MAX_REHEARSED_PLANS = 8;
 
     /** Rehearsals times nodes, in one plan. */
@@ -104,18 +108,22 @@ final class MemoryBalancer {
         List<MemberMove> together = new ArrayList<>();
         List<MemberMove> singly = new ArrayList<>();
         for (NodeModel from : fullestFirst) {
+            int targets = 0;
             for (NodeModel to : fullestFirst.reversed()) {
                 if (from.fill(0) - to.fill(0) < MemberMove.MAX_FILL_GAP || together.size() == MAX_MOVES_AT_ONCE) break;
                 if (together.stream().anyMatch(move -> isIn(move, from) || isIn(move, to))) continue;
+                if (++targets > MAX_TARGETS) break;
                 List<MemberMove> moves = spreadingMoves(from, to);
                 singly.addAll(moves);
                 moves.stream()
+                        .filter(move -> !disturbsLead(move))
                         .filter(move -> together.stream().noneMatch(other -> other.shard() == move.shard()))
                         .findFirst()
                         .ifPresent(together::add);
             }
         }
         if (together.size() > 1 && makeIfBetter(together)) return;
+        singly.sort(Comparator.comparing(MemoryBalancer::disturbsLead));
         int rehearsals = Math.min(singly.size(), Math.max(1, MAX_REHEARSED_NODES / model.nodes.size()));
         for (MemberMove move : singly.subList(0, rehearsals)) {
             if (makeIfBetter(List.of(move))) return;
@@ -126,13 +134,17 @@ final class MemoryBalancer {
         return move.from() == node || move.to() == node;
     }
 
-    /** The best first. A leader moves only if it should, since that holds up its shard's writes for a moment. */
+    /** A change of leader holds up the shard's writes for a moment, so such a move comes last. */
+    private static boolean disturbsLead(MemberMove move) {
+        return move.shard().home() == move.from() && !sharesLead(move);
+    }
+
+    /** The best first. */
     private static List<MemberMove> spreadingMoves(NodeModel from, NodeModel to) {
         return from.shards.stream()
                 .map(shard -> new MemberMove(shard, from, to))
                 .filter(move -> move.isPossible() && move.narrowsGap())
                 .sorted(Comparator.<MemberMove, Boolean>comparing(move -> !sharesLead(move))
-                        .thenComparing(move -> move.shard().home() == from)
                         .thenComparingLong(move -> -move.shard().bytes))
                 .toList();
     }

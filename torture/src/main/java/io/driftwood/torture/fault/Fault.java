@@ -24,8 +24,8 @@ public enum Fault {
     DAMAGED_DISK(Target.DISK),
     GONE_FOR_GOOD(Target.DISK),
     GONE_AND_RESTART(Target.DISK_AND_ALL_NODES),
-    GROW(Target.NODE),
-    SHRINK(Target.DISK),
+    GROW(Target.SIZE),
+    SHRINK(Target.SIZE),
     KILL_SHARD(Target.ALL_NODES),
     KILL_ALL(Target.ALL_NODES),
     STOP_ALL(Target.ALL_NODES),
@@ -61,6 +61,8 @@ public enum Fault {
         DISK,
         ALL_NODES,
         DISK_AND_ALL_NODES,
+        /** A node, and the number of nodes. A drained node holds nothing, so no disk is at risk. */
+        SIZE,
         PROGRAM,
         /** A node, and the hostile client, of which there is one. */
         HOSTILE_CLIENT,

@@ -166,7 +166,7 @@ public final class Nemesis {
                 case NODE, DISK -> List.of(node);
                 case ALL_NODES, DISK_AND_ALL_NODES -> nodes;
                 case PROGRAM -> List.of(program);
-                case HOSTILE_CLIENT -> List.of(node, fault.target);
+                case SIZE, HOSTILE_CLIENT -> List.of(node, fault.target);
                 case NETWORK -> List.of();
             };
             if (!Collections.disjoint(busy, claims)) continue;
