@@ -135,6 +135,10 @@ class CommitSceneTest {
 
     @Test
     void x7AProgramThatStopsBetweenTheRoundsHoldsNobodyUpForASecondAndThenLoses() {
+        stopBetweenTheRounds();
+    }
+
+    private void stopBetweenTheRounds() {
         Runnable goOn = one.stallWritesTo(HOME);
         var commit = one.setBoth(x, y, 7);
         awaitLocksAt(AWAY);
@@ -155,7 +159,7 @@ class CommitSceneTest {
         goOn.run();
         commits.forEach(this::await);
         world.runFor(SECOND);
-        x7AProgramThatStopsBetweenTheRoundsHoldsNobodyUpForASecondAndThenLoses();
+        stopBetweenTheRounds();
     }
 
     @Test
