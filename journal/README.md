@@ -53,6 +53,7 @@ found: its symptom, cause and fix.
 | [Out of room](out-of-room.md) | One diagnosis, from what full cycles keep, sent to programs with each renewal | The true cause is named 63 to 107 s before the first refusal |
 | [Shards for each node](shards-per-node.md) | Each node leads one | Two cost 4 to 10% more CPU, for no gain |
 | [What broke at each size](scale.md) | Pace every repeat by the round trip and the cluster's size, but never hold back a full entry | A cycle on 400 nodes went from 114 s to between 24 and 34 |
+| [Routing](routing.md) | One layer sends each frame direct or through a relay, within one budget of packets | At 100 nodes p50 went from 100 ms to 53; a budget that only followed the delay lost to a fixed one |
 
 ## The heap and the client
 
