@@ -574,6 +574,7 @@ Found by an independent reading. A destination dropped any answer while its link
 that kept reading a large object could hold the link there. The relay still heard both ends, so other programs kept to it and got no answers, though their direct links were idle.
 Frames between nodes, such as marks and their acknowledgements, had the same limit. In `CrowdedRelayTest`, 0 of 100 of a node's requests were answered. Now the destination
 says `UNREACHABLE` through the relay, at most once for each frame that it takes, and the limit is only for programs' frames.
+Likewise, sixteen programs that claimed detours filled a node's list of them, and `status` then named no cut between nodes. Programs now give way.
 ## Full disks stayed full
 
 Nothing tied the log to the disk's size, and the checkpoint that would have let it be trimmed needed room too. Every fault that filled a disk

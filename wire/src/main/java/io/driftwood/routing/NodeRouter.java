@@ -12,7 +12,6 @@ import io.driftwood.wire.message.PongMessage;
 import io.driftwood.wire.message.RelayMessage;
 import io.driftwood.wire.message.RelayedMessage;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 
 /** A node's router. It also answers pings, relays for others, and answers a frame by the way that it came. */
@@ -25,7 +24,7 @@ public final class NodeRouter extends Router {
     private final FrameHandler handler;
     private final Relay relay;
     private final ReturnLinks returnLinks;
-    private final Map<Integer, Sighting> detours = new TreeMap<>();
+    private final TreeMap<Integer, Sighting> detours = new TreeMap<>();
 
     private record Sighting(Detour detour, long atNs) {}
 
@@ -72,8 +71,10 @@ public final class NodeRouter extends Router {
     private void answer(PingMessage ping, Neighbor back, RelayedMessage message) {
         if (relay.hasRoom(back, message.from(), 0))
             envelopes.sendThrough(back, message.from(), new PongMessage(ping.link(), ping.sentNs(), 0));
-        if (ping.isDetour() && (detours.size() < MAX_DETOURS_SHOWN || detours.containsKey(message.from())))
-            detours.put(message.from(), new Sighting(new Detour(message.from(), message.relay()), loop.nanoTime()));
+        if (!ping.isDetour()) return;
+        detours.put(message.from(), new Sighting(new Detour(message.from(), message.relay()), loop.nanoTime()));
+        // Programs come first, and so give way to nodes: any program can claim a detour.
+        if (detours.size() > MAX_DETOURS_SHOWN) detours.pollFirstEntry();
     }
 
     /** Who reaches this node only through another. */

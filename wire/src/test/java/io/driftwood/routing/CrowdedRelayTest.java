@@ -15,6 +15,8 @@ import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.PingMessage;
+import io.driftwood.wire.message.RelayedMessage;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -77,6 +79,18 @@ class CrowdedRelayTest implements Loop {
         goThroughRelay(1);
         full.addAll(List.of(List.of(DESTINATION, RELAY), List.of(RELAY, 1)));
         assertEquals(100, ask(1, 100));
+    }
+
+    @Test
+    void programsOnDetoursDoNotHideACutBetweenNodes() {
+        NodeRouter destination = (NodeRouter) party(DESTINATION).router;
+        for (int party = -100; party <= 1; party++) {
+            Writer ping = new PingMessage(-1, 0, true).frame(new Writer(), 0);
+            Writer relayed = new RelayedMessage(party, RELAY, "", Reader.of(ping.toArray())).frame(new Writer(), 0);
+            if (party != 0) party(DESTINATION).receive(party(DESTINATION).to(RELAY), Reader.of(relayed.toArray()));
+        }
+        assertEquals(new Detour(1, RELAY), destination.detours().get(15));
+        assertEquals(16, destination.detours().size());
     }
 
     private void goThroughRelay(int id) {

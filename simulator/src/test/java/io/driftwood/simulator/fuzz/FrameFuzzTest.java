@@ -86,6 +86,26 @@ class FrameFuzzTest {
         }
     }
 
+    /** N7: both of the above, inside envelopes that a relay accepts. A bad frame then costs its sender no connection. */
+    @MethodSource("seeds")
+    @FuzzTest(maxDuration = "2m")
+    void badFramesThroughARelay(byte[] input) {
+        try (var cluster = new SmallCluster()) {
+            var hostile = new HostileProgram(cluster);
+            hostile.usesRelays = true;
+            var random = new SplittableRandom(Arrays.hashCode(input));
+            for (int at = 0; at + 50 <= input.length; at += 50) {
+                byte[] frame = Arrays.copyOfRange(input, at, at + random.nextInt(50));
+                if (frame.length > 0) frame[0] = (byte) random.nextInt();
+                hostile.strike(frame);
+                hostile.strike(random);
+                hostile.renew();
+                cluster.run(5_000_000);
+            }
+            checkUnharmed(cluster);
+        }
+    }
+
     private static void checkUnharmed(SmallCluster cluster) {
         Driftwood heap = cluster.await(cluster.connect(cluster.new Party(Link.Role.PROGRAM), OPTIONS));
         for (ClusterMap.ShardEntry shard : cluster.nodes.getFirst().map().shards()) {

@@ -10,6 +10,8 @@ import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.RelayMessage;
+import io.driftwood.wire.message.RelayedMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,6 +32,8 @@ final class HostileProgram implements Actor {
     private final long[] sentWrite = new long[8];
     private int program;
     private long key;
+    /** Whether it has every node pass its frames to every other, in sound envelopes. */
+    boolean usesRelays;
 
     HostileProgram(SmallCluster cluster) {
         party = cluster.new Party(Link.Role.PROGRAM);
@@ -54,6 +58,8 @@ final class HostileProgram implements Actor {
                 program = frame.i32();
                 key = frame.i64();
             }
+            case RELAYED ->
+                receive(from, Reader.of(RelayedMessage.read(frame).inner().rest()));
             case ROOTS ->
                 from.send(signed(MessageType.REPORTED, 0).i64(frame.i64()).i64(0));
             case REPLY -> {
@@ -86,7 +92,12 @@ final class HostileProgram implements Actor {
     }
 
     private void broadcast(byte[] frame) {
-        for (String address : SmallCluster.SEEDS) party.link(address).send(frame, 0, frame.length);
+        for (String address : SmallCluster.SEEDS) {
+            Link link = party.link(address);
+            if (!usesRelays) link.send(frame, 0, frame.length);
+            for (int node = 1; usesRelays && node <= SmallCluster.SEEDS.size(); node++)
+                link.send(new RelayMessage(-program, node, key, Reader.of(frame)).frame(new Writer(), 0));
+        }
     }
 
     void strike(SplittableRandom random) {
