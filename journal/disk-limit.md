@@ -20,6 +20,11 @@ Scaled down: four nodes, each on a tmpfs of its own, with 41 to 48 MB of objects
 |---|---|---|---|---|
 | before | 200 MB | all four full within 12 s, and still so 90 s later | none from then on | |
 | after | 200 MB | 194 MB | 5,979 | 1.0, 6.8 |
+| after, at a load average of 60 | 132 MB, about three times the objects | 128 MB | 5,968 | 1.7, 60 |
+| the same | 2 GB | 721 MB | 6,030 | 1.7, 25 |
+
+So three times the objects kept the rate, the median and the processor time (3.7 cores against 3.8). The tails are too noisy to compare, and
+neither the highest rate nor a real device was measured.
 
 ## The options
 
