@@ -593,3 +593,8 @@ Both were found by an independent reading, before the rule had been released.
 
 Found by `BootstrapTest` and by seed 479, before the change was merged. Limits count the members that have yet to leave a node. A shard that was dropped before it had opened stayed
 in that list, though it was no longer in the map, and the planner threw. Only open shards are now counted as leaving.
+
+## A scene left a program only a node that it had never heard of
+
+Seed 603829 found no cycles while a program could hear only node 4. That node had joined 0.3 s before the cut, and was not yet in the program's map, so no system could have found the way round.
+The scene now waits for the program to know every node. What it showed remains a limit: a program that the coordinator hears, and that hears nobody, keeps its lease and holds up every cycle until it is evicted.

@@ -164,6 +164,8 @@ public final class Simulation {
     private void halfCut(FaultKind kind, String lost) {
         if (world.violation() != null || workload.programs().isEmpty()) return;
         SimulatedProgram program = injector.anyProgram();
+        // N6 takes a third party that both know of. The one node that the cut leaves may have only just joined.
+        await("a program does not learn the map", () -> program.hasEnded() || program.knows(cluster.map()));
         HalfCutCheck watch = new HalfCutCheck(world, net, shadows, oracle, program);
         await("a call never ends", watch::isReady);
         injector.beginHalfCut(kind, program);

@@ -21,6 +21,7 @@ import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.SimulatedHost;
 import io.driftwood.simulator.world.SimulatedProcess;
 import io.driftwood.simulator.world.World;
+import io.driftwood.wire.ClusterMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -299,6 +300,13 @@ public final class SimulatedProgram {
     }
 
     /** By the directory's account, which the program may not have heard. */
+    /** Whether its map has all these nodes. */
+    public boolean knows(ClusterMap map) {
+        return heap != null
+                && map.nodes().stream()
+                        .allMatch(node -> heap().nodes().stream().anyMatch(known -> known.id() == node.id()));
+    }
+
     public boolean hasExpired() {
         return heap != null && context.cluster.hasExpired(id());
     }
