@@ -23,6 +23,8 @@ final class FileCorruptor {
         try (Stream<Path> all = Files.walk(directory)) {
             List<Path> files = new ArrayList<>(all.filter(
                             file -> Files.isRegularFile(file) && file.toFile().length() > 0)
+                    // It holds only room, so to damage it would test nothing.
+                    .filter(file -> !file.endsWith("reserve"))
                     .sorted(Comparator.comparingLong(file -> -file.toFile().lastModified()))
                     .toList());
             for (int left = random.nextInt(1, 4); left > 0 && !files.isEmpty(); left--) {
