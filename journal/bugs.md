@@ -598,3 +598,8 @@ in that list, though it was no longer in the map, and the planner threw. Only op
 
 Seed 603829 found no cycles while a program could hear only node 4. That node had joined 0.3 s before the cut, and was not yet in the program's map, so no system could have found the way round.
 The scene now waits for the program to know every node. What it showed remains a limit: a program that the coordinator hears, and that hears nobody, keeps its lease and holds up every cycle until it is evicted.
+## A map refused an entry while other shards had room
+
+Found by `ElasticityTest`, at 78% of the capacity. A put decided between growing its bucket and splitting it early by the cluster's map. If the shard filled up before the
+next map came, the put waited there for room, and was refused. It now looks again, and splits. It still waits for half of its deadline first. The cause was found by
+reading the code, and from the figure: the old shards can hold 75%.

@@ -20,6 +20,8 @@ So new nodes got new, empty shards, while the old ones stayed full and refused w
 | three and one of 15% of their size, the mix | 30% | 94% |
 | one of four returns with a sixth of its memory, the mix | not run | 95% |
 
+In a second run, all at once on a crowded machine, the map's buckets were refused at **78%**, and the rest at 94 to 100%. See [bugs.md](bugs.md).
+
 The 102% is real. Limits add up to no more than a node has, but a shard can grow past one that has just been lowered, until its leader has the
 new map. Waiting for each lowering to be confirmed before raising another limit would end that, and double the time that a growing shard waits.
 

@@ -182,18 +182,19 @@ public final class HeapMap<T> implements AutoCloseable {
         byte[] bytes = bytes(key);
         long hash = hash(bytes);
         for (long deadlineNs = Parts.deadlineNs(scope.raw()); ; Parts.mayTryAgain(deadlineNs)) {
+            int shardWithRoom = 0;
             try (Scope own = heap.scope(scope.raw().deadline())) {
                 Leaf leaf = leaf(own, hash);
                 View bucket = leaf.bucket;
+                if (!heap.isRoomOnlyElsewhere(bucket.shard())) shardWithRoom = bucket.shard();
                 int place = find(bucket, bytes);
                 Ref old = place < 0 ? null : value(bucket, place);
                 Ref next = change.apply(old);
                 if (Objects.equals(old, next)) return keep(scope, old);
                 if (place < 0) place = freePlace(bucket);
                 long version = bucket.getLong(VERSION);
-                boolean isFull = old == null
-                        && leaf.depth < MAX_DEPTH
-                        && (place >= BUCKET_ENTRIES || heap.isRoomOnlyElsewhere(bucket.shard()));
+                boolean isFull =
+                        old == null && leaf.depth < MAX_DEPTH && (place >= BUCKET_ENTRIES || shardWithRoom == 0);
                 if (isFull || (version < 0 && next != null)) {
                     try {
                         Parts.reshape(() -> split(own, leaf));
@@ -214,6 +215,9 @@ public final class HeapMap<T> implements AutoCloseable {
                 return replaced;
             } catch (ConflictException lostTheRace) {
                 // Someone else has made progress. Look again.
+            } catch (HeapFullException e) {
+                // If the shard filled up after the map was last heard, the bucket can still be split.
+                if (!heap.isRoomOnlyElsewhere(shardWithRoom)) throw e;
             }
         }
     }
