@@ -603,3 +603,8 @@ The scene now waits for the program to know every node. What it showed remains a
 Found by `ElasticityTest`, at 78% of the capacity. A put decided between growing its bucket and splitting it early by the cluster's map. If the shard filled up before the
 next map came, the put waited there for room, and was refused. It now looks again, and splits. It still waits for half of its deadline first. The cause was found by
 reading the code, and from the figure: the old shards can hold 75%.
+## An overload outlasted its cause
+
+In the simulator with costs, nodes that were offered 2.7 times their rate got nothing done, and still got nothing done for five seconds after the load had fallen.
+Frames that had only queued were taken for lost and sent again, and requests that reached their deadlines had already been paid for. Now only a frame that has been overtaken,
+or whose shard has stopped answering, is sent again, and new work is [held back or refused](overload.md).

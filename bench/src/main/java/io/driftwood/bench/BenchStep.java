@@ -14,6 +14,7 @@ record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean h
     static BenchStep parse(String text) {
         LoadSpec.Kind kind = LoadSpec.Kind.REPLANS;
         double rate = 0;
+        double surgeRate = 0;
         int warmUpS = 2;
         int seconds = 20;
         long cycles = Long.MAX_VALUE;
@@ -22,6 +23,7 @@ record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean h
             String[] parts = word.split("=", 2);
             switch (parts[0]) {
                 case "rate" -> rate = number(parts);
+                case "surge" -> surgeRate = number(parts);
                 case "seconds" -> seconds = number(parts);
                 case "cycles" -> cycles = number(parts);
                 case "warm-up" -> warmUpS = number(parts);
@@ -33,7 +35,10 @@ record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean h
             }
         }
         if (rate == 0) throw new CommandException("the step '" + text + "' needs a rate, as in rate=50000");
-        return new BenchStep(text, new LoadSpec(kind, rate, warmUpS), seconds, cycles, hurry);
+        var surge = surgeRate == 0
+                ? LoadSpec.Surge.NONE
+                : new LoadSpec.Surge(surgeRate, warmUpS + seconds / 3, warmUpS + 2 * seconds / 3);
+        return new BenchStep(text, new LoadSpec(kind, rate, warmUpS, surge), seconds, cycles, hurry);
     }
 
     static int number(String[] parts) {

@@ -43,6 +43,8 @@ record TrialFigures(Trial trial, int nodes) {
                 .put("max_acknowledged_ms", tally.slowestAcknowledgedMs())
                 .put("acknowledged", tally.acknowledged())
                 .put("missed", tally.get(Count.MISSED))
+                .put("refused", tally.refused())
+                .put("refusal_p99_ms", tally.refusalPercentileMs(99))
                 .put("handed_off", tally.get(Count.HANDED_OFF))
                 .put("migrated", tally.get(Count.MIGRATED))
                 .put("seconds", round(trial.planners().seconds()))

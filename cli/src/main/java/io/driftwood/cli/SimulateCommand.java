@@ -4,6 +4,8 @@ import io.driftwood.simulator.ScaleSimulation;
 import io.driftwood.simulator.SeedRunner;
 import io.driftwood.simulator.Simulation.Detail;
 import io.driftwood.simulator.faults.FaultKind;
+import io.driftwood.simulator.timing.LatencySimulation;
+import io.driftwood.simulator.world.CostModel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -66,6 +68,36 @@ final class SimulateCommand implements Callable<Integer> {
             description = "Instead, counts each node's traffic in one cluster of this size.")
     private @Nullable Integer scale;
 
+    @Option(
+            names = "--network",
+            paramLabel = "KIND",
+            description = "With --scale: instead, times replans on an `ordinary` network, or on a `tunnel`.")
+    private @Nullable String network;
+
+    @Option(
+            names = "--round-trip",
+            paramLabel = "MS",
+            description = "With --network: the idle round trip, in place of that network's own.")
+    private @Nullable Double roundTripMs;
+
+    @Option(
+            names = "--planners",
+            paramLabel = "N",
+            description = "With --network: how many (default: 3 for every 10 nodes).")
+    private @Nullable Integer planners;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "R",
+            description = "With --network: replans a second for each node (default: ${DEFAULT-VALUE}).")
+    private int ratePerNode = 2083;
+
+    @Option(
+            names = "--millis",
+            paramLabel = "MS",
+            description = "With --network: how much virtual time to measure (default: ${DEFAULT-VALUE}).")
+    private int measuredMs = 500;
+
     static final class Kinds implements Iterable<String> {
         @Override
         public Iterator<String> iterator() {
@@ -81,10 +113,25 @@ final class SimulateCommand implements Callable<Integer> {
         System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", detail == Detail.NONE ? "off" : "debug");
         System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
         System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
+        if (network != null) return timeReplans(network);
         if (scale != null) return ScaleSimulation.run(scale, seed == null ? from : seed, System.out) ? 0 : 1;
         SeedRunner runner = new SeedRunner(chosenFaults(), System.out);
         boolean passed = seed != null ? runner.replay(seed, detail) : runner.explore(from, seeds, threads, maxFailures);
         return passed ? 0 : 1;
+    }
+
+    private int timeReplans(String kind) {
+        if (scale == null) throw new IllegalArgumentException("--network needs --scale");
+        CostModel costs = switch (kind) {
+            case "ordinary" -> CostModel.ORDINARY;
+            case "tunnel" -> CostModel.TUNNEL;
+            default -> throw new IllegalArgumentException("a network is `ordinary` or `tunnel`");
+        };
+        if (roundTripMs != null) costs = costs.withNetwork((long) (roundTripMs * 1e6), costs.tunnelNs());
+        int plannerCount = planners != null ? planners : Math.ceilDiv(3 * scale, 10);
+        var load = new LatencySimulation.Load(scale, plannerCount, ratePerNode, measuredMs);
+        LatencySimulation.run(load, costs, seed == null ? from : seed, System.out);
+        return 0;
     }
 
     private Set<FaultKind> chosenFaults() {

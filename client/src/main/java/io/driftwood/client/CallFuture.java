@@ -4,6 +4,7 @@ import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.wire.MalformedException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,27 @@ final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> 
     @Override
     public boolean hasGivenUp() {
         return waiting.isDone();
+    }
+
+    /** As {@link #thenApply}, but a failure gains no stack trace, which would cost more than all the rest of a refusal. */
+    <U extends @Nullable Object> CompletableFuture<U> thenQuietly(Function<T, U> next) {
+        return handle((value, failure) -> {
+            if (failure != null) throw new Wrapped(failure);
+            return next.apply(value);
+        });
+    }
+
+    private static final class Wrapped extends CompletionException {
+        private static final long serialVersionUID = 1;
+
+        Wrapped(Throwable cause) {
+            super(cause.getMessage(), cause);
+        }
+
+        @Override
+        public synchronized Throwable fillInStackTrace() {
+            return this;
+        }
     }
 
     /** Not {@code whenComplete}, which would wrap each failure, stack trace and all, for a future that nobody reads. */
@@ -76,6 +98,7 @@ final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> 
         String why = failure.message();
         return switch (failure.kind()) {
             case REFUSED -> new RefusedException(why);
+            case OVERLOADED -> new OverloadedException(why);
             case HEAP_FULL -> new HeapFullException(why);
             case CHANNEL_FULL -> new ChannelFullException(why);
             case CONFLICT -> new ConflictException(why);

@@ -141,7 +141,7 @@ class ClientCall extends Request implements Runnable {
         boolean closed = false;
         if (lenders != null) for (HandleOwner lender : lenders) closed |= lender.rootSet.isReleased();
         if (closed || owner.rootSet.isReleased()) onFailure(HandleOwner.CLOSED);
-        else owner.engine.program.submit(this, dueNs);
+        else owner.submitFirst(this, dueNs);
         lenders = null;
     }
 
@@ -149,6 +149,7 @@ class ClientCall extends Request implements Runnable {
     protected void onReply(Reader in) {
         for (Result<?> result = firstResult; result != null; result = result.next) result.decode(in);
         answered = true;
+        owner.answered();
         if (lastResult != null) lastResult.keepPromise();
     }
 

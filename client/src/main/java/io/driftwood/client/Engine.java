@@ -55,7 +55,8 @@ final class Engine implements Actor {
     public boolean endTurn() {
         if (loopThread == null) loopThread = Thread.currentThread();
         program.readClock();
-        mailbox.drain(WORK_PER_TURN);
+        // A1: a queue here would keep commits behind new work, and no session would know of it.
+        mailbox.drain(Math.max(WORK_PER_TURN, mailbox.size()));
         return program.endTurn() || !mailbox.sleep();
     }
 

@@ -2,6 +2,7 @@ package io.driftwood.client;
 
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.roots.RootSet;
+import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.SpanRecorder;
 import io.driftwood.wire.Refs;
 import java.lang.ref.Reference;
@@ -27,6 +28,10 @@ final class HandleOwner {
     SpanRecorder trace;
 
     private final boolean automatic;
+    private boolean isAttempt;
+    /** Only the loop uses it. */
+    private boolean hasHadAnswer;
+
     private volatile boolean closed;
     private volatile boolean failed;
     /** For an attempt at a transaction: its new objects, by name. */
@@ -49,6 +54,7 @@ final class HandleOwner {
     HandleOwner forAttempt() {
         HandleOwner attempt = scoped(engine);
         attempt.trace = trace;
+        attempt.isAttempt = true;
         return attempt;
     }
 
@@ -61,6 +67,16 @@ final class HandleOwner {
     void trace(SpanRecorder recorder) {
         if (automatic) throw new UnsupportedOperationException("the automatic scope cannot be traced");
         trace = recorder;
+    }
+
+    /** On the loop. A1: each call is new work, but for those of a transaction that is under way. */
+    void submitFirst(Request request, long deadlineNs) {
+        request.stage(isAttempt && hasHadAnswer ? Request.Stage.READING : Request.Stage.NEW);
+        engine.program.submit(request, deadlineNs);
+    }
+
+    void answered() {
+        hasHadAnswer = true;
     }
 
     /** Who owns the next thing to come into this owner's scope. */

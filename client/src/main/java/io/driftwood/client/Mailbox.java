@@ -16,6 +16,7 @@ final class Mailbox {
     private final AtomicReference<@Nullable Letter> top = new AtomicReference<>(ASLEEP);
     private final Runnable wake;
     private @Nullable Letter taken;
+    private int takenLeft;
 
     private static final class Letter {
         final Runnable work;
@@ -59,9 +60,16 @@ final class Mailbox {
             Letter letter = taken == null ? takeAll() : taken;
             if (letter == null) return;
             taken = letter.next;
+            takenLeft--;
             letter.next = null;
             letter.work.run();
         }
+    }
+
+    /** How many pieces of work are waiting. */
+    int size() {
+        Letter newest = top.get();
+        return takenLeft + (newest == null ? 0 : newest.depth);
     }
 
     /** False if there is work left, so that the loop must take another turn. */
@@ -76,6 +84,7 @@ final class Mailbox {
             Letter below = letter.next;
             letter.next = first;
             first = letter;
+            takenLeft++;
             letter = below;
         }
         return first;

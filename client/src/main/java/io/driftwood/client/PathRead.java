@@ -63,7 +63,8 @@ final class PathRead implements Runnable {
         if (!countObject()) return;
         unanswered++;
         stretch.setFlags();
-        program.submit(stretch, deadlineNs);
+        if (stretch == first) owner.submitFirst(stretch, deadlineNs);
+        else program.submit(stretch, deadlineNs);
     }
 
     /** False if that is one too many. */
@@ -82,6 +83,7 @@ final class PathRead implements Runnable {
             this.id = id;
             hasEdges = edges > 0;
             traceBy(owner.trace);
+            stage(Stage.READING);
             op(hasEdges ? Op.FOLLOW : Op.READ);
             ref(id, Use.TARGET);
             if (hasEdges) ops.bool(showsTarget).u16(edges);
@@ -118,6 +120,7 @@ final class PathRead implements Runnable {
             if (promise.isDone()) return;
             byte[] reply = Arrays.copyOfRange(in.array(), in.position(), in.position() + in.remaining());
             if (this == first) firstReply = reply;
+            owner.answered();
             read(in.wrap(reply, 0, reply.length));
             if (--unanswered == 0 && !promise.isDone()) promise.done(root);
         }

@@ -74,7 +74,7 @@ public final class Transaction {
         engine.checkOwns(object);
         PathRead read = new PathRead(owner, object, PathRead.ITSELF, path, timeLeftNs());
         engine.start(read, read.promise);
-        return read.promise.thenApply(this::noteReadings);
+        return read.promise.thenQuietly(this::noteReadings);
     }
 
     /**
@@ -88,7 +88,7 @@ public final class Transaction {
         boolean isUnchanged = writes.isEmpty();
         PathRead read = new PathRead(owner, object, field, isUnchanged ? path : Path.NONE, timeLeftNs());
         engine.start(read, read.promise);
-        CompletableFuture<@Nullable View> found = read.promise.thenApply(tree -> noteField(id, field, read, tree));
+        CompletableFuture<@Nullable View> found = read.promise.thenQuietly(tree -> noteField(id, field, read, tree));
         return isUnchanged ? found : found.thenCompose(view -> readUnlessNull(view == null ? null : view.ref(), path));
     }
 

@@ -106,7 +106,7 @@ public final class FreightPlanner {
             // No version means that the read failed. Otherwise it is checked, however the commit went.
             if (draft.version() > 0) checkRead(order, draft.version() - 1, seen);
             if (failure == null) noteWin(order, draft.version(), draft.fingerprint());
-            else if (!(failure instanceof ConflictException)) throw Retry.cause(failure);
+            else if (!(failure instanceof ConflictException)) throw Retry.passedOn(failure);
             return new Replan(order, draft.replacedPlan(), plan, failure == null);
         });
         if (!migrate) return ended;

@@ -4,6 +4,7 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.FreedException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.typed.Handle;
@@ -153,6 +154,7 @@ public final class OrderBook implements AutoCloseable {
 
     private CompletableFuture<FreightPlan> checked(long number, CompletableFuture<@Nullable Snapshot<Order>> read) {
         return read.handle((order, failure) -> {
+            if (failure != null && Retry.cause(failure) instanceof RefusedException) throw Retry.passedOn(failure);
             try {
                 if (failure != null) throw Retry.cause(failure);
                 if (order == null) throw new WrongAnswerException(number, "it is missing from the index");

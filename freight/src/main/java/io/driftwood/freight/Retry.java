@@ -64,6 +64,16 @@ public final class Retry {
         return cause instanceof RuntimeException unchecked ? unchecked : new CompletionException(failure);
     }
 
+    /** What to throw from a future's callback. It would wrap anything else, with a stack trace that an overload can't afford. */
+    static CompletionException passedOn(Throwable failure) {
+        return new CompletionException(null, cause(failure)) {
+            @Override
+            public synchronized Throwable fillInStackTrace() {
+                return this;
+            }
+        };
+    }
+
     private static boolean succeeded(OutcomeUnknownException unknown) {
         try {
             unknown.outcome().get(LIMIT.toSeconds(), TimeUnit.SECONDS);

@@ -28,7 +28,12 @@ sealed interface ControlMessage {
     record FindPages() implements Command {}
 
     /** @param kind the name of a {@link LoadSpec.Kind} */
-    record StartRun(int run, String kind, double ratePerS, int warmUpS) implements Command {}
+    record StartRun(int run, String kind, double ratePerS, int warmUpS, double surgePerS, int surgeFromS, int surgeToS)
+            implements Command {
+        double ratePerS(double atS) {
+            return atS >= surgeFromS && atS < surgeToS ? surgePerS : ratePerS;
+        }
+    }
 
     record JoinGame(String root) implements Command {}
 

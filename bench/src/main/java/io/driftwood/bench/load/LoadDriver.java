@@ -124,7 +124,14 @@ public final class LoadDriver implements AutoCloseable {
      */
     public Totals work(LoadSpec task, BiPredicate<Integer, Tally> goOn) throws InterruptedException {
         errorsSeen = 0;
-        tell(new ControlMessage.StartRun(++runs, task.kind().name(), task.ratePerS() / workers.size(), task.warmUpS()));
+        tell(new ControlMessage.StartRun(
+                ++runs,
+                task.kind().name(),
+                task.ratePerS() / workers.size(),
+                task.warmUpS(),
+                task.surge().ratePerS() / workers.size(),
+                task.surge().fromS(),
+                task.surge().toS()));
         Tally total = new Tally();
         Map<Integer, Second> seconds = new HashMap<>();
         Consumer<ControlMessage.Report> note = report -> {

@@ -1,7 +1,12 @@
 package io.driftwood.bench.load;
 
 /** What a driver does in one run. */
-public record LoadSpec(Kind kind, double ratePerS, int warmUpS) {
+public record LoadSpec(Kind kind, double ratePerS, int warmUpS, Surge surge) {
+    /** Another rate, between two times from the start of the run. */
+    public record Surge(double ratePerS, int fromS, int toS) {
+        public static final Surge NONE = new Surge(0, 0, 0);
+    }
+
     public enum Kind {
         REPLANS,
         /** As if the workload scattered. The plans that are not replanned stay where they were loaded. */
@@ -13,6 +18,6 @@ public record LoadSpec(Kind kind, double ratePerS, int warmUpS) {
     }
 
     public static LoadSpec replans(double ratePerS, int warmUpS) {
-        return new LoadSpec(Kind.REPLANS, ratePerS, warmUpS);
+        return new LoadSpec(Kind.REPLANS, ratePerS, warmUpS, Surge.NONE);
     }
 }

@@ -21,12 +21,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenLoopRun {
     private static final long SECOND_NS = 1_000_000_000;
-    private static final int MAX_IN_FLIGHT = 16_384;
+    private static final int MAX_IN_FLIGHT = 1 << 18;
     /**
      * A planner that is behind begins only so many in a turn, for each node. With more, what is in flight outgrows the
      * processor's cache, each replan costs twice as much, and it never catches up.
      */
     private static final int AT_ONCE_PER_NODE = 12;
+
+    /** One that is further behind than this is overloaded. For a second it offers all that is due, for its client to queue or refuse. */
+    private static final long OVERLOADED_NS = SECOND_NS / 10;
+
+    private static final int MAX_AT_ONCE = 1024;
+    private static final int OVERLOADED_AT_ONCE = 16_384;
 
     /** The pacer wakes no more often than this. The wait counts as latency. */
     private static final long TICK_NS = 50_000;
@@ -68,6 +74,8 @@ final class OpenLoopRun {
     /** When the next replan is due, from the start. Only the loop uses it. */
     private double nextNs;
 
+    private long overloadedUntilNs = startNs;
+
     /** Readings of a process's counters, or their growth over the measured part of a run. */
     record Effort(long elapsedNs, long cpuNs, long packets) {
         Effort since(Effort earlier) {
@@ -96,7 +104,7 @@ final class OpenLoopRun {
         atWarmUpEnd = effort(startNs);
         random = new SplittableRandom(runner.workload().seed() + 1_000_003L * work.run() + runner.index());
         orders = new Zipf(runner.workload().orders(), runner.workload().zipf());
-        atOnce = Math.min(1024, AT_ONCE_PER_NODE * runner.heap().nodes().size());
+        atOnce = Math.min(MAX_AT_ONCE, AT_ONCE_PER_NODE * runner.heap().nodes().size());
         warmUp = runner.recorder(work.run(), false);
         measured = runner.recorder(work.run(), true);
         reporter = Thread.ofPlatform().name("reporter").daemon().start(this::report);
@@ -122,7 +130,9 @@ final class OpenLoopRun {
     private void pace() {
         long nowNs = System.nanoTime();
         boolean stopped = isStopping();
-        for (int begun = 0; begun < atOnce; nextNs += random.nextExponential() * SECOND_NS / work.ratePerS()) {
+        if (nowNs - startNs - nextNs > OVERLOADED_NS) overloadedUntilNs = nowNs + SECOND_NS;
+        int most = nowNs - overloadedUntilNs < 0 ? OVERLOADED_AT_ONCE : atOnce;
+        for (int begun = 0; begun < most; nextNs += random.nextExponential() * SECOND_NS / ratePerS()) {
             long dueNs = startNs + (long) nextNs;
             if (stopped && dueNs - stopNs > 0) {
                 paced.countDown();
@@ -146,6 +156,10 @@ final class OpenLoopRun {
         paceAfter(0);
     }
 
+    private double ratePerS() {
+        return work.ratePerS(nextNs / SECOND_NS);
+    }
+
     private void probeAfter(Duration delay) {
         ReplanRunner.orDie(runner.heap().after(delay).thenRun(() -> {
             if (isStopping()) return;
@@ -160,7 +174,7 @@ final class OpenLoopRun {
             if (lot % FreightWorkload.HAND_OFF_ONE_IN == 0) return ReplanRunner.Variant.HAND_OFF;
             if (lot == 1) return ReplanRunner.Variant.MIGRATE;
         }
-        boolean isTraced = random.nextDouble() * work.ratePerS() < TRACED_PER_S;
+        boolean isTraced = random.nextDouble() * ratePerS() < TRACED_PER_S;
         return isTraced ? ReplanRunner.Variant.TRACED : ReplanRunner.Variant.PLAIN;
     }
 

@@ -6,6 +6,7 @@ import io.driftwood.client.ClosedException;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.FreedException;
 import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.OverloadedException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.typed.Fetch;
@@ -164,11 +165,12 @@ final class ReplanRunner {
 
     private <T> void finish(
             CompletableFuture<T> work, TypedScope scope, Recorder recorder, Consumer<T> note, Runnable then) {
+        long calledNs = System.nanoTime();
         var _ = work.whenComplete((result, failure) -> {
             try {
                 scope.close();
                 if (failure == null) note.accept(result);
-                else failed(recorder, failure);
+                else failed(recorder, failure, calledNs);
                 then.run();
             } catch (RuntimeException | Error e) {
                 orDie(CompletableFuture.failedFuture(e));
@@ -230,13 +232,14 @@ final class ReplanRunner {
         }
     }
 
-    private void failed(Recorder recorder, Throwable failure) {
+    private void failed(Recorder recorder, Throwable failure, long calledNs) {
         RuntimeException e = Retry.cause(failure);
         // A planner asks nothing that is senseless, so "bad argument" is as wrong an answer as "freed".
         boolean wrong =
                 e instanceof WrongAnswerException || e instanceof FreedException || e instanceof BadArgumentException;
         if (!wrong && !isMiss(e)) throw e;
         recorder.tally.count(wrong ? Count.WRONG : Count.MISSED);
+        if (e instanceof OverloadedException) recorder.tally.refused(calledNs);
         if (recorder.errorsSeen.add(e.getClass()))
             Thread.startVirtualThread(() -> report(new ControlMessage.Failure(e.toString(), false)));
     }

@@ -38,15 +38,17 @@ public final class Tally {
     private final long[] counts;
     private final Histogram latenciesUs;
     private final Histogram roundTripsUs;
+    private final Histogram refusalsUs;
 
     public Tally() {
-        this(new long[Count.KINDS], new Histogram(DIGITS), new Histogram(DIGITS));
+        this(new long[Count.KINDS], new Histogram(DIGITS), new Histogram(DIGITS), new Histogram(DIGITS));
     }
 
-    Tally(long[] counts, Histogram latenciesUs, Histogram roundTripsUs) {
+    Tally(long[] counts, Histogram latenciesUs, Histogram roundTripsUs, Histogram refusalsUs) {
         this.counts = counts;
         this.latenciesUs = latenciesUs;
         this.roundTripsUs = roundTripsUs;
+        this.refusalsUs = refusalsUs;
     }
 
     public long get(Count count) {
@@ -65,6 +67,7 @@ public final class Tally {
         Arrays.setAll(counts, i -> counts[i] + other.counts[i]);
         latenciesUs.add(other.latenciesUs);
         roundTripsUs.add(other.roundTripsUs);
+        refusalsUs.add(other.refusalsUs);
     }
 
     /** Once the load has stopped, whatever was offered and never heard of again is a miss too. */
@@ -90,18 +93,30 @@ public final class Tally {
         return roundTripsUs.getValueAtPercentile(50) / 1e3;
     }
 
+    /** How many of the misses were refused for an overload. */
+    public long refused() {
+        return refusalsUs.getTotalCount();
+    }
+
+    /** How long that took, from the call. */
+    public double refusalPercentileMs(double percent) {
+        return refusalsUs.getValueAtPercentile(percent) / 1e3;
+    }
+
     public double slowestAcknowledgedMs() {
         return latenciesUs.getMaxValue() / 1e3;
     }
 
     byte[] toBytes() {
         ByteBuffer out = ByteBuffer.allocate(8 * counts.length
-                + 2 * Integer.BYTES
+                + 3 * Integer.BYTES
+                + refusalsUs.getNeededByteBufferCapacity()
                 + latenciesUs.getNeededByteBufferCapacity()
                 + roundTripsUs.getNeededByteBufferCapacity());
         for (long count : counts) out.putLong(count);
         write(latenciesUs, out);
         write(roundTripsUs, out);
+        write(refusalsUs, out);
         return Arrays.copyOf(out.array(), out.position());
     }
 
@@ -109,7 +124,7 @@ public final class Tally {
         ByteBuffer in = ByteBuffer.wrap(bytes);
         long[] counts = new long[Count.KINDS];
         Arrays.setAll(counts, _ -> in.getLong());
-        return new Tally(counts, read(in), read(in));
+        return new Tally(counts, read(in), read(in), read(in));
     }
 
     private static void write(Histogram histogram, ByteBuffer out) {

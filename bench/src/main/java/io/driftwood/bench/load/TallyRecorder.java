@@ -10,6 +10,7 @@ final class TallyRecorder {
     private final AtomicLongArray counts = new AtomicLongArray(Count.KINDS);
     private final Recorder latenciesUs = new Recorder(Tally.LONGEST_US, Tally.DIGITS);
     private final Recorder roundTripsUs = new Recorder(Tally.DIGITS);
+    private final Recorder refusalsUs = new Recorder(Tally.DIGITS);
 
     void count(Count count) {
         counts.incrementAndGet(count.code);
@@ -18,6 +19,10 @@ final class TallyRecorder {
     void acknowledged(boolean won, long intendedStartNs) {
         latenciesUs.recordValue(usSince(intendedStartNs));
         count(won ? Count.WON : Count.LOST);
+    }
+
+    void refused(long calledNs) {
+        refusalsUs.recordValue(usSince(calledNs));
     }
 
     void roundTrip(long sentNs) {
@@ -32,6 +37,10 @@ final class TallyRecorder {
     Tally take() {
         long[] taken = new long[counts.length()];
         Arrays.setAll(taken, i -> counts.getAndSet(i, 0));
-        return new Tally(taken, latenciesUs.getIntervalHistogram(), roundTripsUs.getIntervalHistogram());
+        return new Tally(
+                taken,
+                latenciesUs.getIntervalHistogram(),
+                roundTripsUs.getIntervalHistogram(),
+                refusalsUs.getIntervalHistogram());
     }
 }

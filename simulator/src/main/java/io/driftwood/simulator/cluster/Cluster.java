@@ -30,7 +30,7 @@ public final class Cluster implements AutoCloseable {
     final Tuning tuning;
     final ShadowShards shadows;
     final CopyWatch copies;
-    private final SimulatedNetwork net;
+    final SimulatedNetwork net;
     private final SeededRandom random;
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, Machine> byAddress = new HashMap<>();

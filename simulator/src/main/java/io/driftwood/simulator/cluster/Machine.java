@@ -57,6 +57,8 @@ public final class Machine {
         slowDown(1, 1);
         // A leader may free an object, answer for that, and step down, all in one turn.
         List<Long> freedAsLeader = new ArrayList<>();
+        // A run that measures time has too many entries to check each one.
+        boolean isChecked = cluster.net.costs() == null;
         ShardObserver witness = cluster.shadows.witnessOf(toString(), this::shard, ref -> {
             if (termLeading(Refs.shard(ref)) >= 0) freedAsLeader.add(ref);
         });
@@ -68,7 +70,7 @@ public final class Machine {
                     loop,
                     disk.mount(loop),
                     HostProcess.unmeasured(new MemoryBudget(tuning.budgetBytes())),
-                    witness);
+                    isChecked ? witness : ShardObserver.NONE);
         } catch (StorageException e) {
             if (!disk.hasReadErrors()) throw e;
             giveUpStarting(loop);
@@ -83,6 +85,10 @@ public final class Machine {
                 disk,
                 tuning.storage().diskBytes());
         loop.begin(started, () -> {
+            if (!isChecked) {
+                cluster.observe(started);
+                return;
+            }
             freedAsLeader.forEach(cluster.shadows::seenGone);
             freedAsLeader.clear();
             cluster.shadows.seenAtLeaders(id -> termLeading(id) < 0 ? null : shard(id));

@@ -37,6 +37,13 @@ public record Tuning(
             StorageSettings.SMALL,
             MemoryBudget.DEFAULT_BYTES);
 
+    /** With a disk whose operations take this long in the mean, and a log that is seldom trimmed, as a real one is. */
+    public Tuning withSync(long meanNs) {
+        var large = new StorageSettings(256 << 10, 2, StorageSettings.DEFAULT.pendingBytes(), 64 << 10);
+        return new Tuning(
+                memoryLimitBytes, turnNs, meanNs * 8 / 5, directory, collector, replication, large, budgetBytes);
+    }
+
     public Tuning withMemory(long limitBytes) {
         return new Tuning(limitBytes, turnNs, diskNs, directory, collector, replication, storage, budgetBytes);
     }

@@ -5,8 +5,11 @@ import io.driftwood.routing.Router;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.message.ProgramHeader;
+import io.driftwood.wire.message.ReadMessage;
 import io.driftwood.wire.message.RelayMessage;
 import io.driftwood.wire.message.RelayedMessage;
+import io.driftwood.wire.message.WriteMessage;
 import java.util.HexFormat;
 
 /** A frame on one hop of its way. Its type, group and body are those inside any envelope. Do not change the bytes. */
@@ -45,6 +48,21 @@ public record FrameInFlight(SimulatedHost from, SimulatedHost to, byte[] bytes) 
         int at = start() + HEADER_BYTES;
         int clusterIdBytes = from.role == Link.Role.NODE && to.role == Link.Role.NODE ? Long.BYTES : 0;
         return new Reader().wrap(bytes, at, bytes.length - at - clusterIdBytes);
+    }
+
+    /** How many of a program's requests it brings to a shard, if this is its last hop. */
+    int requestsToServe() {
+        int headBytes = switch (type()) {
+            case READ, PROVISIONAL_READ, IMMUTABLE_READ -> ReadMessage.HEAD_BYTES;
+            case WRITE -> WriteMessage.HEAD_BYTES;
+            default -> 0;
+        };
+        if (headBytes == 0 || MessageType.of(bytes[0]) == MessageType.RELAY) return 0;
+        Reader in = body();
+        new ProgramHeader().read(in);
+        int count = 0;
+        for (in.skip(headBytes); in.hasMore(); in.skip(in.i32())) count++;
+        return count;
     }
 
     @Override

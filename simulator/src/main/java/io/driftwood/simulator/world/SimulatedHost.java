@@ -16,6 +16,8 @@ public final class SimulatedHost {
     /** Whether connections to a dead process are refused at once, or meet silence as when the power is off. */
     boolean refuses = true;
 
+    private long tunnelFreeNs;
+
     SimulatedHost(SimulatedNetwork net, String name, Link.Role role) {
         this.net = net;
         this.name = name;
@@ -24,6 +26,12 @@ public final class SimulatedHost {
 
     public String address() {
         return name + ":7000";
+    }
+
+    /** When a packet that reaches the host's tunnel at this time is through it. */
+    long passTunnel(long atNs, long takesNs) {
+        tunnelFreeNs = Math.max(tunnelFreeNs, atNs) + takesNs;
+        return tunnelFreeNs;
     }
 
     public HostTraffic traffic() {

@@ -144,9 +144,26 @@ final class SimulatedLink implements Link {
 
     /** Hands a frame that was sent on this link to the far end, if anyone is there. */
     void deliver(byte[] frame) {
-        SimulatedProcess listener = peer.process;
-        SimulatedLink end = !outgoing ? otherEnd : listener == null ? null : accept(listener);
+        SimulatedLink end = farEnd();
         if (end != null) end.owner.run(() -> end.owner.actor().receive(end, Reader.of(frame)));
+    }
+
+    /** The same for a whole packet, which the far end spends time on. */
+    void deliver(List<byte[]> frames, CostModel costs) {
+        SimulatedLink end = farEnd();
+        if (end == null) return;
+        end.owner.receive(owner.host.role, () -> {
+            end.owner.spend(costs.packetNs());
+            for (byte[] frame : frames) {
+                end.owner.spend(costs.toReceiveNs(new FrameInFlight(owner.host, peer, frame).requestsToServe()));
+                end.owner.actor().receive(end, Reader.of(frame));
+            }
+        });
+    }
+
+    private @Nullable SimulatedLink farEnd() {
+        SimulatedProcess listener = peer.process;
+        return !outgoing ? otherEnd : listener == null ? null : accept(listener);
     }
 
     @Override

@@ -12,11 +12,16 @@ import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Carries frames between hosts, by its profile and whatever cuts and stalls are in force. */
 public final class SimulatedNetwork {
     final World world;
     final SeededRandom random;
+
+    @Nullable
+    CostModel costs;
+
     private final Map<String, SimulatedHost> hosts = new HashMap<>();
     private final List<BiPredicate<SimulatedHost, SimulatedHost>> cuts = new ArrayList<>();
     private final List<Stall> stalls = new ArrayList<>();
@@ -40,6 +45,16 @@ public final class SimulatedNetwork {
         this.world = world;
         this.random = random;
         this.profile = profile;
+    }
+
+    /** One on which work takes time. It loses nothing, unless it is cut. */
+    public SimulatedNetwork(World world, SeededRandom random, CostModel costs) {
+        this(world, random, costs.network());
+        this.costs = costs;
+    }
+
+    public @Nullable CostModel costs() {
+        return costs;
     }
 
     public SimulatedHost addHost(String name, Link.Role role) {
@@ -115,6 +130,10 @@ public final class SimulatedNetwork {
         SimulatedHost from = link.owner.host;
         from.traffic().packets++;
         link.peer.traffic().packets++;
+        if (costs != null) {
+            transmit(link, List.copyOf(frames), costs);
+            return;
+        }
         link.lastArrivalNs = Math.max(link.lastArrivalNs, world.nowNs() + latencyNs());
         for (byte[] bytes : frames) {
             FrameInFlight frame = new FrameInFlight(from, link.peer, bytes);
@@ -128,6 +147,19 @@ public final class SimulatedNetwork {
             long usualNs = link.lastArrivalNs - world.nowNs() + jitterNs;
             world.after(happens(profile.latePerMille()) ? lateNs() : usualNs, arrival);
         }
+    }
+
+    private void transmit(SimulatedLink link, List<byte[]> frames, CostModel costs) {
+        link.owner.spend(costs.packetNs());
+        long leavesNs = link.owner.host.passTunnel(world.nowNs() + link.owner.spentNs(), costs.tunnelNs());
+        link.lastArrivalNs = Math.max(link.lastArrivalNs, leavesNs + latencyNs());
+        Runnable arrival = () -> {
+            if (reaches(link.owner.host, link.peer)) link.deliver(frames, costs);
+        };
+        world.after(link.lastArrivalNs - world.nowNs(), () -> {
+            if (costs.tunnelNs() == 0) arrival.run();
+            else world.after(link.peer.passTunnel(world.nowNs(), costs.tunnelNs()) - world.nowNs(), arrival);
+        });
     }
 
     private static void count(HostTraffic traffic, MessageType type, int bytes) {

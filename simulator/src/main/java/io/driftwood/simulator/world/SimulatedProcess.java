@@ -5,6 +5,7 @@ import io.driftwood.platform.Grouping;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.Network;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One life of a node or a program: its loop and its links. A turn takes time, so events fall into batches. */
 public final class SimulatedProcess implements Loop, Network {
+    /** With costs: how long a loop takes to wake, or a second thread to hand back its work. */
+    private static final long WAKE_NS = 20 * World.US;
+
+    private static final long FULL_TURN_NS = 10 * World.MS;
+
     final SimulatedHost host;
 
     /** The links that others have connected to this process, to be told when it dies. */
@@ -27,6 +33,13 @@ public final class SimulatedProcess implements Loop, Network {
     private final Map<String, SimulatedLink> links = new HashMap<>();
     private final List<SimulatedLink> unflushed = new ArrayList<>();
     private final List<Runnable> heldUp = new ArrayList<>();
+    /** With costs: what has come while the process was busy or asleep. */
+    private final ArrayDeque<Runnable> input = new ArrayDeque<>();
+
+    /** Packets from programs, of which a turn takes only its fill, as a real node's does. */
+    private final ArrayDeque<Runnable> programsInput = new ArrayDeque<>();
+
+    private final boolean hasCosts;
     private final Runnable endTurn = this::endTurn;
     private Runnable afterTurn = () -> {};
     private @Nullable Actor actor;
@@ -34,10 +47,16 @@ public final class SimulatedProcess implements Loop, Network {
     private boolean paused;
     private boolean inTurn;
     private long turnNs = 50 * World.US;
+    /** In the present turn, all of which runs at its first instant. Its own clock is so far ahead of the world's. */
+    private long spentNs;
+
+    private long busyUntilNs;
+    private long busyNs;
 
     SimulatedProcess(SimulatedHost host, SeededRandom random) {
         this.host = host;
         this.world = host.net.world;
+        this.hasCosts = host.net.costs != null;
         this.random = random.split();
         this.luck = random.split();
         // No two clocks agree, and half of them are negative.
@@ -53,19 +72,20 @@ public final class SimulatedProcess implements Loop, Network {
 
     @Override
     public long nanoTime() {
-        return clockOriginNs + world.nowNs();
+        return clockOriginNs + world.nowNs() + spentNs;
     }
 
     @Override
     public void schedule(long delayNs, Runnable task) {
-        world.after(delayNs, () -> run(task));
+        world.after(spentNs + Math.max(0, delayNs), () -> run(task));
     }
 
     /** The loop hears of it after a while, now and then a long one, so that elections and copies meet offloaded work. */
     @Override
     public void offload(Runnable work, Runnable then) {
         work.run();
-        schedule(luck.nextLong(luck.nextInt(50) == 0 ? 50_000_000 : 500_000), then);
+        if (hasCosts) schedule(WAKE_NS, then);
+        else schedule(luck.nextLong(luck.nextInt(50) == 0 ? 50_000_000 : 500_000), then);
     }
 
     @Override
@@ -90,8 +110,15 @@ public final class SimulatedProcess implements Loop, Network {
             heldUp.add(task);
             return;
         }
-        task.run();
+        if (hasCosts) input.add(task);
+        else task.run();
         beginTurn();
+    }
+
+    /** With costs, takes a packet in a coming turn. */
+    void receive(Link.Role from, Runnable packet) {
+        if (from == Link.Role.NODE) run(packet);
+        else if (alive && programsInput.add(packet)) wake();
     }
 
     /** Asks for a turn. */
@@ -102,25 +129,50 @@ public final class SimulatedProcess implements Loop, Network {
     private void beginTurn() {
         if (inTurn) return;
         inTurn = true;
-        world.after(1 + random.below(turnNs), endTurn);
+        long busyForNs = busyUntilNs - world.nowNs();
+        world.after(!hasCosts ? 1 + random.below(turnNs) : busyForNs > 0 ? busyForNs : WAKE_NS, endTurn);
     }
 
     private void endTurn() {
         if (!alive) return;
         if (paused) {
-            heldUp.add(() -> inTurn = false);
+            if (hasCosts) inTurn = false;
+            heldUp.add(hasCosts ? () -> {} : () -> inTurn = false);
             return;
         }
-        inTurn = false;
+        while (!input.isEmpty()) input.remove().run();
+        while (!programsInput.isEmpty() && spentNs < FULL_TURN_NS)
+            programsInput.remove().run();
+        inTurn = hasCosts;
         boolean more = actor().endTurn();
         for (SimulatedLink link : unflushed) link.transmit();
         unflushed.clear();
-        if (more) beginTurn();
+        if (hasCosts) {
+            busyUntilNs = world.nowNs() + spentNs;
+            busyNs += spentNs;
+            spentNs = 0;
+            inTurn = false;
+        }
+        if (more || !input.isEmpty() || !programsInput.isEmpty()) beginTurn();
         afterTurn.run();
     }
 
     void transmitLater(SimulatedLink link) {
         unflushed.add(link);
+    }
+
+    /** Makes the present turn longer. Only for a process with costs. */
+    public void spend(long ns) {
+        spentNs += ns;
+    }
+
+    long spentNs() {
+        return spentNs;
+    }
+
+    /** All that it has spent. */
+    public long busyNs() {
+        return busyNs;
     }
 
     Actor actor() {

@@ -8,6 +8,7 @@ package io.driftwood.client.internal.common;
 public record CallFailure(Kind kind, String message, boolean mayHaveRun) {
     public enum Kind {
         REFUSED,
+        OVERLOADED,
         HEAP_FULL,
         CHANNEL_FULL,
         CONFLICT,

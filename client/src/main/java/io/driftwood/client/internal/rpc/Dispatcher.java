@@ -10,7 +10,6 @@ import io.driftwood.client.internal.routing.ForwardingCache;
 import io.driftwood.client.internal.routing.ShardSelector;
 import io.driftwood.client.internal.rpc.Request.Use;
 import io.driftwood.wire.Invariants;
-import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Presence;
@@ -97,6 +96,7 @@ public final class Dispatcher implements OutcomeHandler {
         request.deadlineNs = deadlineNs;
         Invariants.check(request.hold == null, "R5: a request is submitted once");
         request.hold = listener.submitted(request);
+        sessions.backlog.requests++;
         return true;
     }
 
@@ -144,8 +144,8 @@ public final class Dispatcher implements OutcomeHandler {
         for (int i = 0; i < request.refCount(); i++)
             if (request.use(i) == Use.VALUE && Refs.shard(request.heldRef(i)) != shard)
                 listener.exporting(request.heldRef(i));
-        Limit limit = sessions.get(shard).offer(request);
-        if (limit != null) fail(request, CallFailure.refused("shard " + shard + ": " + limit.reached()));
+        CallFailure refusal = sessions.get(shard).offer(request);
+        if (refusal != null) fail(request, refusal);
     }
 
     /** Points each target at where it was last seen, and returns their shard: NONE without targets, or APART. */
@@ -367,6 +367,7 @@ public final class Dispatcher implements OutcomeHandler {
     }
 
     private void end(Request request, boolean ran) {
+        if (!request.ended) sessions.backlog.requests--;
         request.ended = true;
         if (request.hold != null) request.hold.release();
         if (request.sequencer != null) request.sequencer.ended(ran);

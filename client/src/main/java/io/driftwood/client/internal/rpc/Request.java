@@ -52,6 +52,7 @@ public abstract class Request {
     int retries;
     boolean overdue;
     boolean withdrawn;
+    Stage stage = Stage.ESSENTIAL;
 
     /** It is in a frame that has not been answered. */
     boolean sent;
@@ -85,6 +86,16 @@ public abstract class Request {
         void retryAfter(long delayNs, CallFailure ifTooLate);
 
         void ended(boolean ran);
+    }
+
+    /** How it fares in an overload (A1, A2), until it is first sent. */
+    public enum Stage {
+        /** The first of a call or a transaction. It may wait behind the others, and is the first to be refused. */
+        NEW,
+        /** A later read, which is refused only if such work alone is too much for its shard. */
+        READING,
+        /** A commit, or the client's own housekeeping. It is neither held back nor refused. */
+        ESSENTIAL
     }
 
     /** What a reference is doing in a request. */
@@ -180,6 +191,11 @@ public abstract class Request {
 
     public final void orderBy(Sequencer sequencer) {
         this.sequencer = sequencer;
+    }
+
+    /** One that must keep its place among others stays essential. */
+    public final void stage(Stage stage) {
+        if (sequencer == null) this.stage = stage;
     }
 
     public final void traceBy(@Nullable SpanRecorder trace) {

@@ -20,6 +20,9 @@ public final class RequestFrame {
     @Nullable
     Link sentTo;
 
+    /** How many of its requests are {@link Request.Stage#NEW new work}. */
+    int newWork;
+
     long sentNs;
     public long firstSentNs;
     public long answeredNs;

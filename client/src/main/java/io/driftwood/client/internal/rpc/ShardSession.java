@@ -45,6 +45,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private static final int MAX_QUEUED = Limit.QUEUED_REQUESTS.max();
     private static final long MAX_QUEUED_BYTES = Limit.QUEUED_REQUEST_BYTES.max();
     private static final int MAX_LINK_BYTES = 2 << 20;
+    private static final long STALL_NS = 500 * MS;
     private static final long GIVE_AWAY_NS = 600 * MS;
 
     public final int shard;
@@ -64,7 +65,13 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private final ArrayDeque<Request> reads = new ArrayDeque<>();
     private final ArrayDeque<Request> immutableReads = new ArrayDeque<>();
     private final ArrayDeque<Request> writes = new ArrayDeque<>();
+    private final AdmissionQueue admission;
+    private final CallFailure overloaded;
     private long queuedBytes;
+    private int requestsInFlight;
+
+    private final AnswerProgress readProgress;
+    private final AnswerProgress writeProgress;
 
     /** Requests that wait elsewhere to be tried again, and count against this session's bound. */
     int parked;
@@ -91,6 +98,12 @@ public final class ShardSession implements LeaderLocator.Pinger {
         this.encoder = encoder;
         this.sessions = sessions;
         this.shard = shard;
+        admission = new AdmissionQueue(sessions.backlog, loop.now());
+        readProgress = new AnswerProgress(loop.now());
+        writeProgress = new AnswerProgress(loop.now());
+        overloaded = new CallFailure(
+                CallFailure.Kind.OVERLOADED,
+                "more is being asked of shard " + shard + " than it and this program can do in time");
         locator = locators.open(shard, this);
         readQuorum = new ClientReadQuorum(loop, encoder, shard, locator, sessions::isSendingTo);
     }
@@ -111,13 +124,15 @@ public final class ShardSession implements LeaderLocator.Pinger {
         sessions.watch(this);
     }
 
-    /** Returns the limit that keeps the request out, or null if it is queued. */
+    /** Returns what keeps the request out, or null if it is queued. */
     @Nullable
-    Limit offer(Request request) {
-        if (queued() + parked >= MAX_QUEUED) return Limit.QUEUED_REQUESTS;
-        if (queuedBytes > MAX_QUEUED_BYTES) return Limit.QUEUED_REQUEST_BYTES;
+    CallFailure offer(Request request) {
+        if (queued() + parked >= MAX_QUEUED) return refusal(Limit.QUEUED_REQUESTS);
+        if (queuedBytes > MAX_QUEUED_BYTES) return refusal(Limit.QUEUED_REQUEST_BYTES);
+        if (admission.refuses(request, underWay(), loop.now())) return overloaded;
         if (!hasRequests() || request.deadlineNs - nextDeadlineNs < 0) nextDeadlineNs = request.deadlineNs;
-        (request.writes ? writes : request.expectsImmutable ? immutableReads : reads).add(request);
+        boolean waits = request.stage == Request.Stage.NEW && !admission.letsPass(underWay());
+        (waits ? admission.waiting : queueFor(request)).add(request);
         queuedBytes += request.ops.length();
         request.queuedNs = loop.now();
         wake();
@@ -129,6 +144,14 @@ public final class ShardSession implements LeaderLocator.Pinger {
         if (!writes.removeLastOccurrence(write)) return false;
         queuedBytes -= write.ops.length();
         return true;
+    }
+
+    private CallFailure refusal(Limit limit) {
+        return CallFailure.refused("shard " + shard + ": " + limit.reached());
+    }
+
+    private ArrayDeque<Request> queueFor(Request request) {
+        return request.writes ? writes : request.expectsImmutable ? immutableReads : reads;
     }
 
     /** Every frame up to this one has been answered or given up. */
@@ -149,7 +172,11 @@ public final class ShardSession implements LeaderLocator.Pinger {
     }
 
     private int queued() {
-        return reads.size() + immutableReads.size() + writes.size();
+        return reads.size() + immutableReads.size() + writes.size() + admission.waiting.size();
+    }
+
+    private int underWay() {
+        return queued() - admission.waiting.size() + requestsInFlight;
     }
 
     private boolean hasRequests() {
@@ -157,13 +184,14 @@ public final class ShardSession implements LeaderLocator.Pinger {
     }
 
     /** At the end of a turn. */
-    void flush() {
+    void flush(int mostNewWork) {
         if (locator.isSilent()) return;
         Link leader = locator.leader();
         if (leader == null) {
             locator.doubt();
             return;
         }
+        releaseNewWork(mostNewWork);
         for (SessionListener listener : listeners) listener.flush(leader);
         long before = lastNumber;
         while ((!reads.isEmpty() || !immutableReads.isEmpty()) && hasRoomToRead(leader)) {
@@ -177,6 +205,15 @@ public final class ShardSession implements LeaderLocator.Pinger {
             while (!writes.isEmpty() && writesInFlight < WRITE_WINDOW && hasRoom(leader))
                 send(pack(writes, true), leader);
         if (lastNumber != before) for (SessionListener listener : listeners) listener.framesSent(leader);
+    }
+
+    private void releaseNewWork(int most) {
+        for (int left = most; left > 0; left--) {
+            Request next = admission.release(underWay());
+            if (next == null) return;
+            queueFor(next).add(next);
+        }
+        loop.after(0, this::wake);
     }
 
     private boolean hasRoomToRead(Link leader) {
@@ -198,6 +235,8 @@ public final class ShardSession implements LeaderLocator.Pinger {
             Request request = queue.remove();
             Invariants.check(!request.sent, "R5: a request is in one unanswered frame at most");
             request.sent = true;
+            if (request.stage == Request.Stage.NEW) frame.newWork++;
+            request.stage = Request.Stage.ESSENTIAL;
             frame.requests.add(request);
             bytes += request.ops.length();
         } while (!queue.isEmpty()
@@ -206,6 +245,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
         queuedBytes -= bytes;
         frames.add(frame);
         sessions.pacer.sent(frame.requests.size());
+        requestsInFlight += frame.requests.size();
         if (writing) {
             writesInFlight++;
             lastWrite = frame.number;
@@ -246,7 +286,8 @@ public final class ShardSession implements LeaderLocator.Pinger {
         for (RequestFrame frame : frames) {
             if (frame.earlyReply != null) continue;
             boolean lost = frame.sentTo != leader
-                    || leader.queuedBytes() < MAX_LINK_BYTES && locator.isLost(frame.sentNs, frame.sendings);
+                    || leader.queuedBytes() < MAX_LINK_BYTES
+                            && locator.isLost(progressOf(frame).quietSinceNs(frame), frame.sendings);
             // No follower has confirmed the term, so the leader must have itself confirmed.
             lost |= frame.provisional != null && frame.sendings == 1 && readQuorum.isLate(frame.sentNs);
             // A shard drops a WRITE that comes before the one that it follows.
@@ -319,10 +360,15 @@ public final class ShardSession implements LeaderLocator.Pinger {
 
     private void measure(RequestFrame frame) {
         frame.answeredNs = loop.now();
+        progressOf(frame).answered(frame, loop.now());
         if (frame.sendings != 1) return; // Karn's algorithm: the reply may be to any of the sendings.
         long roundTripNs = loop.now() - frame.sentNs;
         sessions.pacer.measured(roundTripNs);
         locator.measured(roundTripNs);
+    }
+
+    private AnswerProgress progressOf(RequestFrame frame) {
+        return frame.writes ? writeProgress : readProgress;
     }
 
     private @Nullable RequestFrame find(long number) {
@@ -342,6 +388,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
 
     private void settle(RequestFrame frame, Reader in) {
         remove(frame);
+        admission.answered(frame, underWay(), loop.now());
         for (SessionListener listener : listeners) listener.beginReply(frame);
         int served = 0;
         for (int i = 0; i < frame.requests.size(); i++) {
@@ -365,6 +412,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private void remove(RequestFrame frame) {
         Invariants.check(frames.remove(frame), "R5: a frame is resolved once");
         sessions.pacer.resolved(frame.requests.size());
+        requestsInFlight -= frame.requests.size();
         if (frame.writes) writesInFlight--;
     }
 
@@ -412,6 +460,11 @@ public final class ShardSession implements LeaderLocator.Pinger {
     boolean tick() {
         redirects = 0;
         locator.tick(hasRequests() || anyListener(SessionListener::hasWork));
+        if (isStalled()) admission.stalled(loop.now());
+        for (Request late = admission.shed(loop.now()); late != null; late = admission.shed(loop.now())) {
+            queuedBytes -= late.ops.length();
+            sessions.handler().fail(late, overloaded);
+        }
         if (!locator.isSilent()) {
             resend();
             if (queued() > 0) sessions.flushSoon(this);
@@ -422,6 +475,11 @@ public final class ShardSession implements LeaderLocator.Pinger {
         }
         checkDeadlines();
         return hasRequests() || anyListener(SessionListener::hasWork) || locator.needsWatching();
+    }
+
+    private boolean isStalled() {
+        RequestFrame write = firstWrite();
+        return locator.silentNs() > STALL_NS || write != null && writeProgress.isStuck(write, loop.now() - STALL_NS);
     }
 
     void checkDeadlines() {
@@ -473,7 +531,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
 
     private List<Request> takeQueued(Predicate<Request> which) {
         List<Request> taken = new ArrayList<>();
-        for (var queue : List.of(reads, immutableReads, writes)) {
+        for (var queue : List.of(reads, immutableReads, writes, admission.waiting)) {
             for (int left = queue.size(); left > 0; left--) {
                 Request request = queue.remove();
                 (which.test(request) ? taken : queue).add(request);

@@ -45,12 +45,14 @@ public final class ShardSessions {
     public final KnownShortages shortages;
 
     final BatchPacer pacer = new BatchPacer();
+    final Backlog backlog;
 
     /** For one request's part of a reply. */
     final Reader result = new Reader();
 
     public ShardSessions(ProgramLoop loop, MessageEncoder encoder, LeaderLocators locators) {
         this.loop = loop;
+        backlog = new Backlog(loop.now());
         this.encoder = encoder;
         this.locators = locators;
         shortages = new KnownShortages(loop);
@@ -110,10 +112,12 @@ public final class ShardSessions {
         destinations.clear();
         for (int i = 0; i < ready.size(); i++)
             destinations.set(ready.get(i).locator.leaderNode() & NODE_MASK);
+        int newWorkEach = 1 + Backlog.MAX_NEW_WORK_A_TURN / Math.max(1, ready.size());
         for (int i = 0; i < ready.size(); i++) {
             ready.get(i).ready = false;
-            ready.get(i).flush();
+            ready.get(i).flush(newWorkEach);
         }
+        backlog.newWorkThisTurn = 0;
         ready.clear();
     }
 

@@ -185,6 +185,7 @@ public final class Committer {
             for (Request request : requests) longest = Math.max(longest, request.ops.length());
             decision = requests.remove(unanswered);
             firstRound = requests;
+            if (requests.isEmpty() && changes.reads().isEmpty()) decision.stage(Request.Stage.NEW);
             if (longest > Request.MAX_BYTES) failed(CallFailure.badArgument(Limit.REQUEST_BYTES.exceededBy(longest)));
             else if (requests.isEmpty()) submit(decision);
             else requests.forEach(this::submit);

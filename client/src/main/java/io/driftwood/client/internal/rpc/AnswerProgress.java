@@ -1,0 +1,33 @@
+package io.driftwood.client.internal.rpc;
+
+/**
+ * How a shard is getting through one kind of frame. It answers them in order, so one that is behind others which are being
+ * answered is slow, not lost (as in TCP's RACK). To send it again would add to the queue that it is in.
+ */
+final class AnswerProgress {
+    private long answeredNs;
+    /** When the latest of the frames that have been answered was sent. */
+    private long reachedNs;
+
+    AnswerProgress(long nowNs) {
+        answeredNs = nowNs;
+        reachedNs = nowNs;
+    }
+
+    void answered(RequestFrame frame, long nowNs) {
+        answeredNs = nowNs;
+        // The answer may be to the first sending.
+        if (frame.firstSentNs - reachedNs > 0) reachedNs = frame.firstSentNs;
+    }
+
+    /** From when the frame's wait for an answer counts. */
+    long quietSinceNs(RequestFrame frame) {
+        boolean isOvertaken = reachedNs - frame.sentNs > 0;
+        return isOvertaken || frame.sentNs - answeredNs > 0 ? frame.sentNs : answeredNs;
+    }
+
+    /** Whether the frame has waited since then, and no other has been answered either. */
+    boolean isStuck(RequestFrame frame, long sinceNs) {
+        return sinceNs - frame.firstSentNs > 0 && sinceNs - answeredNs > 0;
+    }
+}

@@ -1,0 +1,56 @@
+# Overload
+
+**Decision.** Admit work in the client, for each shard, by how long its queue has stood and how fast answers come. New work waits behind work that has
+begun, and is refused only once the backlog has kept growing. Offered 324,000 replans a second, twice the highest rate, four nodes did 207,000 or more in
+every second. The p99 was normal again within 3 s in two runs of three. **In the third it was not,** and why is not known.
+
+## Where the queues built
+
+The bench's trace and the [simulator's cost model](simulated-latency.md) found three places.
+
+| what was full | where the queue was | what happened |
+|---|---|---|
+| the planner's loop | in the planner, which began only so many replans in a turn | The rate held, and every replan was late: `start` was 2,428 of the slowest ones' 2,500 ms |
+| the same, with that bound lifted | the client's mailbox, with commits behind new work | The rate fell from 54,000 to 33,000, and two replans in three lost their race |
+| the nodes (simulated) | in flight: a session's window of 56 frames holds 28,000 requests | Frames outlasted the client's patience and were sent again. Of 10,400 a second, 747 were done in the sixth second, and none in the five after the load had fallen to 8,000 |
+
+Only the client sees all three, and knows which request begins something. A refusal there costs no packet, and no entry in a log. With short queues on
+the nodes, elections, leases and marks need no lane of their own: in the simulator no term changes, and cycles go on.
+
+## What was tried
+
+In the simulator, with machines made slow, unless it says otherwise. One run each.
+
+| | result |
+|---|---|
+| A window by Little's law, and refusal by the estimated wait | Still collapsed, with repeated frames. Now a frame behind others that are being answered is not taken for lost (`AnswerProgress`), and a simulated turn takes only its fill, as a real one does. Those were not measured apart |
+| The wait, from the rate of all answers | A replan is several requests, so replans waited 2 s where 0.6 was meant. New work has a rate of its own |
+| A burst is what one session had in its first half second | Ten thousand callers who wait for their answers gather at the slowest shard, and were refused. Growth is judged over the whole program |
+| Only new work is refused | With 12 nodes and 8 planners, transactions that began elsewhere filled a shard, and some reached their deadlines. Later reads can be refused too |
+| The least round trip is measured again whenever the window is least | With many programs that is their own queue: it drifted to between 130 and 210 ms, and little was refused. It may drift only until shedding begins, or if reads are quick and so the disk is slow |
+| A queue that has not grown is refused too, at three quarters of the time | The estimate is rough, and 65 calls of those ten thousand callers were refused. Now only their deadlines count |
+| Each session finds the overload for itself | Late refusals went on for 5 s. The first to shed tells the others |
+| Real processes: the mailbox is drained whole | Each turn grew longer than the last, until the mailbox was full. A turn begins at most 512 pieces of new work |
+| Real processes: refusals as ordinary failed futures | One cost 8 µs against a replan's 18, and under 1,600 a second were done. Without the stack traces of three `CompletionException`s, 28,000 to 53,000 were, of 100,000 offered to one planner |
+
+The rule is less simple than CoDel's, because CoDel would refuse a loader that keeps ten thousand calls in flight: its queue stands too.
+
+## Four nodes on one machine
+
+Three runs each, in turn, at 130,000 replans a second with 6 s at 324,000 ([overload.csv](../results/overload.csv)). The highest rate within 10 ms had been 162,000.
+
+| | without | with |
+|---|---|---|
+| done in the surge's worst second | 207,000; 227,000; 234,000 | 233,000; 207,000; 287,000 |
+| the worst second's p99 of those done | 3.4 s; 3.1; 2.2 | 1.2 s; 1.3; 1.1 |
+| p99 in the sixth second after it | 2,681 ms; 1,648; 8 | 491 ms; 10; 8 |
+| at a steady 160,000, p99 | most missed; 561 ms; 15% missed | 58 ms; 49; 129 |
+
+These planners, and not the nodes, were what was full, so the gain is in the waiting and not in the rate. The surge was only a quarter or so over what they could do
+with the limit on latency ignored, so it was slow to show as growth: in most seconds that had refusals, over 1% of them came after a second. In the run that did not
+recover, 104,000 to 139,000 a second were done afterwards, and some were refused. The highest rate was not searched for again.
+
+## Not cured
+
+Six hundred programs that each write 2 MB have one call in flight each, so no client sees a queue. That needs [a credit from the node](memory-budget.md#everything-else),
+which was not built, and the case was not measured again.

@@ -1,0 +1,91 @@
+package io.driftwood.simulator.timing;
+
+import static io.driftwood.simulator.world.World.MS;
+import static io.driftwood.simulator.world.World.SECOND;
+
+import io.driftwood.client.Options;
+import io.driftwood.platform.Link;
+import io.driftwood.simulator.check.ShadowShards;
+import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.cluster.Tuning;
+import io.driftwood.simulator.world.CostModel;
+import io.driftwood.simulator.world.InvariantViolation;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedHost;
+import io.driftwood.simulator.world.SimulatedNetwork;
+import io.driftwood.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** A cluster with production's settings and a cost for all its work, loaded with orders, and its planners. */
+final class TimedCluster implements AutoCloseable {
+    final World world = new World(null);
+    final Cluster cluster;
+    final List<TimedPlanner> planners = new ArrayList<>();
+    final List<SimulatedHost> plannerHosts = new ArrayList<>();
+    private ReplanTimes times = new ReplanTimes();
+
+    TimedCluster(int nodes, int plannerCount, int ordersPerNode, CostModel costs, long seed) {
+        SeededRandom random = new SeededRandom(seed);
+        SimulatedNetwork net = new SimulatedNetwork(world, random.split(), costs);
+        Tuning tuning = Tuning.PRODUCTION.withSync(costs.syncNs());
+        cluster = new Cluster(world, net, random.split(), tuning, new ShadowShards(world, tuning.collector()), nodes);
+        world.allowEvents(Long.MAX_VALUE);
+        await("the cluster does not form", () -> cluster.openShards().length >= nodes && cluster.isRepaired());
+        run(3 * SECOND);
+
+        int[] shards = cluster.openShards();
+        for (int i = 0; i < plannerCount; i++) {
+            SimulatedHost host = net.addHost("p" + (i + 1), Link.Role.PROGRAM);
+            plannerHosts.add(host);
+            planners.add(new TimedPlanner(
+                    host.start(random),
+                    random.split(),
+                    Options.seeds(cluster.seeds()).name(host.toString()),
+                    costs,
+                    shards,
+                    i * shards.length / plannerCount,
+                    ordersPerNode,
+                    () -> times));
+        }
+        awaitAll(shards.length, page -> planners.get(page % plannerCount).makePage(page));
+        for (TimedPlanner planner : planners) awaitAll(1, _ -> planner.findPages());
+        awaitAll(shards.length, page -> planners.get(page % plannerCount).load(page));
+    }
+
+    /** At this rate in all, until the next call. */
+    void offer(double replansPerS) {
+        for (TimedPlanner planner : planners) planner.offer(replansPerS / planners.size());
+    }
+
+    /** Returns what ended meanwhile. */
+    ReplanTimes run(long durationNs) {
+        times = new ReplanTimes();
+        world.runFor(durationNs);
+        InvariantViolation violation = world.violation();
+        if (violation != null)
+            throw new AssertionError(violation.kind() + ": " + violation.detail(), violation.cause());
+        return times;
+    }
+
+    private void awaitAll(int count, IntFunction<CompletableFuture<?>> work) {
+        var all =
+                CompletableFuture.allOf(IntStream.range(0, count).mapToObj(work).toArray(CompletableFuture[]::new));
+        await("the planners cannot load", all::isDone);
+        all.join();
+    }
+
+    private void await(String complaint, BooleanSupplier goal) {
+        for (long startNs = world.nowNs(); !goal.getAsBoolean(); run(10 * MS))
+            if (world.nowNs() - startNs > 120 * SECOND) world.fail(complaint, "in two minutes");
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+    }
+}

@@ -1,0 +1,137 @@
+package io.driftwood.simulator.timing;
+
+import static io.driftwood.simulator.world.World.MS;
+import static io.driftwood.simulator.world.World.SECOND;
+import static io.driftwood.simulator.world.World.US;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.simulator.cluster.Machine;
+import io.driftwood.simulator.world.CostModel;
+import io.driftwood.wire.Refs;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A1 to A3, in virtual time. The machines are made slow, so that a few thousand replans a second fill them. */
+class OverloadTest {
+    private static final CostModel SLOW_NODES = CostModel.ORDINARY.withWork(100 * US, 30 * US);
+    private static final CostModel SLOW_PLANNERS = CostModel.ORDINARY.withWork(12 * US, 300 * US);
+
+    @Test
+    void nodesThatAreOfferedTwiceTheirRateKeepToIt() {
+        survivesTwice(6000, new TimedCluster(4, 2, 4096, SLOW_NODES, 1));
+    }
+
+    @Test
+    void soDoPlanners() {
+        survivesTwice(5500, new TimedCluster(4, 2, 4096, SLOW_PLANNERS, 1));
+    }
+
+    @Test
+    void soDoManyPlannersOnManyNodes() {
+        survivesTwice(4500, new TimedCluster(12, 8, 1024, CostModel.ORDINARY.withWork(330 * US, 30 * US), 1));
+    }
+
+    private static void survivesTwice(int highestPerS, TimedCluster timed) {
+        try (timed) {
+            timed.offer(highestPerS);
+            timed.run(SECOND);
+            // Long enough for a few marks, which set the p99.
+            ReplanTimes before = timed.run(4 * SECOND);
+            assertEquals(0, before.refused() + before.failed());
+            List<Long> terms = terms(timed);
+            long cycles = timed.cluster.fullCycles();
+
+            timed.offer(2 * highestPerS);
+            // Until it is known not to be a burst, calls queue. Some of those are refused late.
+            ReplanTimes onset = timed.run(3 * SECOND);
+            ReplanTimes during = timed.run(5 * SECOND);
+            assertTrue(onset.done() >= 0.8 * 3 * highestPerS, () -> onset.done() + " were done");
+            assertTrue(during.done() >= 0.8 * 5 * highestPerS, () -> during.done() + " were done");
+            assertTrue(during.refused() > 0 && during.refusedMs(99) < 50, () -> during.refusedMs(99) + " ms");
+            assertEquals(0, onset.failed() + during.failed());
+            assertEquals(terms, terms(timed));
+            assertTrue(timed.cluster.fullCycles() >= cycles + 2);
+
+            timed.offer(highestPerS);
+            assertEquals(0, timed.run(5 * SECOND).failed());
+            ReplanTimes after = timed.run(4 * SECOND);
+            assertEquals(0, after.refused() + after.failed());
+            assertTrue(after.doneMs(99) < 1.5 * before.doneMs(99), () -> after.doneMs(99) + " / " + before.doneMs(99));
+        }
+    }
+
+    @Test
+    void tenThousandAtOnceAreAllDone() {
+        try (var timed = new TimedCluster(4, 1, 4096, SLOW_NODES, 1)) {
+            TimedPlanner planner = timed.planners.getFirst();
+            planner.process.run(() -> {
+                for (int i = 0; i < 10_000; i++) {
+                    var _ = planner.replan(planner.process.nanoTime());
+                }
+            });
+            assertEquals(10_000, timed.run(5 * SECOND).done());
+        }
+    }
+
+    /** Their queue stands for over a second, for as long as they go on. */
+    @Test
+    void tenThousandCallersWhoWaitForTheirAnswersAreNeverRefused() {
+        try (var timed = new TimedCluster(4, 1, 4096, SLOW_NODES, 1)) {
+            TimedPlanner planner = timed.planners.getFirst();
+            planner.process.run(() -> {
+                for (int i = 0; i < 10_000; i++) replanForEver(planner);
+            });
+            ReplanTimes times = timed.run(8 * SECOND);
+            assertEquals(0, times.refused() + times.failed());
+            assertTrue(times.done() > 8 * 5000, () -> times.done() + " were done");
+        }
+    }
+
+    private static void replanForEver(TimedPlanner planner) {
+        var _ = planner.replan(planner.process.nanoTime())
+                .thenRun(() -> planner.process.schedule(0, () -> replanForEver(planner)));
+    }
+
+    /** Promises 7 and 13. */
+    @Test
+    void callsThatWaitOutAFailoverAreNotRefused() {
+        try (var timed = new TimedCluster(4, 2, 4096, SLOW_NODES, 1)) {
+            timed.offer(3000);
+            timed.run(SECOND);
+            for (Machine machine : timed.cluster.machines()) {
+                Objects.requireNonNull(machine.process()).pause();
+                ReplanTimes paused = timed.run(2 * SECOND);
+                Objects.requireNonNull(machine.process()).resume();
+                ReplanTimes resumed = timed.run(2 * SECOND);
+                assertEquals(0, paused.refused() + paused.failed() + resumed.refused() + resumed.failed());
+            }
+        }
+    }
+
+    /** The window must then grow, since one sync serves any number of writes. */
+    @Test
+    void aDiskThatBecomesSlowIsNoOverload() {
+        try (var timed = new TimedCluster(4, 2, 4096, CostModel.ORDINARY, 1)) {
+            timed.offer(4000);
+            timed.run(SECOND);
+            for (Machine machine : timed.cluster.machines()) machine.disk().setLatencyNs(80 * MS, 120 * MS);
+            ReplanTimes first = timed.run(4 * SECOND);
+            ReplanTimes later = timed.run(2 * SECOND);
+            assertEquals(0, first.refused() + first.failed() + later.refused() + later.failed());
+            // Without any admission control it is 655 ms.
+            assertTrue(later.doneMs(50) < 700, () -> later.doneMs(50) + " ms");
+        }
+    }
+
+    private static List<Long> terms(TimedCluster timed) {
+        return IntStream.concat(IntStream.of(Refs.DIRECTORY), IntStream.of(timed.cluster.openShards()))
+                .mapToObj(group ->
+                        Objects.requireNonNull(timed.cluster.leaderOf(group)).member(group))
+                .map(MemberStatus::term)
+                .toList();
+    }
+}
