@@ -40,9 +40,14 @@ final class Interpreter {
     private final Results results;
     private final PathWalker walker;
     private final Reader in = new Reader();
+    private final RequestFailure conflict = new RequestFailure(Outcome.CONFLICT);
 
     private int program;
     private FrameKind kind = FrameKind.READ;
+
+    /** An expectation of this request was not met. That is too common to be thrown: unwinding takes microseconds. */
+    private boolean hasConflict;
+
     private boolean hasLoggedBug;
     private long refusedAllocations;
 
@@ -95,7 +100,8 @@ final class Interpreter {
                 results.checkRoomToRun();
                 if (reply.length() > budgetEnd) throw new RequestFailure(Outcome.BUSY);
                 runRequest();
-                results.endRequest();
+                if (hasConflict) budgetEnd -= fail(conflict);
+                else results.endRequest();
             } catch (RequestFailure failure) {
                 budgetEnd -= fail(failure);
             } catch (MalformedException e) {
@@ -138,6 +144,7 @@ final class Interpreter {
 
     /** Returns the request's work, in bytes. A node has many shards, so none keeps the buffers of its largest request. */
     private int finish() {
+        hasConflict = false;
         operands.reset();
         state.locks.endRequest();
         return mutator.finish();
@@ -151,6 +158,7 @@ final class Interpreter {
             if (!op.writes()) read(op);
             else if (kind == FrameKind.WRITE) write(op, first);
             else throw new RequestFailure(op + " was sent as a read");
+            if (hasConflict) return;
             results.checkSize();
         }
         operands.end();
@@ -267,8 +275,8 @@ final class Interpreter {
         return heap.getLong(slot, longField(slot));
     }
 
-    private static void expect(boolean holds) {
-        if (!holds) throw new RequestFailure(Outcome.CONFLICT);
+    private void expect(boolean holds) {
+        if (!holds) hasConflict = true;
     }
 
     private void expectImage(int slot) {
