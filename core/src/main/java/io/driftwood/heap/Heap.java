@@ -21,6 +21,9 @@ public final class Heap {
     private static final int COMPACTION_SLICE_BYTES = 48 << 10;
     private static final int LARGE_BYTES = 256;
 
+    /** So many reference fields come into the cache with the header. */
+    private static final int NEAR_FIELDS = Pages.SLACK_BYTES / Long.BYTES;
+
     private final int shard;
     private final Slots slots = new Slots();
     private final Pages pages = new Pages();
@@ -97,16 +100,25 @@ public final class Heap {
     }
 
     /**
-     * Brings the objects into the cache, overwriting the array. Java has no prefetch instruction, but loads that do not
+     * Brings the objects into the cache, with a reference field of each, overwriting the arrays. Java has no prefetch instruction, but loads that do not
      * depend on one another, in a loop short enough for the processor to run far ahead, come to the same thing.
      */
-    public void fetch(long[] refs, int count) {
+    public void fetch(long[] refs, int[] refFields, int count) {
         int here = 0;
         for (int i = 0; i < count; i++) {
             int slot = Refs.slot(refs[i]);
-            if (isLocal(refs[i]) && slot < slots.end()) refs[here++] = slot;
+            if (!isLocal(refs[i]) || slot >= slots.end()) continue;
+            refFields[here] = refFields[i];
+            refs[here++] = slot;
         }
         fetchSlots(refs, here);
+        long sum = 0;
+        for (int i = 0; i < here; i++) {
+            // In a large table, the field is far from the header. One that the object lacks is not touched (H3).
+            if (refFields[i] >= NEAR_FIELDS && refFields[i] < ObjectLayout.refs(Memory.getLong(refs[i])))
+                sum += Memory.getLong(refs[i] + ObjectLayout.refOffset(refFields[i]));
+        }
+        fetched += sum;
     }
 
     /** As {@link #fetch}, given slots. */
@@ -274,9 +286,12 @@ public final class Heap {
         slots.put(slot, entry & ~Slots.FROZEN | (frozen ? Slots.FROZEN : 0));
     }
 
-    /** These slots of a word are about to be freed. A snapshot will copy them first, a cache miss at a time. */
+    /** These slots of a word are about to be freed. Each would miss the cache on its page, and in a snapshot on its body. */
     public void prepareToFree(int word, long bits) {
         if (snapshot != null) snapshot.fetch(word, bits);
+        long sum = 0;
+        for (; bits != 0; bits &= bits - 1) sum += pages.fetch(place(64 * word + Long.numberOfTrailingZeros(bits)));
+        fetched = sum;
     }
 
     public void free(int slot) {

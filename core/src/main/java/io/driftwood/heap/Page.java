@@ -12,6 +12,16 @@ final class Page {
     final int capacity;
     private final long[] taken;
     private int firstWordWithRoom;
+
+    /** The word of {@link #taken} whose free cells have been fetched. */
+    private int fetchedWord = -1;
+
+    /** Until a cell is given back they are taken in a row, which the processor foresees by itself. */
+    private boolean hasHoles;
+
+    /** Only so that the compiler cannot drop the loads that {@link #fetchFreeCells} makes. */
+    long fetched;
+
     int used;
 
     /** Being emptied by compaction, so nothing new goes in. */
@@ -41,6 +51,7 @@ final class Page {
     /** The lowest free cell, so that objects made together lie together. */
     int take() {
         while (taken[firstWordWithRoom] == -1) firstWordWithRoom++;
+        if (hasHoles && fetchedWord != firstWordWithRoom) fetchFreeCells(firstWordWithRoom);
         int cell = firstWordWithRoom * 64 + Long.numberOfTrailingZeros(~taken[firstWordWithRoom]);
         check(cell < capacity, "a listed page has room");
         taken[firstWordWithRoom] |= 1L << cell;
@@ -48,10 +59,28 @@ final class Page {
         return cell;
     }
 
+    /** The holes that a sweep leaves are scattered and cold. Filled one by one, each would be a wait for memory of its own. */
+    private void fetchFreeCells(int word) {
+        fetchedWord = word;
+        long sum = 0;
+        for (long free = ~taken[word]; free != 0; free &= free - 1) {
+            int cell = word * 64 + Long.numberOfTrailingZeros(free);
+            if (cell >= capacity) break;
+            long start = address + (long) cellBytes * cell;
+            sum += Memory.getLong(start) + Memory.getLong(start + cellBytes - Long.BYTES);
+        }
+        fetched = sum;
+    }
+
+    long takenWord(int cell) {
+        return taken[cell >>> 6];
+    }
+
     void give(int cell) {
         check((taken[cell >>> 6] & 1L << cell) != 0, "a cell is freed once");
         taken[cell >>> 6] &= ~(1L << cell);
         firstWordWithRoom = Math.min(firstWordWithRoom, cell >>> 6);
+        hasHoles = true;
         used--;
     }
 }

@@ -88,6 +88,11 @@ final class Pages {
         return (long) page.number << CELL_BITS | cell;
     }
 
+    /** Loads what {@link #free} will need. */
+    long fetch(long place) {
+        return place == BLANK ? 0 : page(place).takenWord(cell(place));
+    }
+
     void free(long place) {
         if (place == BLANK) return;
         Page page = page(place);

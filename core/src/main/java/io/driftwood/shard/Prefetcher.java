@@ -27,7 +27,12 @@ final class Prefetcher {
 
     private final int[] pathStarts = new int[MAX_OBJECTS];
     private final int[] pathEnds = new int[MAX_OBJECTS];
+
+    /** For each, a reference field that will be used, or 0. */
+    private final int[] refFields = new int[MAX_OBJECTS];
+
     private final long[] step = new long[MAX_OBJECTS];
+    private final int[] stepFields = new int[MAX_OBJECTS];
     private int count;
 
     /** What the paths lie in. All the frames that are fetched together share it. */
@@ -58,14 +63,17 @@ final class Prefetcher {
                     note(request.i64());
                     addImage(request);
                 }
-                case GET_REF, GET_LONG, GET_BYTES -> addTarget(request, 4);
-                case SET_REF, SET_LONG, SWAP_REF, SWAP_LONG, ADD, EXPECT_REF, EXPECT_LONG -> addTarget(request, 12);
+                case GET_REF -> addRefField(request, 0);
+                case SET_REF, SWAP_REF, EXPECT_REF -> addRefField(request, 8);
+                case CAS_REF -> addRefField(request, 16);
+                case GET_LONG, GET_BYTES -> addTarget(request, 4);
+                case SET_LONG, SWAP_LONG, ADD, EXPECT_LONG -> addTarget(request, 12);
                 case EXPECT_IMAGE -> {
                     note(request.i64());
                     ObjectLayout.skip(request);
                 }
                 case EXPECT_TYPE -> addTarget(request, 2);
-                case CAS_REF, CAS_LONG -> addTarget(request, 20);
+                case CAS_LONG -> addTarget(request, 20);
                 case SET_BYTES, SWAP_BYTES, CAS_BYTES, GROW, SEND, TAKE -> addTarget(request, request.remaining() - 8);
                 default -> request.skip(request.remaining());
             }
@@ -74,6 +82,11 @@ final class Prefetcher {
 
     private void addTarget(Reader request, int bytesAfter) {
         note(request.i64());
+        request.skip(bytesAfter);
+    }
+
+    private void addRefField(Reader request, int bytesAfter) {
+        note(request.i64(), request.i32(), 0, 0);
         request.skip(bytesAfter);
     }
 
@@ -91,15 +104,20 @@ final class Prefetcher {
         request.skip(1);
         int first = PathLayout.skip(request);
         if (paths == NO_BYTES) paths = request.array();
-        if (paths == request.array()) note(target, first, request.position());
+        if (paths == request.array()) notePath(target, first, request.position());
     }
 
     private void note(long ref) {
-        note(ref, 0, 0);
+        note(ref, 0, 0, 0);
     }
 
-    private void note(long ref, int pathStart, int pathEnd) {
+    private void notePath(long ref, int pathStart, int pathEnd) {
+        note(ref, pathStart < pathEnd ? PathLayout.field(paths, pathStart) : 0, pathStart, pathEnd);
+    }
+
+    private void note(long ref, int refField, int pathStart, int pathEnd) {
         if (!heap.isLocal(ref) || count == MAX_OBJECTS) return;
+        refFields[count] = refField;
         pathStarts[count] = pathStart;
         pathEnds[count] = pathEnd;
         refs[count++] = ref;
@@ -110,7 +128,8 @@ final class Prefetcher {
         for (int next = 0; next < count; ) {
             int depthEnd = count;
             System.arraycopy(refs, next, step, 0, depthEnd - next);
-            heap.fetch(step, depthEnd - next);
+            System.arraycopy(refFields, next, stepFields, 0, depthEnd - next);
+            heap.fetch(step, stepFields, depthEnd - next);
             for (; next < depthEnd; next++) if (pathStarts[next] < pathEnds[next]) noteEdges(next);
         }
         count = 0;
@@ -126,7 +145,7 @@ final class Prefetcher {
             int field = PathLayout.field(paths, edge);
             int last = Math.min(fields - 1, field == PathLayout.EACH ? MAX_ELEMENTS - 1 : field);
             for (int each = Math.max(0, field); each <= last && count < MAX_OBJECTS; each++)
-                note(heap.getRef(slot, each), edge + PathLayout.EDGE_BYTES, PathLayout.end(paths, edge));
+                notePath(heap.getRef(slot, each), edge + PathLayout.EDGE_BYTES, PathLayout.end(paths, edge));
         }
     }
 }

@@ -85,6 +85,15 @@ class HeapTest {
     }
 
     @Test
+    void fetchingTouchesNoFieldThatAnObjectLacks() {
+        long[] refs = {add(2, 7), heap.create(), Refs.of(heap.shard(), 1000, 1)};
+        byte[] before = contents(heap);
+        for (int bad : new int[] {-1, 25, 1 << 27, Integer.MAX_VALUE, Integer.MIN_VALUE})
+            heap.fetch(refs.clone(), new int[] {bad, bad, bad}, refs.length);
+        assertArrayEquals(before, contents(heap));
+    }
+
+    @Test
     void aBatchDoesNotReadWhereAnObjectUsedToBe() {
         int slot = Refs.slot(heap.create());
         byte[] image =
