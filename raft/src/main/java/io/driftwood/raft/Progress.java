@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Progress {
     /** How many full appends may be unacknowledged. */
-    private static final int WINDOW_APPENDS = 16;
+    private static final int WINDOW_APPENDS = 32;
 
     /** A learner that is far behind gets appends of this fraction of the usual size. */
-    private static final int CATCH_UP_FRACTION = 8;
+    private static final int CATCH_UP_FRACTION = 4;
 
     /** A byte of log takes far longer to apply than a byte of a checkpoint does to load. */
     private static final int REPLAY_COST = 3;

@@ -11,7 +11,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param hedgeNs the least time that an eager follower gets to answer, before the lazy ones are asked too
  * @param steadyNs how long the preferred node must have kept up before it is handed the leadership
  * @param entriesInFlight how many entries a leader may have proposed and not yet committed
- * @param appendBytes the size that an append stops growing at
+ * @param appendBytes the size that an append stops growing at. With its last entry it should stay under 256 KiB, since
+ *     a larger array takes ZGC a page of many megabytes (journal/peak-rate.md)
  * @param checkpointLogBytes the least log that is worth a checkpoint, and how much is kept behind one for laggards
  * @param chunkBytes the size of a checkpoint's chunks; requests wait about a microsecond for each kilobyte of one
  * @param copyBytesPerSecond how fast one node sends checkpoints to others
@@ -36,7 +37,7 @@ public record ReplicationSettings(
             MILLISECONDS.toNanos(2),
             MILLISECONDS.toNanos(3000),
             8,
-            256 << 10,
+            128 << 10,
             32 << 20,
             16 << 10,
             100 << 20,

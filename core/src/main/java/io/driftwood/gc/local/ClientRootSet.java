@@ -17,8 +17,11 @@ import java.util.Arrays;
  * that the list is not replicated and may overflow: either way they count as exported.
  */
 public final class ClientRootSet {
-    /** Beyond this, or the node's budget (M1), they become exported, and the global mark deals with them. */
-    private static final int MAX_SIZE = 1 << 16;
+    /**
+     * Beyond this, or the node's budget (M1), they become exported, and the global mark deals with them. It keeps the
+     * array under 256 KiB, since a larger one takes ZGC a page of many megabytes (journal/peak-rate.md).
+     */
+    private static final int MAX_SIZE = 32_000;
 
     /** For a reply to no frame of the program's. It could never say that it had resolved it, so what is in it is exported. */
     public static final long UNNUMBERED = -1;
@@ -67,8 +70,8 @@ public final class ClientRootSet {
     }
 
     private boolean grow() {
-        int capacity = Math.max(MIN_CAPACITY, 2 * count);
-        if (capacity > MAX_SIZE || !admits(capacity - count, capacity)) return false;
+        int capacity = Math.clamp(2L * count, MIN_CAPACITY, MAX_SIZE);
+        if (count == MAX_SIZE || !admits(capacity - count, capacity)) return false;
         resize(capacity);
         return true;
     }
