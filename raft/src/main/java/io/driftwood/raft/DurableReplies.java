@@ -17,12 +17,26 @@ final class DurableReplies {
 
     private static final long VOTE = -1;
 
-    /** @param matchIndex what is acknowledged, or {@link #VOTE} */
-    private record Held(long position, Identity to, long term, long matchIndex) {}
+    private static final int MAX_SPARE = 16;
+
+    /** There is one for each append, so they are used again. */
+    private static final class Held {
+        Identity to;
+        long position;
+        long term;
+
+        /** What is acknowledged, or {@link #VOTE}. */
+        long matchIndex;
+
+        Held(Identity to) {
+            this.to = to;
+        }
+    }
 
     private final MemberContext member;
     private final ElectionTimer timer;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
+    private final ArrayDeque<Held> spare = new ArrayDeque<>();
     private final AppendOkMessage appendOk = new AppendOkMessage();
 
     DurableReplies(MemberContext member, ElectionTimer timer) {
@@ -40,7 +54,13 @@ final class DurableReplies {
     }
 
     private void hold(Identity to, long term, long matchIndex) {
-        if (held.size() < MAX_HELD) held.addLast(new Held(member.log().writtenPosition(), to, term, matchIndex));
+        if (held.size() == MAX_HELD) return;
+        Held reply = spare.isEmpty() ? new Held(to) : spare.pop();
+        reply.to = to;
+        reply.position = member.log().writtenPosition();
+        reply.term = term;
+        reply.matchIndex = matchIndex;
+        held.addLast(reply);
     }
 
     void release() {
@@ -58,6 +78,7 @@ final class DurableReplies {
                         member.stateLimitBytes());
                 member.sender().send(reply.to, reply.term, appendOk);
             }
+            if (spare.size() < MAX_SPARE) spare.push(reply);
         }
     }
 

@@ -5,6 +5,7 @@ import io.driftwood.platform.Loop;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.log.EntryCache;
+import io.driftwood.raft.message.HeaderReader;
 import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.raft.message.RaftSender;
 import io.driftwood.raft.message.RecoveryQueryMessage;
@@ -44,6 +45,7 @@ public final class Replication {
     /** Groups in which the process's own identity has been used and given up. A founder founds only once (R4). */
     private final IntHashSet spent = new IntHashSet();
 
+    private final HeaderReader headers = new HeaderReader();
     private final Writer termCheckFrame = new Writer();
     private final TermCheckReplyMessage termCheckReply = new TermCheckReplyMessage();
     private List<StateMachine> machines = List.of();
@@ -133,7 +135,7 @@ public final class Replication {
     /** Takes the body of a REPLICATION frame. */
     public void receive(int group, Reader body) {
         context.clock().look();
-        RaftHeader header = RaftHeader.read(body);
+        RaftHeader header = headers.read(body);
         if (header.from().node() == context.node()) return;
         switch (header.type()) {
             case RECOVERY_QUERY -> {

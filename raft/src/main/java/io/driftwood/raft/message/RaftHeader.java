@@ -1,10 +1,7 @@
 package io.driftwood.raft.message;
 
-import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.config.Terms;
-import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
 /**
@@ -14,13 +11,6 @@ import io.driftwood.wire.Writer;
  * @param term see {@link Terms}
  */
 public record RaftHeader(RaftMessageType type, Identity from, long to, long term) {
-    public static RaftHeader read(Reader in) {
-        RaftHeader header = new RaftHeader(RaftMessageType.read(in), Identity.read(in), in.i64(), in.i64());
-        if (header.term < 0 || header.raftTerm() < 0 || header.epoch() > GroupPlacement.MAX_EPOCH)
-            throw new MalformedException("no such term: " + header.term);
-        return header;
-    }
-
     /** It takes the fields, so that sending allocates nothing. */
     static void write(Writer out, RaftMessageType type, Identity from, long to, long term) {
         from.write(out.code(type));

@@ -75,6 +75,9 @@ public final class Consensus {
     private long configurationVersion;
     private long droppedMessages;
 
+    /** No follower is known to have more than this, in any term that this member has led. */
+    private long highestAccepted;
+
     /** Starts as a follower that has not voted, from the log as it stands. */
     public Consensus(int group, Identity self, RaftLog log, Output output) {
         this.group = group;
@@ -253,7 +256,8 @@ public final class Consensus {
         LeaderState leader = Objects.requireNonNull(state.leaderState());
         if (index <= leader.flushedLogIndex()) return;
         leader.flushedLogIndex(index);
-        raft.tryAdvanceCommitIndex();
+        // The leader's copy alone commits nothing (R1), and each count that MicroRaft takes makes garbage.
+        if (highestAccepted > state.commitIndex()) raft.tryAdvanceCommitIndex();
         settle();
     }
 
@@ -319,7 +323,10 @@ public final class Consensus {
         settle();
     }
 
+    /** The slower follower's word mostly comes after the commit. It can decide nothing then, so MicroRaft is not told. */
     public void accepted(RaftHeader header, long index) {
+        if (index <= state.commitIndex()) return;
+        highestAccepted = Math.max(highestAccepted, index);
         AppendEntriesSuccessResponse response = MODELS.createAppendEntriesSuccessResponseBuilder()
                 .setGroupId(group)
                 .setSender(new MicroRaftEndpoint(header.from()))
