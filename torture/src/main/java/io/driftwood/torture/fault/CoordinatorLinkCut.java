@@ -12,7 +12,9 @@ import io.driftwood.torture.record.LoadNames;
 import io.driftwood.torture.record.Recorder;
 import io.driftwood.wire.ClusterStatus;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -20,7 +22,8 @@ import java.util.regex.Pattern;
 
 /**
  * N6: a node that leads a shard loses its link to the coordinator, and no other. Full cycles must go on, the status must
- * name the link, and whatever it advises is written down.
+ * name the link, and whatever it advises is written down. Then the same with no way around, so that the shard goes on serving
+ * where the coordinator can't see it.
  */
 public record CoordinatorLinkCut(Testbed testbed, StatusPoller poller, Recorder recorder, SplittableRandom random) {
     /** Into the time when the node is taken for dead. */
@@ -29,6 +32,11 @@ public record CoordinatorLinkCut(Testbed testbed, StatusPoller poller, Recorder 
     private static final Pattern ADVICE = Pattern.compile("driftwood recover (\\d+)");
 
     public void perform() {
+        cutOneLink();
+        hideALeader();
+    }
+
+    private void cutOneLink() {
         ClusterStatus status = poller.last();
         List<ClusterStatus.Group> shards = new ArrayList<>(status.shards());
         Collections.shuffle(shards, random);
@@ -37,11 +45,8 @@ public record CoordinatorLinkCut(Testbed testbed, StatusPoller poller, Recorder 
                 .filter(node -> node != 0 && node != status.coordinator())
                 .findFirst()
                 .orElseThrow(() -> new IllegalStateException("only the coordinator leads a shard"));
-        NodeProcess node =
-                FaultContext.find(testbed, status, leader).findFirst().orElseThrow();
-        NodeProcess coordinator = FaultContext.find(testbed, status, status.coordinator())
-                .findFirst()
-                .orElseThrow();
+        NodeProcess node = find(status, leader);
+        NodeProcess coordinator = find(status, status.coordinator());
         List<Rule> rules = NetworkFaults.between(
                 List.of(node.name()), List.of(coordinator.name()), new LinkFault.Cut(random.nextBoolean()));
         Recorder.Entry fault = recorder.begin(LoadNames.FAULT, "coordinator-link-cut", node.name());
@@ -54,12 +59,7 @@ public record CoordinatorLinkCut(Testbed testbed, StatusPoller poller, Recorder 
         for (BooleanSupplier going = StatusPoller.within(CUT_MS); going.getAsBoolean(); Clock.sleepMs(200)) {
             watch.look();
             isNamed |= poller.last().problems().toString().contains(link);
-            noteAdvice("the coordinator", poller.last());
-            try {
-                noteAdvice(node.name(), poller.operator().nodeStatus(node.address()));
-            } catch (DriftwoodException silent) {
-                // Then it has advised nothing.
-            }
+            noteAdvice(node);
         }
         cycles.value(watch.cycles()).done(watch.longestGapUs());
         if (!isNamed)
@@ -68,6 +68,55 @@ public record CoordinatorLinkCut(Testbed testbed, StatusPoller poller, Recorder 
                     .done(0);
         testbed.proxy().lift(rules);
         fault.note("from " + coordinator.name()).done(0);
+    }
+
+    /** The leader keeps its link to one follower, and to no other node. That follower is cut off from the coordinator. */
+    private void hideALeader() {
+        ClusterStatus status = poller.last();
+        List<ClusterStatus.Group> shards = new ArrayList<>(status.shards());
+        Collections.shuffle(shards, random);
+        ClusterStatus.Group shard = shards.stream()
+                .filter(group -> group.leader() != 0 && group.leader() != status.coordinator())
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException("only the coordinator leads a shard"));
+        NodeProcess leader = find(status, shard.leader());
+        NodeProcess coordinator = find(status, status.coordinator());
+        // If it can be helped, the coordinator keeps its majority.
+        NodeProcess follower = find(
+                status,
+                Arrays.stream(shard.nodes())
+                        .filter(node -> node != shard.leader() && node != status.coordinator())
+                        .boxed()
+                        .min(Comparator.comparing(node ->
+                                Arrays.stream(status.directory().nodes()).anyMatch(member -> member == node)))
+                        .orElseThrow());
+        List<String> others = testbed.nodes().stream()
+                .filter(node -> node != leader && node != follower)
+                .map(NodeProcess::name)
+                .toList();
+        LinkFault cut = new LinkFault.Cut(random.nextBoolean());
+        List<Rule> rules = new ArrayList<>(NetworkFaults.between(List.of(leader.name()), others, cut));
+        rules.addAll(NetworkFaults.between(List.of(follower.name()), List.of(coordinator.name()), cut));
+        Recorder.Entry fault = recorder.begin(LoadNames.FAULT, "coordinator-link-cut", leader.name());
+        testbed.proxy().impose(rules);
+        for (BooleanSupplier going = StatusPoller.within(CUT_MS); going.getAsBoolean(); Clock.sleepMs(200))
+            noteAdvice(leader);
+        testbed.proxy().lift(rules);
+        fault.note("from all but " + follower.name() + ", and that from " + coordinator.name())
+                .done(0);
+    }
+
+    private NodeProcess find(ClusterStatus status, int node) {
+        return FaultContext.find(testbed, status, node).findFirst().orElseThrow();
+    }
+
+    private void noteAdvice(NodeProcess cutOff) {
+        noteAdvice("the coordinator", poller.last());
+        try {
+            noteAdvice(cutOff.name(), poller.operator().nodeStatus(cutOff.address()));
+        } catch (DriftwoodException silent) {
+            // Then it has advised nothing.
+        }
     }
 
     private void noteAdvice(String source, ClusterStatus status) {
