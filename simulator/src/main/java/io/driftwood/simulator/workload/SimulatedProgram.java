@@ -299,7 +299,6 @@ public final class SimulatedProgram {
         return heap == null ? 0 : heap.programId();
     }
 
-    /** By the directory's account, which the program may not have heard. */
     /** Whether its map has all these nodes. */
     public boolean knows(ClusterMap map) {
         return heap != null
@@ -307,6 +306,7 @@ public final class SimulatedProgram {
                         .allMatch(node -> heap().nodes().stream().anyMatch(known -> known.id() == node.id()));
     }
 
+    /** By the directory's account, which the program may not have heard. */
     public boolean hasExpired() {
         return heap != null && context.cluster.hasExpired(id());
     }
