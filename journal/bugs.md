@@ -608,3 +608,23 @@ reading the code, and from the figure: the old shards can hold 75%.
 In the simulator with costs, nodes that were offered 2.7 times their rate got nothing done, and still got nothing done for five seconds after the load had fallen.
 Frames that had only queued were taken for lost and sent again, and requests that reached their deadlines had already been paid for. Now only a frame that has been overtaken,
 or whose shard has stopped answering, is sent again, and new work is [held back or refused](overload.md).
+
+## A delivery or a move came too early for a new leader, and waited for its timer
+
+`PauseTest.votesAreSeldomSplitWhenAnswersAreSlow` began to fail at 59183b8, with 585 ms against its limit of 580. Routing was suspected, wrongly. That commit changed
+only the simulator: two runs in five now also publish, read and migrate plans, whatever their mix. So for the first time this test timed deliveries and moves.
+
+Followers name a new leader as soon as it is elected, but it refuses frames until its first entry is committed. A DELIVER or MOVE that followed it at once was
+refused, and the sender ignored a refusal that named nobody. It waited for its timer: 200 ms for a move, and by then 400 ms for a delivery. In seed 533 a read of the
+undelivered object took 806 ms. Now such a refusal has the frame sent again at the next check, up to six times (`Recipient`).
+
+| the test's scene, seeds 0 to 999 | runs with a call over 580 ms | the longest call, ms |
+|---|---|---|
+| ba9ba45, before plans | 7 | |
+| 59183b8 | 20 | |
+| 73b86bc, before the fix | 17 | 806 |
+| after it | 14 | 702 |
+
+**Still open.** The test allows 3 runs in 200, so it has almost no slack, and any change that shifts the simulator's random numbers may fail it: it failed at 269b0db
+and passed at 73b86bc. In the slow runs that were traced after the fix, the longest call was nearly always a migration, a transaction or a read of a plan. Those take several round
+trips of their own on top of the election.

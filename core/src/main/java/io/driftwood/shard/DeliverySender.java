@@ -48,7 +48,7 @@ final class DeliverySender implements Outbox.Listener {
         long sent;
         long lastDecisionEnd;
         boolean isActive;
-        int sentToNode;
+        final Recipient recipient = new Recipient();
         /** When the oldest frame in flight left, or the one before it was acknowledged. */
         long waitingSinceNs;
 
@@ -97,6 +97,7 @@ final class DeliverySender implements Outbox.Listener {
         stream.sent = Math.max(stream.sent, end);
         stream.waitingSinceNs = loop.nanoTime();
         stream.resends = 0;
+        stream.recipient.answered();
         hasNews = true;
     }
 
@@ -127,7 +128,7 @@ final class DeliverySender implements Outbox.Listener {
         if (stream.sent == stream.acknowledged) return;
         int destination = stream.queue.destination;
         long lateNs = nowNs - stream.waitingSinceNs;
-        if (stream.sentToNode != routes.leader(destination)) {
+        if (stream.recipient.hasMissed(routes, destination)) {
             stream.sent = stream.acknowledged;
         } else if (lateNs >= resendNs << Math.min(stream.resends, 2)) {
             stream.resends++;
@@ -153,7 +154,7 @@ final class DeliverySender implements Outbox.Listener {
         stream.sent += in.position() - from;
         if (!isIdle) return;
         stream.waitingSinceNs = nowNs;
-        stream.sentToNode = routes.leader(destination);
+        stream.recipient.sent(routes, destination);
     }
 
     private void logAcknowledged(Stream stream, long nowNs) {

@@ -47,7 +47,7 @@ final class Move {
 
     long firstAskedAtNs;
     long askedAtNs;
-    int askedNode;
+    final Recipient recipient = new Recipient();
 
     Move(long id, long object, long home, int destination) {
         this.id = id;

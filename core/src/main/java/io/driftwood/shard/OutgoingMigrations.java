@@ -93,6 +93,7 @@ final class OutgoingMigrations {
         // Q3: until now the frozen body held what the absent shard was told of.
         if (collector.boundary().lacksShard(ack.sender())) collector.forgetBoundary();
         move.asked = false;
+        move.recipient.answered();
         hasNews = true;
         switch (move.stage) {
             case SAVE -> saved(move, ack.copy());

@@ -165,7 +165,7 @@ final class ShardLeader {
             movingBytes.clear();
             for (Move move : state.outgoing.all()) {
                 if (!isInWindow(move)) continue;
-                boolean isStale = nowNs - move.askedAtNs >= resendNs || move.askedNode != routes.leader(move.peer());
+                boolean isStale = nowNs - move.askedAtNs >= resendNs || move.recipient.hasMissed(routes, move.peer());
                 if (!move.asked || isStale) ask(move, nowNs);
             }
             if (nowNs - nextSearchNs >= 0) searchForLeaders(nowNs, checkNs);
@@ -190,7 +190,7 @@ final class ShardLeader {
         if (!move.asked) move.firstAskedAtNs = nowNs;
         move.asked = true;
         move.askedAtNs = nowNs;
-        move.askedNode = routes.leader(move.peer());
+        move.recipient.sent(routes, move.peer());
     }
 
     /** For the peers that are late; and less often once they have been late for longer than a failover takes. */

@@ -19,6 +19,7 @@ public final class Routes {
         long limitBytes;
         int leader;
         long term;
+        int refusals;
 
         /** Found on first use: a program asks for it at every turn and tick of every session. */
         @Nullable
@@ -88,6 +89,12 @@ public final class Routes {
         return route == null ? 0 : route.term;
     }
 
+    /** How often a node has turned down a frame for the group, and named nobody else. It may wrap around. */
+    public int refusals(int group) {
+        Route route = route(group);
+        return route == null ? 0 : route.refusals;
+    }
+
     public @Nullable String address(int node) {
         return addresses.get(node);
     }
@@ -115,7 +122,9 @@ public final class Routes {
     /** Takes a redirect, unless it is from an older term. Returns whether the guess changed. */
     public boolean redirect(int group, long term, int leader) {
         Route route = route(group);
-        if (route == null || term < route.term || !addresses.containsKey(leader)) return false;
+        if (route == null || term < route.term) return false;
+        if (leader == 0) route.refusals++;
+        if (!addresses.containsKey(leader)) return false;
         boolean changed = route.leader != leader;
         route.term = term;
         route.guess(leader);
