@@ -41,8 +41,9 @@ class QueueLimitsTest {
                 Limit.WAITING_RESERVATIONS,
                 Limit.WAITING_RESERVATIONS.max(),
                 () -> async.transactOnce(tx -> {
-                    tx.create(Place.onShard(2), Draft.of());
-                    return CompletableFuture.completedFuture(tx.create(Place.onShard(1), Draft.of()));
+                    Ref target = tx.create(Place.onShard(2), Draft.of());
+                    return CompletableFuture.completedFuture(
+                            tx.create(Place.onShard(1), Draft.of().refs(target)));
                 }));
     }
 

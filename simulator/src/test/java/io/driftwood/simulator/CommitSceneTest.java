@@ -234,6 +234,26 @@ class CommitSceneTest {
     }
 
     @Test
+    void eachShardOfAFirstRoundAllocatesWhatOnlyItPointsTo() {
+        List<Ref> chain = new ArrayList<>();
+        await(one.write(tx -> {
+            Ref next = y;
+            for (int shard : new int[] {AWAY, AWAY, HOME, HOME, THIRD, THIRD, THIRD, AWAY, AWAY, HOME}) {
+                next = tx.create(Place.onShard(shard), Draft.of().refs(next).longs(chain.size()));
+                chain.add(next);
+            }
+            tx.setRef(x, 0, next);
+            tx.setRef(y, 0, chain.getFirst());
+        }));
+        assertEquals(chain.getLast(), await(one.heap.getRef(x, 0)));
+        assertEquals(chain.getFirst(), await(one.heap.getRef(y, 0)));
+        for (int i = 0; i < chain.size(); i++) {
+            assertEquals(i, await(one.heap.getLong(chain.get(i), 0)));
+            assertEquals(i == 0 ? y : chain.get(i - 1), await(one.heap.getRef(chain.get(i), 0)));
+        }
+    }
+
+    @Test
     void aTransactionWithTooManyLocksIsRejectedAndChangesNothing() {
         List<CompletableFuture<Ref>> cells = Stream.generate(
                         () -> one.heap.allocate(Place.onShard(AWAY), Draft.of().longs(0)))

@@ -15,10 +15,12 @@ final class BatchPacer {
     private static final long MAX_SAMPLE_NS = 2_500_000;
 
     private int inFlight;
+    private int inFlightAfterSending;
     private long roundTripNs;
 
     void sent(int requests) {
         inFlight += requests;
+        inFlightAfterSending = inFlight;
     }
 
     void resolved(int requests) {
@@ -32,6 +34,11 @@ final class BatchPacer {
 
     boolean isBusy() {
         return inFlight >= BUSY_REQUESTS;
+    }
+
+    /** For what is decided between a turn's replies and its sending, when even a busy program may have little in flight. */
+    boolean wasBusy() {
+        return inFlightAfterSending >= BUSY_REQUESTS;
     }
 
     /** @param lingerNs what the program has asked for, or negative */

@@ -72,9 +72,9 @@ public final class ShardSessions {
         return Objects.requireNonNull(handler);
     }
 
-    /** Whether the program has many requests in flight. */
+    /** Whether the program had many requests in flight when it last sent some. */
     public boolean isBusy() {
-        return pacer.isBusy();
+        return pacer.wasBusy();
     }
 
     /** Opens one if need be. */

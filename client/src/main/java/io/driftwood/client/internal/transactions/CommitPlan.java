@@ -10,7 +10,6 @@ import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -43,7 +42,7 @@ final class CommitPlan implements LongUnaryOperator {
     // By the name of a new object.
     private final int[] shards;
     private final boolean[] takesBlank;
-    /** A blank, or a name in the home shard's request. After the commit, the object. */
+    /** A blank, or a name in its own shard's request. After the commit, the object. */
     final long[] refs;
 
     int home = ShardSelector.NONE;
@@ -71,8 +70,8 @@ final class CommitPlan implements LongUnaryOperator {
         long longest = longestRequestAtLeast();
         if (longest > Request.MAX_BYTES) return CallFailure.badArgument(Limit.REQUEST_BYTES.exceededBy(longest));
         posts = participants.isEmpty() && mayPostAt.test(home) && fitsInBlanks();
-        for (int name = 0; name < shards.length; name++) takesBlank[name] = shards[name] != home;
-        if (!posts) blankWhatTheFirstRoundNames();
+        if (posts) for (int name = 0; name < shards.length; name++) takesBlank[name] = shards[name] != home;
+        else blankWhatOtherShardsName();
         for (List<Access> accesses : participants.values()) {
             int count = locks(accesses).size();
             if (count > Limit.TRANSACTION_LOCKS.max())
@@ -184,18 +183,21 @@ final class CommitPlan implements LongUnaryOperator {
         return true;
     }
 
-    /** Only the home shard can turn its names into references, and it will not have been asked yet. */
-    private void blankWhatTheFirstRoundNames() {
+    /** A name means something only in its own request, and every request is made before any is sent. */
+    private void blankWhatOtherShardsName() {
         for (int name = 0; name < shards.length; name++) {
-            if (shards[name] == home) continue;
             for (int field = ObjectLayout.refs(Bytes.i64(image(name), 0)) - 1; field >= 0; field--)
-                blankIfNew(Bytes.i64(image(name), ObjectLayout.refOffset(field)));
+                blankIfNamedFrom(shards[name], Bytes.i64(image(name), ObjectLayout.refOffset(field)));
         }
-        for (List<Access> accesses : participants.values()) for (Access access : accesses) blankIfNew(access.stored());
+        for (int i = 0; i < atHome.size(); i++)
+            blankIfNamedFrom(home, atHome.get(i).stored());
+        // A participant's writes come before its new objects, so they count as another shard's.
+        for (List<Access> accesses : participants.values())
+            for (Access access : accesses) blankIfNamedFrom(ShardSelector.NONE, access.stored());
     }
 
-    private void blankIfNew(long ref) {
-        if (Refs.isName(ref)) takesBlank[Refs.slot(ref)] = true;
+    private void blankIfNamedFrom(int shard, long ref) {
+        if (Refs.isName(ref) && shards[Refs.slot(ref)] != shard) takesBlank[Refs.slot(ref)] = true;
     }
 
     private byte[] image(int name) {
@@ -214,9 +216,18 @@ final class CommitPlan implements LongUnaryOperator {
 
     void useBlanks(long[] blanks) {
         int used = 0;
+        for (int name = 0; name < refs.length; name++) if (takesBlank[name]) refs[name] = blanks[used++];
+    }
+
+    /** Numbers the objects that a shard is to allocate, as its request will. */
+    private void nameAllocations(int shard) {
         int allocated = 0;
         for (int name = 0; name < refs.length; name++)
-            refs[name] = takesBlank[name] ? blanks[used++] : Refs.name(allocated++);
+            if (isAllocatedBy(shard, name)) refs[name] = Refs.name(allocated++);
+    }
+
+    boolean isAllocatedBy(int shard, int name) {
+        return shards[name] == shard && !takesBlank[name];
     }
 
     /** What a request is to say in place of a reference. */
@@ -243,6 +254,7 @@ final class CommitPlan implements LongUnaryOperator {
 
     /** X5. Nobody can reach the new objects before the commit, so they need neither locks nor undoing. */
     void writeFirstRound(int shard, Request request, long number, int patienceMs) {
+        nameAllocations(shard);
         List<Access> accesses = participants.getOrDefault(shard, List.of());
         if (!accesses.isEmpty()) {
             Map<Long, Boolean> locks = locks(accesses);
@@ -254,7 +266,8 @@ final class CommitPlan implements LongUnaryOperator {
             });
         }
         for (Access access : accesses) access.addTo(request, this);
-        for (int name = 0; name < shards.length; name++) if (shards[name] == shard) create(request, Op.FILL, name);
+        for (int name = 0; name < shards.length; name++)
+            if (shards[name] == shard) create(request, takesBlank[name] ? Op.FILL : Op.ALLOCATE, name);
     }
 
     /** For each object, whether its lock is exclusive. */
@@ -266,6 +279,7 @@ final class CommitPlan implements LongUnaryOperator {
 
     /** X1, X6. The checks come first, so that a conflict costs little, and the new objects' references first among the results. */
     void writeCommit(Request request, long number) {
+        nameAllocations(home);
         int next = 0;
         while (next < atHome.size() && !atHome.get(next).writes())
             atHome.get(next++).addTo(request, this);
@@ -293,20 +307,12 @@ final class CommitPlan implements LongUnaryOperator {
         request.ops.raw(image, ObjectLayout.refOffset(count), image.length - ObjectLayout.refOffset(count));
     }
 
-    /** About how long the home shard's request is. */
-    int commitBytes() {
-        int bytes = 48 * atHome.size();
+    /** About how long a shard's request is. */
+    int requestBytes(int shard) {
+        List<Access> accesses = shard == home ? atHome : participants.getOrDefault(shard, List.of());
+        int bytes = 24 * accesses.size() + (int) minBytes(accesses);
         for (int name = 0; name < shards.length; name++)
-            if (posts || shards[name] == home) bytes += 9 + image(name).length;
+            if (posts || shards[name] == shard) bytes += 9 + image(name).length;
         return bytes;
-    }
-
-    /** Takes the references of the objects that the home shard has allocated. */
-    void readAllocated(Reader results) {
-        for (int name = 0; name < refs.length; name++) if (!takesBlank[name]) refs[name] = results.i64();
-    }
-
-    boolean tookBlank(int name) {
-        return takesBlank[name];
     }
 }

@@ -261,10 +261,22 @@ public final class Committer {
         }
 
         private abstract class Part extends Request {
-            Part(int shard, int capacity) {
-                super(capacity);
+            final int shard;
+
+            Part(int shard) {
+                super(plan.requestBytes(shard));
+                this.shard = shard;
                 onlyAt(shard);
                 traceBy(trace);
+            }
+
+            /** The references of the objects that its shard has allocated come first among the results. */
+            final void holdAllocated(Reader results) {
+                for (int name = 0; name < plan.refs.length; name++) {
+                    if (!plan.isAllocatedBy(shard, name)) continue;
+                    plan.refs[name] = results.i64();
+                    roots.hold(rootSet, plan.refs[name]);
+                }
             }
 
             /** X5: others may be waiting for the locks that it holds elsewhere. */
@@ -297,13 +309,11 @@ public final class Committer {
         }
 
         private final class FirstRound extends Part {
-            private final int shard;
             private final long sentNs = loop.now();
             private boolean hasMetLocks;
 
             FirstRound(int shard) {
-                super(shard, 256);
-                this.shard = shard;
+                super(shard);
                 plan.writeFirstRound(shard, this, number, patienceGivenMs);
             }
 
@@ -316,6 +326,7 @@ public final class Committer {
 
             @Override
             protected void onReply(Reader in) {
+                holdAllocated(in);
                 if (plan.isParticipant(shard)) {
                     if (number > timedThrough && !hasMetLocks) noteRound(loop.now() - sentNs);
                     if (prepared.isEmpty()) prepared = new ArrayList<>();
@@ -338,15 +349,13 @@ public final class Committer {
 
         private final class Decision extends Part {
             Decision() {
-                super(plan.home, plan.commitBytes());
+                super(plan.home);
                 plan.writeCommit(this, number);
             }
 
             @Override
             protected void onReply(Reader in) {
-                plan.readAllocated(in);
-                for (int name = 0; name < plan.refs.length; name++)
-                    if (!plan.tookBlank(name)) roots.hold(rootSet, plan.refs[name]);
+                holdAllocated(in);
                 if (plan.takesLocks() && 8 * (loop.now() - startNs) < patienceMs * MS)
                     patienceMs = Math.max(MIN_PATIENCE_MS, patienceMs / 2);
                 caller.done(plan.refs);

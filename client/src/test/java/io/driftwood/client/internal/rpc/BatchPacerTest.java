@@ -1,6 +1,8 @@
 package io.driftwood.client.internal.rpc;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +18,15 @@ class BatchPacerTest {
         pacer.resolved(90);
         assertEquals(0, pacer.spacingNs(UNSET));
         assertEquals(0, pacer.spacingNs(1_000_000));
+    }
+
+    @Test
+    void aProgramStaysBusyFromItsRepliesUntilItNextSends() {
+        pacer.sent(100);
+        pacer.resolved(100);
+        assertTrue(pacer.wasBusy());
+        pacer.sent(1);
+        assertFalse(pacer.wasBusy());
     }
 
     @Test
