@@ -628,3 +628,16 @@ undelivered object took 806 ms. Now such a refusal has the frame sent again at t
 **Still open.** The test allows 3 runs in 200, so it has almost no slack, and any change that shifts the simulator's random numbers may fail it: it failed at 269b0db
 and passed at 73b86bc. In the slow runs that were traced after the fix, the longest call was nearly always a migration, a transaction or a read of a plan. Those take several round
 trips of their own on top of the election.
+
+## Two seeds that are still open
+
+Both fail at 466d7f9, in a run of 24,000. Neither check has been changed.
+
+- **704546, "cycles stop in a clean outage".** They did not stop. Four partial cycles ended in 40 s, 7 to 10 s apart, and the scene wants more. The coordinator had been resting for 5 s when time ran out. Why the cycles were so long was not traced.
+- **722828, "garbage outlived three complete cycles".** The last call that named the object was a transaction whose first round had been sent and was never answered in time. Its program's writes to that shard went unanswered for seconds, while reads were
+  answered. A request holds its references until it is resolved (T1), and the oracle stops counting them when the transaction is refused. That is the likely cause, and is not proved. Nor is it known why the writes were so slow.
+
+## Contended transactions can use up their deadline
+
+This is open. In torture, with cold JVMs or too few cores, transactions on the same few objects conflict until their 2 s are over, with no fault at all. Each is refused and has no effect. One that happens to end during a pause then breaks
+the limit of promise 7 or 19. Wait-die lets one of those in a conflict win, but a rank is drawn afresh for each attempt, and a read that has gone stale fails whatever its rank. So an old transaction has no advantage over a new one.
