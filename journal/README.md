@@ -91,7 +91,7 @@ found: its symptom, cause and fix.
 | [Pinning the formats](golden-bytes.md) | Explicit codes, scripts of literal bytes, and a data directory of each version | Swapping two operations passed all 747 tests; now 27 of 28 such changes fail |
 | [The replan's round trips](replan-round-trips.md) | A plain transaction, and no waiting to save packets while idle | 4.4 round trips, from 8; the rate on one machine fell by a fifth |
 | [Delivering, or writing first](deliver-or-write-first.md) | The home delivers remote objects, unless the program is busy and the network quick | Saturated on loopback, 65,700 replans a second against 74,700 |
-| [Getting the peak rate back](peak-rate.md) | Remove work from the nodes, and make no large arrays under load | A node collected its Java heap twice as often, and a quarter of commits threw an exception on each member |
+| [Getting the peak rate back](peak-rate.md) | Remove work from the nodes, and make no large arrays under load | Java garbage fell from 57 to 30 MB/s; the rate was not shown to be back |
 | [The benchmark](benchmark.md) | An open loop, in which misses count, audited by sums of fingerprints | The audit takes 64 KB a planner, against 800 MB |
 | [Overload](overload.md) | The client holds back new work when a queue stands, and refuses it when that grows | After a surge, p99 was normal within 3 s in two runs of three; without, within 5 s in one |
 | [Simulated latency](simulated-latency.md) | Give the simulator's turns a cost, and check it against the real network | See [scaling.md](../docs/scaling.md#a-simulation-of-an-ordinary-network) |

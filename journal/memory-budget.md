@@ -72,7 +72,7 @@ No fixed size can do, since the bitmaps have a bit for each slot. Moving them of
 | a 64th of `memory` | The table of pages |
 
 That is 1,000 MiB, as before, for `--memory 1g`, and 4,080 for `48g`. It is a sum of worst cases, checked part by part and never all at once. From 1 GiB ZGC doubles its
-pages for large arrays; what that does to latency has not been measured.
+pages for large arrays; [a node then collects more often](peak-rate.md), and what that does to latency has not been measured alone.
 
 ## The same attacks, afterwards
 

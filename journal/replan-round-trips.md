@@ -32,7 +32,7 @@ The first two were not measured singly, and none was measured under load on a la
 Three searches found 85,000 (on a disturbed host), 162,500 and 162,500, against 162,500, 202,000 and 240,000. Side by side at a fixed rate, planners cost what they did,
 and nodes 5 to 8% more. A conflict no longer makes a stack trace, since a quarter of replans meet one; that was done before measuring.
 
-The nodes' profile is flat. These are the leads, none of them tried:
+The nodes' profile is flat. These were the leads, which [peak-rate.md](peak-rate.md) follows up:
 
 - The commit validates the order's place in its page, which is one more cache miss on each member that `Prefetcher` does not hide: about 3% of the samples.
 - Every remote object takes a blank, even one that only its own shard points to. The old planner allocated those directly.
