@@ -634,8 +634,8 @@ trips of their own on top of the election.
 Both fail at 466d7f9, in a run of 24,000. Neither check has been changed.
 
 - **704546, "cycles stop in a clean outage".** They did not stop. Four partial cycles ended in 40 s, 7 to 10 s apart, and the scene wants more. The coordinator had been resting for 5 s when time ran out. Why the cycles were so long was not traced.
-- **722828, "garbage outlived three complete cycles".** The last call that named the object was a transaction whose first round had been sent and was never answered in time. Its program's writes to that shard went unanswered for seconds, while reads were
-  answered. A request holds its references until it is resolved (T1), and the oracle stops counting them when the transaction is refused. That is the likely cause, and is not proved. Nor is it known why the writes were so slow.
+- **722828, "garbage outlived three complete cycles".** The last call that named the object was a transaction whose first round had been sent and was never answered in time. Each of its program's writes to that shard was sent six or seven times over 2.3 s, while reads were
+  answered at once. A request holds its references until it is resolved (T1), and the oracle stops counting them when the transaction is refused. That is the likely cause, and is not proved. Nor is it known why the writes were so slow.
 
 ## Contended transactions can use up their deadline
 
