@@ -19,6 +19,7 @@ record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean h
         int seconds = 20;
         long cycles = Long.MAX_VALUE;
         boolean hurry = false;
+        boolean blocks = false;
         for (String word : text.split(",", -1)) {
             String[] parts = word.split("=", 2);
             switch (parts[0]) {
@@ -30,6 +31,7 @@ record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean h
                 case "scatter" -> kind = LoadSpec.Kind.SCATTERED_REPLANS;
                 case "owners" -> kind = LoadSpec.Kind.OWNED_REPLANS;
                 case "shell-game" -> kind = LoadSpec.Kind.SHELL_GAME;
+                case "blocking" -> blocks = true;
                 case "hurry" -> hurry = true;
                 default -> throw new CommandException("a step can't have '" + word + "': see docs/benchmark.md");
             }
@@ -38,7 +40,7 @@ record BenchStep(String text, LoadSpec task, int seconds, long cycles, boolean h
         var surge = surgeRate == 0
                 ? LoadSpec.Surge.NONE
                 : new LoadSpec.Surge(surgeRate, warmUpS + seconds / 3, warmUpS + 2 * seconds / 3);
-        return new BenchStep(text, new LoadSpec(kind, rate, warmUpS, surge), seconds, cycles, hurry);
+        return new BenchStep(text, new LoadSpec(kind, rate, warmUpS, surge, blocks), seconds, cycles, hurry);
     }
 
     static int number(String[] parts) {

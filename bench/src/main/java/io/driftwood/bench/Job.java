@@ -212,7 +212,7 @@ final class Job implements LoadDriver.Observer {
         List<SecondStats> timeline = new ArrayList<>();
         List<ClusterUsage> ended = new ArrayList<>();
         if (warmUpS == 0) monitor.begin();
-        LoadDriver.Totals totals = driver.work(task, (second, tally) -> {
+        LoadDriver.Totals totals = driver.work(options.blocking ? task.blocking() : task, (second, tally) -> {
             if (second == warmUpS) monitor.begin();
             timeline.add(SecondStats.of(
                     second, second <= warmUpS, tally, live, monitor.cycles(), monitor.latest(), control.take()));

@@ -41,6 +41,9 @@ final class JobOptions {
     @Option(names = "--plain", description = "Leaves out hand-offs and migrations.")
     boolean plain;
 
+    @Option(names = "--blocking", description = "Runs each replan with blocking calls, on a virtual thread.")
+    boolean blocking;
+
     @Option(names = "--scatter", description = "Puts remote objects on uniformly random nodes.")
     boolean scatter;
 

@@ -2,6 +2,7 @@ package io.driftwood.bench;
 
 import io.driftwood.bench.load.LoadDriver;
 import io.driftwood.bench.load.Tally;
+import io.driftwood.bench.load.Tally.Count;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -60,12 +61,17 @@ record Trial(
         return strains;
     }
 
+    double wonPerS() {
+        return tally().get(Count.WON) / planners.seconds();
+    }
+
     String line() {
-        return ("%,9.0f/s offered, %,9.0f/s done, p50 %5.1f ms, p99 %7.1f ms, stored/live %.2f, cores busy %.1f + %.1f"
+        return ("%,9.0f/s offered, %,9.0f/s done, %,9.0f/s won, p50 %5.1f ms, p99 %7.1f ms, stored/live %.2f, cores busy %.1f + %.1f"
                         + ", disk %.0f ms, stolen %d ms")
                 .formatted(
                         rate,
                         replansPerS(),
+                        wonPerS(),
                         tally().percentileMs(50),
                         p99Ms(),
                         storedOverLive(),

@@ -26,7 +26,7 @@ record TrialFigures(Trial trial, int nodes) {
     private void replans(ObjectNode json) {
         Tally tally = trial.tally();
         json.put("replans_per_s", round(trial.replansPerS()))
-                .put("won_per_s", round(tally.get(Count.WON) / trial.planners().seconds()))
+                .put("won_per_s", round(trial.wonPerS()))
                 .put("offered_per_s", round(trial.rate()))
                 .put(
                         "replans_per_server_cpu_s",

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs {@link ReplanTransaction}s, and keeps the records by which the heap is checked. One serves a whole process.
  *
- * <p>It is written with futures, so that a replan stays on the client's loop from start to end: see
- * journal/planner-threads.md. Each call has a blocking form too.
+ * <p>A replan comes in two forms: with blocking calls, and with futures, which keep it on the client's loop from start to
+ * end. journal/planner-threads.md compares them.
  */
 public final class FreightPlanner {
     private static final long PICKER_LASTS_NS = 5_000_000_000L;
@@ -86,7 +86,7 @@ public final class FreightPlanner {
 
     public Replan replan(long order, long plan, boolean migrate) {
         try (TypedScope scope = book.scope()) {
-            return book.heap().await(replanAsync(scope, order, plan, migrate));
+            return replan(scope, order, plan, migrate);
         }
     }
 
@@ -95,23 +95,48 @@ public final class FreightPlanner {
      *
      * @param migrate whether to go on, if it wins, and move one of the new objects to another node
      */
+    public Replan replan(TypedScope scope, long order, long plan, boolean migrate) {
+        RandomGenerator random = randomFor(plan);
+        PlanDraft draft = new PlanDraft(book, order, plan, picker(), random);
+        long seen = lastSeen(order);
+        List<Handle<?>> made;
+        try {
+            made = ReplanTransaction.replan(scope, book, draft);
+        } catch (DriftwoodException failure) {
+            Replan lost = ended(draft, seen, failure);
+            if (failure instanceof ConflictException) return lost;
+            throw failure;
+        }
+        Replan won = ended(draft, seen, null);
+        if (migrate) book.heap().await(migrate(scope, made, random));
+        return won;
+    }
+
+    /** The same with futures. */
     public CompletableFuture<Replan> replanAsync(TypedScope scope, long order, long plan, boolean migrate) {
         RandomGenerator random = randomFor(plan);
         PlanDraft draft = new PlanDraft(book, order, plan, picker(), random);
         long seen = lastSeen(order);
-        CompletableFuture<List<Handle<?>>> made = ReplanTransaction.replan(scope, book, draft);
+        CompletableFuture<List<Handle<?>>> made = ReplanTransaction.replanAsync(scope, book, draft);
         CompletableFuture<Replan> ended = made.handle((_, failure) -> {
-            if (failure != null && !(failure instanceof ConflictException))
-                noteDoubt(failure, order, draft.fingerprint(), _ -> true);
-            // No version means that the read failed. Otherwise it is checked, however the commit went.
-            if (draft.version() > 0) checkRead(order, draft.version() - 1, seen);
-            if (failure == null) noteWin(order, draft.version(), draft.fingerprint());
-            else if (!(failure instanceof ConflictException)) throw Retry.passedOn(failure);
-            return new Replan(order, draft.replacedPlan(), plan, failure == null);
+            Replan replan = ended(draft, seen, failure);
+            if (failure == null || failure instanceof ConflictException) return replan;
+            throw Retry.passedOn(failure);
         });
         if (!migrate) return ended;
         return ended.thenCompose(
                 replan -> replan.won ? migrate(scope, made.join(), random).thenApply(_ -> replan) : ended);
+    }
+
+    /** Keeps the records of a replan's transaction, however it went. */
+    private Replan ended(PlanDraft draft, long seen, @Nullable Throwable failure) {
+        long order = draft.orderNumber;
+        if (failure != null && !(failure instanceof ConflictException))
+            noteDoubt(failure, order, draft.fingerprint(), _ -> true);
+        // No version means that the read failed.
+        if (draft.version() > 0) checkRead(order, draft.version() - 1, seen);
+        if (failure == null) noteWin(order, draft.version(), draft.fingerprint());
+        return new Replan(order, draft.replacedPlan(), draft.id, failure == null);
     }
 
     public Proposal propose(TypedScope scope, long order, long plan, int tag, long startNs) {

@@ -144,25 +144,44 @@ public final class OrderBook implements AutoCloseable {
         return heap().await(readAsync(scope, number));
     }
 
+    FreightPlan read(TypedTransaction tx, long number) {
+        try {
+            return checked(number, orders.read(tx, number, FreightPlan.WHOLE));
+        } catch (RuntimeException e) {
+            throw judged(number, e);
+        }
+    }
+
     CompletableFuture<FreightPlan> readAsync(TypedScope scope, long number) {
-        return checked(number, orders.readAsync(scope, number, FreightPlan.WHOLE));
+        return checkedAsync(number, orders.readAsync(scope, number, FreightPlan.WHOLE));
     }
 
     CompletableFuture<FreightPlan> readAsync(TypedTransaction tx, long number) {
-        return checked(number, orders.readAsync(tx, number, FreightPlan.WHOLE));
+        return checkedAsync(number, orders.readAsync(tx, number, FreightPlan.WHOLE));
     }
 
-    private CompletableFuture<FreightPlan> checked(long number, CompletableFuture<@Nullable Snapshot<Order>> read) {
+    private CompletableFuture<FreightPlan> checkedAsync(
+            long number, CompletableFuture<@Nullable Snapshot<Order>> read) {
         return read.handle((order, failure) -> {
             if (failure != null && Retry.cause(failure) instanceof RefusedException) throw Retry.passedOn(failure);
             try {
                 if (failure != null) throw Retry.cause(failure);
-                if (order == null) throw new WrongAnswerException(number, "it is missing from the index");
-                return FreightPlan.checked(this, number, order);
-            } catch (FreedException | WrongTypeException e) {
-                throw new WrongAnswerException(number, e.toString());
+                return checked(number, order);
+            } catch (RuntimeException e) {
+                throw judged(number, e);
             }
         });
+    }
+
+    private FreightPlan checked(long number, @Nullable Snapshot<Order> order) {
+        if (order == null) throw new WrongAnswerException(number, "it is missing from the index");
+        return FreightPlan.checked(this, number, order);
+    }
+
+    /** Whatever an order leads to is alive, and of its field's type. */
+    private static RuntimeException judged(long number, RuntimeException failure) {
+        boolean isWrong = failure instanceof FreedException || failure instanceof WrongTypeException;
+        return isWrong ? new WrongAnswerException(number, failure.toString()) : failure;
     }
 
     /** Learns of the index's pages that others have made since it was opened. Otherwise each costs a request when met. */

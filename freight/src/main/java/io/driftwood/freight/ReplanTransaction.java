@@ -11,15 +11,22 @@ final class ReplanTransaction {
     private ReplanTransaction() {}
 
     /** Fails with a conflict, and changes nothing, if another replan of the order commits first. */
-    static CompletableFuture<List<Handle<?>>> replan(TypedScope scope, OrderBook book, PlanDraft draft) {
-        return scope.transactOnceAsync(tx -> book.readAsync(tx, draft.orderNumber)
-                .thenApply(old -> {
-                    draft.follow(old);
-                    Handle<Order> order = old.order().handle();
-                    Handle<Shipment> shipment = tx.declare(Shipment.class, draft.place(PlanPart.SHIPMENT));
-                    tx.set(order, Order.SHIPMENT, shipment); // the old plan is now garbage
-                    return definePlan(tx, draft, order, shipment);
-                }));
+    static List<Handle<?>> replan(TypedScope scope, OrderBook book, PlanDraft draft) {
+        return scope.transactOnce(tx -> replace(tx, book.read(tx, draft.orderNumber), draft));
+    }
+
+    /** The same with futures. */
+    static CompletableFuture<List<Handle<?>>> replanAsync(TypedScope scope, OrderBook book, PlanDraft draft) {
+        return scope.transactOnceAsync(
+                tx -> book.readAsync(tx, draft.orderNumber).thenApply(old -> replace(tx, old, draft)));
+    }
+
+    private static List<Handle<?>> replace(TypedTransaction tx, FreightPlan old, PlanDraft draft) {
+        draft.follow(old);
+        Handle<Order> order = old.order().handle();
+        Handle<Shipment> shipment = tx.declare(Shipment.class, draft.place(PlanPart.SHIPMENT));
+        tx.set(order, Order.SHIPMENT, shipment); // the old plan is now garbage
+        return definePlan(tx, draft, order, shipment);
     }
 
     /** Six objects on any nodes, each linked both ways to its parent. */

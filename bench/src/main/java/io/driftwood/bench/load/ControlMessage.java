@@ -28,7 +28,15 @@ sealed interface ControlMessage {
     record FindPages() implements Command {}
 
     /** @param kind the name of a {@link LoadSpec.Kind} */
-    record StartRun(int run, String kind, double ratePerS, int warmUpS, double surgePerS, int surgeFromS, int surgeToS)
+    record StartRun(
+            int run,
+            String kind,
+            double ratePerS,
+            int warmUpS,
+            double surgePerS,
+            int surgeFromS,
+            int surgeToS,
+            boolean blocks)
             implements Command {
         double ratePerS(double atS) {
             return atS >= surgeFromS && atS < surgeToS ? surgePerS : ratePerS;

@@ -131,7 +131,8 @@ public final class LoadDriver implements AutoCloseable {
                 task.warmUpS(),
                 task.surge().ratePerS() / workers.size(),
                 task.surge().fromS(),
-                task.surge().toS()));
+                task.surge().toS(),
+                task.blocks()));
         Tally total = new Tally();
         Map<Integer, Second> seconds = new HashMap<>();
         Consumer<ControlMessage.Report> note = report -> {

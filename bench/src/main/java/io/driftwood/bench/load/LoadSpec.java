@@ -1,7 +1,11 @@
 package io.driftwood.bench.load;
 
-/** What a driver does in one run. */
-public record LoadSpec(Kind kind, double ratePerS, int warmUpS, Surge surge) {
+/**
+ * What a driver does in one run.
+ *
+ * @param blocks whether each replan makes blocking calls, on a virtual thread of its own
+ */
+public record LoadSpec(Kind kind, double ratePerS, int warmUpS, Surge surge, boolean blocks) {
     /** Another rate, between two times from the start of the run. */
     public record Surge(double ratePerS, int fromS, int toS) {
         public static final Surge NONE = new Surge(0, 0, 0);
@@ -18,6 +22,10 @@ public record LoadSpec(Kind kind, double ratePerS, int warmUpS, Surge surge) {
     }
 
     public static LoadSpec replans(double ratePerS, int warmUpS) {
-        return new LoadSpec(Kind.REPLANS, ratePerS, warmUpS, Surge.NONE);
+        return new LoadSpec(Kind.REPLANS, ratePerS, warmUpS, Surge.NONE, false);
+    }
+
+    public LoadSpec blocking() {
+        return new LoadSpec(kind, ratePerS, warmUpS, surge, true);
     }
 }

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -48,9 +49,11 @@ final class ReplanRunner {
     private final PartnerClock nextClock = new PartnerClock();
     private final Map<Integer, Recorder> recorders = new ConcurrentHashMap<>();
 
-    // Only the loop uses these.
+    private final AtomicInteger migrationsOwed = new AtomicInteger();
+    private volatile boolean blocks;
+
+    /** Only the loop uses it. */
     private int probes;
-    private int migrationsOwed;
 
     enum Variant {
         PLAIN,
@@ -93,7 +96,8 @@ final class ReplanRunner {
         return planner.ackedWrites();
     }
 
-    void prepareFor(LoadSpec.Kind kind) {
+    void prepareFor(LoadSpec.Kind kind, boolean blocking) {
+        blocks = blocking;
         planner.override(kind == LoadSpec.Kind.SCATTERED_REPLANS, kind == LoadSpec.Kind.OWNED_REPLANS);
     }
 
@@ -132,18 +136,30 @@ final class ReplanRunner {
             return;
         }
         // One that loses has no new object to move, so the next takes its place.
-        if (variant == Variant.MIGRATE) migrationsOwed++;
-        boolean migrates = migrationsOwed > 0;
-        if (migrates) migrationsOwed--;
+        if (variant == Variant.MIGRATE) migrationsOwed.incrementAndGet();
+        boolean migrates = migrationsOwed.get() > 0;
+        if (migrates) migrationsOwed.decrementAndGet();
         ReplanTrace trace = variant == Variant.TRACED && !migrates ? new ReplanTrace(dueNs, System.nanoTime()) : null;
         if (trace != null) scope.raw().trace(trace);
         Consumer<FreightPlanner.Replan> note = replan -> {
             if (trace != null) recorder.profile.add(trace, System.nanoTime(), heap()::nodeOf);
             recorder.tally.acknowledged(replan.won(), dueNs);
             if (migrates && replan.won()) recorder.tally.count(Count.MIGRATED);
-            else if (migrates) migrationsOwed++;
+            else if (migrates) migrationsOwed.incrementAndGet();
         };
-        finish(planner.replanAsync(scope, order, plan, migrates), scope, recorder, note, then);
+        if (!blocks) {
+            finish(planner.replanAsync(scope, order, plan, migrates), scope, recorder, note, then);
+            return;
+        }
+        Thread.startVirtualThread(() -> {
+            long calledNs = System.nanoTime();
+            try (scope) {
+                note.accept(planner.replan(scope, order, plan, migrates));
+            } catch (RuntimeException e) {
+                failed(recorder, e, calledNs);
+            }
+            then.run();
+        });
     }
 
     /**

@@ -120,7 +120,7 @@ public final class Worker {
             case ControlMessage.StartRun work -> {
                 runNumber = work.run();
                 runner().forgetBefore(runNumber);
-                runner().prepareFor(LoadSpec.Kind.valueOf(work.kind()));
+                runner().prepareFor(LoadSpec.Kind.valueOf(work.kind()), work.blocks());
                 run = new OpenLoopRun(runner(), work, game);
             }
             case ControlMessage.JoinGame(String root) -> game = new ShellGameLoad(schema.heap(), root);
