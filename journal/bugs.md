@@ -580,6 +580,11 @@ Likewise, sixteen programs that claimed detours filled a node's list of them, an
 Nothing tied the log to the disk's size, and the checkpoint that would have let it be trimmed needed room too. Every fault that filled a disk
 also emptied it again, so no test asked the node to get out by itself ([the disk's limit](disk-limit.md)).
 
+## A disk that was filled too soon refused every allocation
+
+The log's slack was sized by the file system, not by what the node had left of it. `DiskLimitTest` found it on a machine whose load outran the reserve;
+`FullDisksTest` now does so on any. See [the disk's limit](disk-limit.md#a-disk-that-was-filled-too-soon).
+
 ## Two costs of wait-die
 
 Both were found by an independent reading, before the rule had been released.

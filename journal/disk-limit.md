@@ -47,16 +47,30 @@ Only the last two were built. The others were turned down by reasoning.
   that is gone, so they write about as much as the log does, where on a large disk they write a third.
 - **Two fifths.** If one shard is all of the state, it is on the disk twice. A node offers no more memory than that leaves a fifth of the disk for.
 - **Spares count as free**, and go only when another file must grow, since deleting stalls the log ([the shared log](shared-log.md)). When room is short, the
-  groups pass one spare checkpoint file around. Segments are at most a 64th of the disk.
+  groups pass one spare checkpoint file around. Segments are at most a 64th of the disk, and are halved until 40 fit in what the node has of it.
 - **Set-aside copies don't count against the setting.** A damaged log keeps every file, which may be all of it, and the node could never be repaired.
+
+## A disk that was filled too soon
+
+`DiskLimitTest` passed on one machine and stalled for good on another. Eighteen runs on crowded cores all passed: the wrong guess was that slowness would show it.
+It needed a *fast* load, which ends while the reserve is still being written. With the reserve slowed to a sixteenth, the test failed at once, at the same line.
+
+Each node then had 84 to 91 MB for 30.5 MB of objects, which should be ample. But segments were sized by the file system, of 512 MB, so the slack and the least log took 56 MB of
+that, and the state was allowed no growth at all. The same sum would have stopped any node on a large file system that others had nearly filled.
+
+| change | why |
+|---|---|
+| Segments, and so the slack, follow the room that the node has | This is the fix. Alone with the next but one, it passes the test with the slowed reserve. |
+| The reserve keeps pace with the state | It shortens the time in which a filler can leave too little even for checkpoints. |
+| The collector paces itself by the limit that the disks set, and not by the map's | A shard that its disks had stopped waited for the next idle cycle. |
 
 ## What it does not do
 
 - A program that takes each byte as the node frees it defeats the reserve, and so may a file system that copies on write.
-- The reserve is written at up to 50 MB/s, so it lags behind a fast load.
+- The reserve is written at 50 MB/s, and three times as fast as the state grows. A disk that is filled before it holds the first checkpoints may need an operator.
 - A lone member whose disk has become too small for its state takes no entries, so it does not see the state shrink. It needs room, or to be moved.
 
 ## How it is tested
 
 `DiskLimitTest` has real processes: with a setting, and on file systems that a filler takes for good, with a restart of all on them (that needs the right to mount).
-`FullDisksTest` does the latter in the simulator. Three seeds in ten have a tight setting, which `DiskBoundCheck` compares with the simulated disk's own count.
+`FullDisksTest` does the latter in the simulator, also before the reserve is whole. Three seeds in ten have a tight setting, which `DiskBoundCheck` compares with the simulated disk's own count.

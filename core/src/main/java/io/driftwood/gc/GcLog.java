@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 public interface GcLog {
     long term();
 
+    /** How large the heap may grow: the map's limit, or less if the members' disks are short (S9). */
+    long limitBytes();
+
     /** Starts a record of at most so many bytes for every member's collector. Null if there is no room just now. */
     @Nullable
     Writer beginRecord(int bytes);

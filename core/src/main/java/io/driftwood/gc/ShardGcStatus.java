@@ -9,6 +9,7 @@ import io.driftwood.wire.Writer;
  * @param activityCount changes whenever this leader does marking work
  * @param passive nothing is grey, and every mark sent or queued up to the latest activity is acknowledged
  * @param boundary the one that the shard still keeps, or 0 (Q4)
+ * @param limitBytes see {@link GcLog#limitBytes}
  */
 public record ShardGcStatus(
         int shard,
@@ -20,7 +21,8 @@ public record ShardGcStatus(
         long boundary,
         long objects,
         long bytes,
-        long allocated) {
+        long allocated,
+        long limitBytes) {
     public void write(Writer out) {
         out.u16(shard)
                 .i64(term)
@@ -29,7 +31,7 @@ public record ShardGcStatus(
                 .i64(activityCount)
                 .bool(passive)
                 .i64(boundary);
-        out.i64(objects).i64(bytes).i64(allocated);
+        out.i64(objects).i64(bytes).i64(allocated).i64(limitBytes);
     }
 
     public static ShardGcStatus read(Reader in) {
@@ -40,6 +42,7 @@ public record ShardGcStatus(
                 Phase.read(in),
                 in.i64(),
                 in.bool(),
+                in.i64(),
                 in.i64(),
                 in.i64(),
                 in.i64(),

@@ -154,11 +154,16 @@ final class ProposalBatcher implements GcLog {
         if (flush() && applied == proposed && group.canPropose()) propose(entry);
     }
 
+    @Override
+    public long limitBytes() {
+        return Math.min(routes.limitBytes(group.id()), group.stateLimitBytes());
+    }
+
     private void propose(Writer next) {
         byte[] bytes = next.array();
         bytes[0] = (byte) group.epoch();
         Bytes.putI64(bytes, 1, clockMs.getAsLong());
-        Bytes.putI64(bytes, 9, Math.min(routes.limitBytes(group.id()), group.stateLimitBytes()));
+        Bytes.putI64(bytes, 9, limitBytes());
         group.propose(bytes, next.length());
         proposed++;
     }

@@ -29,6 +29,11 @@ public final class DiskBudget {
     /** The head, the next, and one that waits to be trimmed. */
     private static final long MIN_LOG_SEGMENTS = 3;
 
+    private static final long SLACK_SEGMENTS = 4;
+
+    /** So those seven segments take less than the fifth that {@link #stateLimitBytes} leaves. */
+    private static final long FEWEST_SEGMENTS = 40;
+
     private static final long MEASURE_EVERY_NS = 200_000_000;
 
     /** A shorter wait for a checkpoint is only back-pressure. */
@@ -39,7 +44,6 @@ public final class DiskBudget {
     private final ReserveFile reserveFile;
     private final StorageSettings settings;
     private final long sizeBytes;
-    private final long slackBytes;
     private BooleanSupplier removeSpare = () -> false;
 
     /** What the files took and the file system had free, when it was last asked. */
@@ -48,6 +52,7 @@ public final class DiskBudget {
     /** What the files took at the start. A node whose setting was lowered needs that room to get below it. */
     private long inheritedBytes;
 
+    private int segmentBytes;
     private long reserveBytes;
     private long stateBytes;
     private long largestBytes;
@@ -64,7 +69,8 @@ public final class DiskBudget {
         availableBytes = inheritedBytes + space.freeBytes();
         sizeBytes = Math.min(wanted.diskBytes(), space.totalBytes());
         settings = wanted.scaledTo(sizeBytes, disk.blockBytes());
-        slackBytes = 4L * settings.segmentBytes();
+        segmentBytes = settings.segmentBytes();
+        scaleSegments();
         reserveFile = new ReserveFile(disk, settings.pageBytes());
         measuredNs = loop.nanoTime();
         hadRoomNs = measuredNs;
@@ -76,6 +82,31 @@ public final class DiskBudget {
 
     StorageSettings settings() {
         return settings;
+    }
+
+    /** Where a segment that begins now should end. */
+    int segmentBytes() {
+        return segmentBytes;
+    }
+
+    private long slackBytes() {
+        return SLACK_SEGMENTS * segmentBytes;
+    }
+
+    /**
+     * S9. Segments suit the room that the node has, not the size of its file system. Or once something else had filled that,
+     * the slack could be all that was left, and neither the log nor the state could ever grow again.
+     */
+    private void scaleSegments() {
+        long ownBytes = limitBytes() - disk.bytes(Use.SET_ASIDE);
+        while (ownBytes < FEWEST_SEGMENTS * segmentBytes && segmentBytes / 2 >= settings.pageBytes()) segmentBytes /= 2;
+        while (ownBytes >= 3 * FEWEST_SEGMENTS * segmentBytes && segmentBytes < settings.segmentBytes())
+            segmentBytes = (int) Math.min(settings.segmentBytes(), 2L * segmentBytes);
+    }
+
+    /** Whether a file that the log has used dates from when segments were larger, so that another would waste most of it. */
+    boolean isOversized(String segmentFile) {
+        return segmentBytes < settings.segmentBytes() && disk.bytes(segmentFile) > 3L * segmentBytes / 2;
     }
 
     /** @param remover starts removing one spare file, and says whether there was any */
@@ -119,16 +150,13 @@ public final class DiskBudget {
         long ownBytes = limitBytes() - disk.bytes(Use.SET_ASIDE);
         if (ownBytes >= sizeBytes - sizeBytes / 16) return Disk.Space.UNLIMITED_BYTES;
         // A byte more may take two: one in its checkpoint, and one in the reserve.
-        return Math.max(
-                        0,
-                        ownBytes - stateBytes - largestBytes - slackBytes - MIN_LOG_SEGMENTS * settings.segmentBytes())
-                / 2;
+        return Math.max(0, ownBytes - stateBytes - largestBytes - slackBytes() - MIN_LOG_SEGMENTS * segmentBytes) / 2;
     }
 
     /** How much more the log may take. It is negative if the log has taken some of the slack. */
     public long logRoomBytes() {
         long takenBytes = disk.usedBytes() - disk.bytes(Use.SPARE);
-        return limitBytes() - takenBytes - Math.max(0, reserveBytes - disk.bytes(Use.UNFINISHED)) - slackBytes;
+        return limitBytes() - takenBytes - Math.max(0, reserveBytes - disk.bytes(Use.UNFINISHED)) - slackBytes();
     }
 
     public Pressure pressure() {
@@ -141,12 +169,12 @@ public final class DiskBudget {
 
     /** Whether there is too little room for each group to keep a spare checkpoint file, or for two to write at once. */
     public boolean isTight() {
-        return limitBytes() < 8 * stateBytes + 4 * slackBytes || pressure() != Pressure.NONE;
+        return limitBytes() < 8 * stateBytes + 4 * slackBytes() || pressure() != Pressure.NONE;
     }
 
     /** Whether the slack can take a write that lets the log be trimmed. */
     boolean hasSlackFor(long bytes) {
-        return bytes <= logRoomBytes() + slackBytes / 2;
+        return bytes <= logRoomBytes() + slackBytes() / 2;
     }
 
     /** Why no entry has been taken for some time, or null. */
@@ -165,6 +193,7 @@ public final class DiskBudget {
      * @param reserveBytes the most that the files would grow by, if each group in turn wrote one
      */
     public void review(long stateBytes, long largestBytes, long reserveBytes) {
+        long grownBytes = Math.max(0, stateBytes - this.stateBytes);
         this.largestBytes = largestBytes;
         this.stateBytes = stateBytes;
         this.reserveBytes = reserveBytes;
@@ -174,20 +203,20 @@ public final class DiskBudget {
         isFull = nowNs - hadRoomNs > FULL_AFTER_NS;
         if (pressure() == Pressure.NONE && stateBytes > 0) inheritedBytes = 0;
         removeSparesBeyond(allowedBytes());
-        adjustReserveFile();
+        adjustReserveFile(grownBytes);
         if (!isMeasuring && nowNs - measuredNs >= MEASURE_EVERY_NS) measure();
     }
 
     /** S9. Spare files hold room just as well, so under steady load the file is left alone. */
-    private void adjustReserveFile() {
+    private void adjustReserveFile(long grownBytes) {
         long logBytes = disk.bytes(Use.LOG);
         // A node that holds next to nothing has nothing to trim.
-        long wantedBytes = logBytes + stateBytes <= settings.segmentBytes()
+        long wantedBytes = logBytes + stateBytes <= segmentBytes
                 ? 0
-                : reserveBytes + slackBytes + MIN_LOG_SEGMENTS * settings.segmentBytes();
+                : reserveBytes + slackBytes() + MIN_LOG_SEGMENTS * segmentBytes;
         long lackingBytes = wantedBytes - disk.bytes(Use.SPARE) - disk.bytes(Use.UNFINISHED);
-        reserveFile.growBy(Math.min(lackingBytes, limitBytes() - slackBytes - usedBytes()));
-        if (reserveFile.bytes() > 2 * (stateBytes + 2 * slackBytes)) reserveFile.shrinkBy(settings.pageBytes());
+        reserveFile.growBy(Math.min(lackingBytes, limitBytes() - slackBytes() - usedBytes()), grownBytes);
+        if (reserveFile.bytes() > 2 * (stateBytes + 2 * slackBytes())) reserveFile.shrinkBy(settings.pageBytes());
     }
 
     private void measure() {
@@ -199,13 +228,14 @@ public final class DiskBudget {
             measuredNs = loop.nanoTime();
             if (space == null) return;
             availableBytes = usedBytes + space.freeBytes();
+            scaleSegments();
             // A write that has failed is counted already, so its next try would not ask for room.
-            if (space.freeBytes() < slackBytes / 4) removeSparesBeyond(availableBytes - slackBytes / 2);
+            if (space.freeBytes() < slackBytes() / 4) removeSparesBeyond(availableBytes - slackBytes() / 2);
         });
     }
 
     private void removeSparesBeyond(long bytes) {
-        if (disk.usedBytes() > bytes) reserveFile.shrinkBy(Math.max(disk.usedBytes() - bytes, settings.segmentBytes()));
+        if (disk.usedBytes() > bytes) reserveFile.shrinkBy(Math.max(disk.usedBytes() - bytes, segmentBytes));
         while (disk.usedBytes() > bytes && removeSpare.getAsBoolean()) {}
     }
 
@@ -213,7 +243,7 @@ public final class DiskBudget {
         /** Removing takes time, so it begins early. */
         @Override
         public void makeRoom(long bytes) {
-            removeSparesBeyond(limitBytes() - slackBytes / 2 - bytes);
+            removeSparesBeyond(limitBytes() - slackBytes() / 2 - bytes);
         }
 
         @Override
@@ -224,7 +254,7 @@ public final class DiskBudget {
         /** A checkpoint must leave room for the record that makes it current (S4). */
         @Override
         public long ceilingBytes(Use use) {
-            return Math.max(allowedBytes(), inheritedBytes) - (use == Use.UNFINISHED ? slackBytes / 8 : 0);
+            return Math.max(allowedBytes(), inheritedBytes) - (use == Use.UNFINISHED ? slackBytes() / 8 : 0);
         }
     }
 }

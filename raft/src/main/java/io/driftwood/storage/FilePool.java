@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,14 @@ final class FilePool {
         if (spares.size() <= keep) return false;
         remove(spares.removeFirst().file);
         return true;
+    }
+
+    void removeSpares(Predicate<String> unwanted) {
+        for (Spare spare : List.copyOf(spares)) {
+            if (!unwanted.test(spare.file)) continue;
+            spares.remove(spare);
+            remove(spare.file);
+        }
     }
 
     boolean hasSpare() {

@@ -10,9 +10,13 @@ final class ReserveFile {
     /** Each time that it is asked to grow, so that it takes little of the disk's time. */
     private static final int PAGES_AT_A_TIME = 16;
 
+    /** And so many bytes for each that the state has gained, so that a fast load does not outrun it. */
+    private static final int BYTES_PER_STATE_BYTE = 3;
+
     private final MeteredDisk disk;
     private final int pageBytes;
     private @Nullable ByteBuffer zeros;
+    private long urgentBytes;
     private boolean writing;
 
     ReserveFile(MeteredDisk disk, int pageBytes) {
@@ -25,8 +29,13 @@ final class ReserveFile {
         return disk.bytes(FILE);
     }
 
-    void growBy(long bytes) {
-        if (!writing) grow(Math.min(PAGES_AT_A_TIME, bytes / pageBytes));
+    /** @param stateGrowthBytes since the last call */
+    void growBy(long bytes, long stateGrowthBytes) {
+        urgentBytes = Math.clamp(urgentBytes + BYTES_PER_STATE_BYTE * stateGrowthBytes, 0, Math.max(0, bytes));
+        if (writing) return;
+        long pages = Math.min(PAGES_AT_A_TIME + urgentBytes / pageBytes, bytes / pageBytes);
+        urgentBytes = 0;
+        grow(pages);
     }
 
     private void grow(long pages) {

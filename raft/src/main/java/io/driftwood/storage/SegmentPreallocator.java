@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 final class SegmentPreallocator {
     private final Disk disk;
     private final FilePool files;
-    private final int segmentBytes;
     private final int pageBytes;
 
     private @Nullable ByteBuffer zeros;
@@ -23,19 +22,19 @@ final class SegmentPreallocator {
         this.disk = disk;
         this.files = files;
         pageBytes = settings.pageBytes();
-        segmentBytes = settings.segmentBytes();
     }
 
     /** It starts when the head is a quarter full, and is done by three quarters. */
-    void keepAheadOf(int headBytes) {
+    void keepAheadOf(int headBytes, int segmentBytes) {
         if (headBytes < segmentBytes / 4) failed = false;
         if (writing || failed || (file == null && (headBytes < segmentBytes / 4 || files.hasSpare()))) return;
-        if (file != null && filledBytes > 2L * headBytes - segmentBytes / 2 && headBytes >= segmentBytes / 4) return;
+        boolean isLast = filledBytes >= segmentBytes;
+        boolean isAhead = filledBytes > 2L * headBytes - segmentBytes / 2 && headBytes >= segmentBytes / 4;
+        if (file != null && isAhead && !isLast) return;
         if (zeros == null) zeros = disk.allocate(pageBytes);
         String name = file == null ? files.take(FilePool.ANYONE) : file;
         file = name;
         writing = true;
-        boolean isLast = filledBytes >= segmentBytes;
         disk.write(Disk.IoQueue.BULK, name, filledBytes, zeros, isLast, failure -> written(name, isLast, failure));
     }
 

@@ -28,7 +28,7 @@ final class SharedLog {
 
     private final Disk disk;
     private final Loop loop;
-    private final StorageSettings settings;
+    private final DiskBudget budget;
     private final FilePool files;
     private final SegmentPreallocator next;
     private final DiskHealth health;
@@ -57,19 +57,13 @@ final class SharedLog {
     private boolean writing;
 
     /** Goes on in a new segment, so that a torn tail is never written over. */
-    SharedLog(
-            Disk disk,
-            Loop loop,
-            StorageSettings settings,
-            FilePool files,
-            DiskHealth health,
-            LogRecovery.Result found) {
-        this.disk = disk;
+    SharedLog(DiskBudget budget, Loop loop, FilePool files, DiskHealth health, LogRecovery.Result found) {
+        disk = budget.disk();
         this.loop = loop;
-        this.settings = settings;
+        this.budget = budget;
         this.files = files;
         this.health = health;
-        next = new SegmentPreallocator(disk, files, settings);
+        next = new SegmentPreallocator(disk, files, budget.settings());
         for (Segment segment : found.segments()) segments.put(segment.sequence(), segment);
         position = found.end();
         durable = found.end();
@@ -78,6 +72,7 @@ final class SharedLog {
 
     private Segment beginSegment(long sequence, long previousEnd) {
         long oldest = segments.isEmpty() ? sequence : segments.firstKey();
+        files.removeSpares(budget::isOversized);
         var segment =
                 new Segment(files.take(FilePool.ANYONE), sequence, loop.random().nextLong(), previousEnd, oldest);
         segments.put(sequence, segment);
@@ -90,7 +85,7 @@ final class SharedLog {
     boolean advance() {
         if (open != null && open.length >= WriteBuffer.FULL_BYTES) seal(open);
         // Were the summaries alone to fill a segment, each record would begin another, and cost all of them again.
-        if (Segment.offsetOf(position) < Math.max(settings.segmentBytes(), 2 * openingBytes)) return false;
+        if (Segment.offsetOf(position) < Math.max(budget.segmentBytes(), 2 * openingBytes)) return false;
         endSegment();
         return true;
     }
@@ -141,7 +136,7 @@ final class SharedLog {
 
     void flush() {
         if (!writing && !pending.isEmpty()) writeFirst();
-        if (writing) next.keepAheadOf(Segment.offsetOf(position));
+        if (writing) next.keepAheadOf(Segment.offsetOf(position), budget.segmentBytes());
     }
 
     private void writeFirst() {
@@ -226,8 +221,8 @@ final class SharedLog {
         return writtenBytes;
     }
 
-    /** An upper bound: a segment that a restart ended counts as full. */
+    /** Roughly: every segment but the head counts as full, at the size that they have now. */
     long bytesFrom(long sequence) {
-        return (head.sequence() - sequence) * settings.segmentBytes() + Segment.offsetOf(position);
+        return (head.sequence() - sequence) * budget.segmentBytes() + Segment.offsetOf(position);
     }
 }

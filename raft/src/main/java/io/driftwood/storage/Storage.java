@@ -67,7 +67,7 @@ public final class Storage {
             disk.mark(segment.file(), MeteredDisk.Use.LOG);
         }
         unusedSegments.forEach(file -> segmentFiles.giveBack(file, FilePool.ANYONE));
-        log = new SharedLog(disk, loop, settings, segmentFiles, health, found);
+        log = new SharedLog(budget, loop, segmentFiles, health, found);
         reader = new LogReader(disk, loop, log, health, settings.pageBytes());
         found.groups().forEach((id, group) -> {
             groups.computeIfAbsent(id, _ -> new GroupLog(this, id)).recover(group, checkpoints);

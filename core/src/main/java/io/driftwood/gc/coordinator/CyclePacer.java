@@ -2,7 +2,6 @@ package io.driftwood.gc.coordinator;
 
 import io.driftwood.gc.CollectorSettings;
 import io.driftwood.gc.ShardGcStatus;
-import io.driftwood.wire.Routes;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +22,6 @@ final class CyclePacer {
     private static final int MAX_IDLE_BACKOFF = 4;
 
     private final CollectorSettings settings;
-    private final Routes routes;
 
     /** Each shard as it was at the last BARRIER_ON. */
     private Map<Integer, ShardGcStatus> atStart = Map.of();
@@ -48,9 +46,8 @@ final class CyclePacer {
     private boolean hurried = true;
     private boolean lastCycleWasBusy;
 
-    CyclePacer(CollectorSettings settings, Routes routes) {
+    CyclePacer(CollectorSettings settings) {
         this.settings = settings;
-        this.routes = routes;
     }
 
     void hurry() {
@@ -121,7 +118,7 @@ final class CyclePacer {
     }
 
     private boolean isPressed(ShardGcStatus shard, double growth, long nowNs) {
-        long limitBytes = routes.limitBytes(shard.shard());
+        long limitBytes = shard.limitBytes();
         // A full shard refuses allocations, so it shows no rate. References may have been dropped all the same.
         if (shard.bytes() > 0.9 * limitBytes && nowNs - endedAtNs >= Math.max(cycleNs, settings.idleCycleNs() / 10))
             return true;

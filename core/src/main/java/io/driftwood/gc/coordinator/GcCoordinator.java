@@ -56,7 +56,7 @@ public final class GcCoordinator {
         this.loop = loop;
         this.settings = settings;
         this.tracker = new ShardStatusTracker(directory, tree, loop, settings);
-        this.pacer = new CyclePacer(settings, tree.routes());
+        this.pacer = new CyclePacer(settings);
         this.idleSinceNs = loop.nanoTime();
         this.nextCycleNs = idleSinceNs;
         this.nextOpeningNs = idleSinceNs;

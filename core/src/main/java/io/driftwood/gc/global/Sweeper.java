@@ -76,7 +76,7 @@ public final class Sweeper {
      * a sweep takes all the time until the coordinator will want the next cycle. All amounts here are in objects.
      */
     private double leisurelyPace() {
-        if (heap.bytes() > NEARLY_FULL * context.routes().limitBytes(heap.shard())) return FASTEST_PACE;
+        if (heap.bytes() > NEARLY_FULL * log.limitBytes()) return FASTEST_PACE;
         int percent = context.settings().garbagePercent();
         double allowed = (double) heap.objects() * percent / (100 + percent);
         double allocatedInMark = (double) (heap.allocated() - allocatedAtStart);

@@ -129,7 +129,8 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
                 state.boundary().id(),
                 heap.objects(),
                 heap.bytes(),
-                heap.allocated());
+                heap.allocated(),
+                log.limitBytes());
     }
 
     /** G4: takes marks, from a program or a shard. */

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.CollectorSettings;
-import io.driftwood.wire.Routes;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -13,9 +12,7 @@ class CyclePacerTest {
     private static final long MS = 1_000_000;
 
     private static boolean isDueAfter(long cycleMs, long rootsMs, long restMs) {
-        CyclePacer pacer = new CyclePacer(CollectorSettings.DEFAULT, new Routes(address -> {
-            throw new AssertionError(address);
-        }));
+        CyclePacer pacer = new CyclePacer(CollectorSettings.DEFAULT);
         pacer.begun();
         pacer.onBarrierOn(Map.of(), 0);
         pacer.ended(List.of(), rootsMs * MS, 0, cycleMs * MS);

@@ -61,8 +61,11 @@ public record Tuning(
     }
 
     public Tuning withDisk(long limitBytes) {
-        StorageSettings limited = storage.withDiskBytes(limitBytes);
-        return new Tuning(memoryLimitBytes, turnNs, diskNs, directory, collector, replication, limited, budgetBytes);
+        return withStorage(storage.withDiskBytes(limitBytes));
+    }
+
+    public Tuning withStorage(StorageSettings other) {
+        return new Tuning(memoryLimitBytes, turnNs, diskNs, directory, collector, replication, other, budgetBytes);
     }
 
     /** Sizes so tiny that a few hundred requests meet every bound, slice, checkpoint and copy. */

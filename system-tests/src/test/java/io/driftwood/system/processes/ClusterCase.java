@@ -1,5 +1,6 @@
 package io.driftwood.system.processes;
 
+import io.driftwood.admin.StatusText;
 import io.driftwood.admin.local.ClusterPlan;
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.client.Driftwood;
@@ -12,22 +13,29 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.opentest4j.TestAbortedException;
 
 /** Gives each test a cluster of its own. After a failure its directory, with the nodes' logs, is kept. */
 @Timeout(value = 8, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -36,6 +44,8 @@ abstract class ClusterCase {
     /** Far more than anything should take, even on two cores. It only turns a hang into a failure. */
     static final Duration PATIENCE = Duration.ofSeconds(90);
 
+    private static final int LOG_LINES = 8;
+
     /** Tests that run together each take a range of ports, since a killed node's port looks free. */
     private static final AtomicInteger NEXT_PORTS =
             new AtomicInteger(ThreadLocalRandom.current().nextInt(20));
@@ -43,6 +53,40 @@ abstract class ClusterCase {
     private final List<AutoCloseable> toClose = new ArrayList<>();
     private @Nullable LocalCluster cluster;
     private Path directory = Path.of("");
+
+    /** Where only the message of a failure can be seen, it must say what state the cluster was in. */
+    @RegisterExtension
+    final TestExecutionExceptionHandler explainer = (_, failure) -> {
+        if (cluster == null || failure instanceof TestAbortedException) throw failure;
+        throw new AssertionError(explain(failure), failure);
+    };
+
+    private String explain(Throwable failure) {
+        List<String> parts = new ArrayList<>(List.of(failure.toString()));
+        Arrays.stream(failure.getStackTrace())
+                .filter(frame -> frame.getClassName().startsWith(ClusterCase.class.getPackageName()))
+                .forEach(frame -> parts.add("at " + frame.getFileName() + ":" + frame.getLineNumber()));
+        parts.add("STATUS: " + orWhyNot(() -> StatusText.of(cluster().status())));
+        for (int node = 1; node <= cluster().size(); node++) {
+            Path log = cluster().log(node);
+            parts.add("NODE " + node + ": " + orWhyNot(() -> lastLines(log)));
+        }
+        // On one line, since a summary may keep no more.
+        return String.join("\n", parts).replaceAll(" +", " ").replaceAll("\\s*\n\\s*", " | ");
+    }
+
+    private static String lastLines(Path log) throws IOException {
+        List<String> lines = Files.readAllLines(log);
+        return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_LINES), lines.size()));
+    }
+
+    private static String orWhyNot(Callable<String> text) {
+        try {
+            return text.call();
+        } catch (Exception e) {
+            return e.toString();
+        }
+    }
 
     @BeforeEach
     void useDirectory(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path temporary) {
@@ -141,13 +185,16 @@ abstract class ClusterCase {
 
     /** Makes a call take effect exactly once, as a program should: it repeats a refusal and awaits an unknown. */
     static void insist(Runnable call) {
-        await("a call to succeed", () -> {
+        AtomicReference<RuntimeException> last = new AtomicReference<>();
+        await(() -> "a call to succeed, whose last try ended in " + last.get(), () -> {
             try {
                 call.run();
                 return true;
             } catch (OutcomeUnknownException unknown) {
+                last.set(unknown);
                 return tookEffect(unknown);
             } catch (RefusedException refused) {
+                last.set(refused);
                 return false;
             }
         });
@@ -167,9 +214,13 @@ abstract class ClusterCase {
     }
 
     static void await(String what, BooleanSupplier condition) {
+        await(() -> what, condition);
+    }
+
+    private static void await(Supplier<String> what, BooleanSupplier condition) {
         long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
         while (!condition.getAsBoolean()) {
-            if (System.nanoTime() - deadlineNs > 0) throw new AssertionError("waited in vain for " + what);
+            if (System.nanoTime() - deadlineNs > 0) throw new AssertionError("waited in vain for " + what.get());
             LockSupport.parkNanos(10_000_000);
         }
     }
