@@ -7,9 +7,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Some of a machine's cores, to be shared out among processes. */
-record CoreSet(List<Integer> numbers) {
+public record CoreSet(List<Integer> numbers) {
     /** From a list such as {@code 0-3,8}, or "" for none. */
-    static CoreSet parse(String list) {
+    public static CoreSet parse(String list) {
         List<Integer> numbers = new ArrayList<>();
         for (String range : list.isEmpty() ? new String[0] : list.split(",", -1)) {
             if (!range.matches("\\d{1,4}(-\\d{1,4})?"))
@@ -26,7 +26,7 @@ record CoreSet(List<Integer> numbers) {
     }
 
     /** One process's part, as {@code taskset -c} takes it. If the cores don't divide evenly, each process gets them all. */
-    String share(int index, int of) {
+    public String share(int index, int of) {
         int each = size() / of;
         List<Integer> part = each * of == size() ? numbers.subList(index * each, (index + 1) * each) : numbers;
         return part.stream().map(String::valueOf).collect(Collectors.joining(","));

@@ -1,0 +1,172 @@
+package io.driftwood.bench.peers;
+
+import io.driftwood.admin.CommandException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.ToDoubleFunction;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Machines drift, so the systems take turns, on the same cores. */
+@Command(
+        name = "driftwood compare",
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        description = "Finds the highest rate of replans on Driftwood and on its peers. See docs/benchmark.md.")
+public final class CompareCommand implements Callable<Integer> {
+    private static final String DRIFTWOOD = "driftwood";
+
+    @Option(
+            names = "--peers",
+            paramLabel = "PEER",
+            split = ",",
+            defaultValue = "redis",
+            description = "Any of ${COMPLETION-CANDIDATES}. Default: redis.")
+    private List<Peer> peers = List.of();
+
+    @Option(names = "--peers-only", description = "Leaves out Driftwood.")
+    private boolean peersOnly;
+
+    @Option(names = "--runs", paramLabel = "N", description = "Of each system. Default: ${DEFAULT-VALUE}.")
+    private int runs = 3;
+
+    @Option(names = "--node-cores", paramLabel = "LIST", description = "Cores for the four servers, such as 0-7.")
+    private String nodeCores = "";
+
+    @Option(names = "--planner-cores", paramLabel = "LIST", description = "Cores for their load, such as 8-15.")
+    private String plannerCores = "";
+
+    @Option(names = "--orders-per-node", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    private int ordersPerNode = 250_000;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "Where to keep each run's figures and logs. Default: ${DEFAULT-VALUE}.")
+    private Path directory = Path.of(".driftwood", "compare");
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Shows this help.")
+    boolean help;
+
+    @Parameters(paramLabel = "OPTION", description = "After --: more options for `bench --plain`, such as --blocking.")
+    private List<String> benchOptions = new ArrayList<>();
+
+    private final PrintWriter out = new PrintWriter(System.out, true, Charset.defaultCharset());
+    private final Map<String, List<Throughput>> results = new LinkedHashMap<>();
+
+    public static void main(String[] args) {
+        Runtime.getRuntime()
+                .addShutdownHook(
+                        new Thread(() -> ProcessHandle.current().children().forEach(ProcessHandle::destroy)));
+        System.exit(new CommandLine(new CompareCommand())
+                .setExecutionExceptionHandler((thrown, line, _) -> {
+                    if (!(thrown instanceof CommandException)) throw thrown;
+                    line.getErr().println("driftwood compare: " + thrown.getMessage());
+                    return 1;
+                })
+                .execute(args));
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (runs < 1 || ordersPerNode < 1) throw new CommandException("--runs and --orders-per-node must be positive");
+        if (peers.contains(Peer.REDIS)) out.println(RedisStore.version());
+        for (int run = 1; run <= runs; run++) {
+            if (!peersOnly) note(DRIFTWOOD, run, runDriftwood(begin(DRIFTWOOD, run)));
+            for (Peer peer : peers) note(peer.toString(), run, runPeer(peer, begin(peer.toString(), run)));
+        }
+        summarize();
+        return 0;
+    }
+
+    private Path begin(String system, int run) throws IOException {
+        Path in = Files.createDirectories(directory.resolve(system + "-" + run)).toAbsolutePath();
+        out.printf("Run %d of %s, in %s.%n", run, system, in);
+        return in;
+    }
+
+    private void note(String system, int run, Throughput result) {
+        out.printf("%-9s %d: %s%n", system, run, result.line());
+        results.computeIfAbsent(system, _ -> new ArrayList<>()).add(result);
+    }
+
+    private Throughput runDriftwood(Path in) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of(System.getProperty("driftwood.launcher"), "bench", "--plain"));
+        command.addAll(List.of("--node-cores", nodeCores, "--planner-cores", plannerCores));
+        command.addAll(List.of("--orders-per-node", Integer.toString(ordersPerNode), "--dir", in.toString()));
+        command.addAll(benchOptions);
+        Path log = in.resolve("bench.log");
+        awaitSuccess(
+                new ProcessBuilder(command)
+                        .redirectErrorStream(true)
+                        .redirectOutput(log.toFile())
+                        .start(),
+                log);
+        return Throughput.fromJson(Files.readString(in.resolve("bench.json")));
+    }
+
+    /** Returns its best level: the highest rate that qualifies, if any does. */
+    private Throughput runPeer(Peer peer, Path in) throws IOException, InterruptedException {
+        String orders = Integer.toString(ordersPerNode * PeerServers.COUNT);
+        List<String> arguments = List.of(peer.name(), orders, nodeCores, in.toString());
+        Path log = in.resolve("load.log");
+        Process load = PeerServers.pinned(plannerCores, PeerServers.java(PeerLoad.JVM, PeerLoad.class, arguments))
+                .redirectError(log.toFile())
+                .start();
+        List<Throughput> levels = new ArrayList<>();
+        try (BufferedReader lines = load.inputReader();
+                PrintWriter saved = new PrintWriter(Files.newBufferedWriter(in.resolve("levels.jsonl")))) {
+            for (String json = lines.readLine(); json != null; json = lines.readLine()) {
+                saved.println(json);
+                levels.add(Throughput.fromJson(json));
+                out.println("             " + levels.getLast().line());
+            }
+        }
+        awaitSuccess(load, log);
+        return levels.stream()
+                .max(Comparator.comparing(Throughput::qualifies).thenComparingDouble(Throughput::replansPerS))
+                .orElseThrow();
+    }
+
+    private static void awaitSuccess(Process process, Path log) throws InterruptedException {
+        if (process.waitFor() != 0) throw new CommandException("the run has failed: see " + log);
+    }
+
+    private void summarize() {
+        out.printf("%nMedians, in which a run that does not qualify counts as 0:%n");
+        results.forEach((system, all) -> {
+            double rate = median(all, Throughput::replansPerS);
+            out.printf("%-9s  replans_per_s=%.0f  won_per_s=%.0f", system, rate, median(all, Throughput::wonPerS));
+            List<Throughput> ours = results.get(DRIFTWOOD);
+            if (ours != null && ours != all && rate > 0)
+                out.printf(
+                        "  Driftwood does %.2f times as many, and wins %.2f times as many",
+                        median(ours, Throughput::replansPerS) / rate,
+                        median(ours, Throughput::wonPerS) / median(all, Throughput::wonPerS));
+            out.println();
+        });
+    }
+
+    private static double median(List<Throughput> runs, ToDoubleFunction<Throughput> figure) {
+        double[] sorted = runs.stream()
+                .mapToDouble(run -> run.qualifies() ? figure.applyAsDouble(run) : 0)
+                .sorted()
+                .toArray();
+        return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+    }
+}
