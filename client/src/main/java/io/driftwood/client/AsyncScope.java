@@ -73,6 +73,17 @@ public final class AsyncScope {
         return read.promise;
     }
 
+    /**
+     * Looks up a key in a {@link io.driftwood.wire.TableLayout table}, and unless the path is null, reads the value and
+     * that path from it. A key that the table does not cover is a {@link ConflictException}.
+     */
+    public CompletableFuture<Lookup> lookUp(Ref table, byte[] key, @Nullable Path path) {
+        engine.checkOwns(table);
+        PathRead read = new PathRead(owner.forNext(), table, key, path, timeoutNs);
+        engine.start(read, read.promise);
+        return read.promise.thenQuietly(read::lookup);
+    }
+
     public CompletableFuture<@Nullable Ref> getRef(Ref object, int field) {
         Batch batch = single();
         return batch.send(batch.getRef(object, field));

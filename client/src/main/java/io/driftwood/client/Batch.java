@@ -190,6 +190,33 @@ public final class Batch {
         return end(LONG);
     }
 
+    /**
+     * Looks up a key in a {@link io.driftwood.wire.TableLayout table}. Until the next look-up, the batch can work on the
+     * value by the handle that this returns. If it does so, and there is none on this shard, that is a conflict.
+     */
+    public Ref lookUp(Ref table, byte[] key) {
+        begin(Op.GET_ENTRY).target(table).ops.bytes(key).bool(false).u16(0);
+        end((self, in) -> in.skip(2 * Long.BYTES + 2));
+        return new Ref(call.owner, Refs.FOUND);
+    }
+
+    /** Unless the key has this value, or for null has none, the batch fails with a {@link ConflictException}. */
+    public Batch expectEntry(Ref table, byte[] key, @Nullable Ref value) {
+        begin(Op.EXPECT_ENTRY).target(table).ops.bytes(key);
+        call.compared(value);
+        return end();
+    }
+
+    /** @param entries how many the table has now */
+    public record Swapped(@Nullable Ref old, int entries) {}
+
+    /** Null removes the entry. Anything else is a conflict if the table has as many entries as the capacity. */
+    public Result<Swapped> swapEntry(Ref table, byte[] key, int capacity, @Nullable Ref value) {
+        begin(Op.SWAP_ENTRY).target(table).ops.bytes(key).u8(Images.checkCapacity(capacity));
+        call.value(value);
+        return end((self, in) -> new Swapped(self.readRef(in), in.u8()));
+    }
+
     /** Sends the batch and waits. Afterwards its results have their values. */
     public void commit() {
         Engine engine = call.owner.engine;

@@ -103,7 +103,8 @@ class ClientCall extends Request implements Runnable {
         for (Mention mention : mentions) {
             long name = mention.ref.id;
             int index = Refs.slot(name);
-            if (!Refs.isName(name) || index >= created.size() || created.get(index) != mention.ref)
+            boolean isCreated = Refs.isName(name) && index < created.size() && created.get(index) == mention.ref;
+            if (!isCreated && name != Refs.FOUND)
                 throw new BadArgumentException("a handle names an object that no committed batch, nor this one, makes");
             Bytes.putI64(ops.array(), mention.at, name);
         }

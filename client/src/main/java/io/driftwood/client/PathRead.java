@@ -44,6 +44,21 @@ final class PathRead implements Runnable {
         first = field == ITSELF ? new FromObject(start.id(), path, this::setRoot) : new FromField(field, path);
     }
 
+    /** Looks up a key. The read is of its value, unless the path is null. */
+    PathRead(HandleOwner owner, Ref table, byte[] key, @Nullable Path path, long timeoutNs) {
+        this.owner = owner;
+        this.program = owner.engine.program;
+        this.start = table;
+        this.deadlineNs = owner.engine.deadline(timeoutNs);
+        first = new FromEntry(key, path);
+    }
+
+    Lookup lookup(@Nullable View view) {
+        FromEntry entry = (FromEntry) first;
+        Ref value = entry.value == Refs.NULL ? null : owner.handle(entry.value);
+        return new Lookup(owner.handle(start.id), entry.tag, entry.entries, value, view);
+    }
+
     private void setRoot(View view) {
         root = view;
     }
@@ -55,7 +70,7 @@ final class PathRead implements Runnable {
             return;
         }
         program.hold(owner.rootSet, start.id);
-        passesOn = program.isWorthPassingOn(start.id);
+        passesOn = !(first instanceof FromEntry) && program.isWorthPassingOn(start.id);
         submit(first);
     }
 
@@ -78,14 +93,18 @@ final class PathRead implements Runnable {
         final long id;
         private final boolean hasEdges;
 
-        Stretch(long id, int edges, boolean showsTarget) {
-            super(12 + PathLayout.EDGE_BYTES * edges);
+        Stretch(Op op, long id, int operandBytes) {
+            super(1 + Long.BYTES + operandBytes);
             this.id = id;
-            hasEdges = edges > 0;
+            hasEdges = op != Op.READ;
             traceBy(owner.trace);
             stage(Stage.READING);
-            op(hasEdges ? Op.FOLLOW : Op.READ);
+            op(op);
             ref(id, Use.TARGET);
+        }
+
+        Stretch(long id, int edges, boolean showsTarget) {
+            this(edges > 0 ? Op.FOLLOW : Op.READ, id, 3 + PathLayout.EDGE_BYTES * edges);
             if (hasEdges) ops.bool(showsTarget).u16(edges);
         }
 
@@ -225,6 +244,33 @@ final class PathRead implements Runnable {
             int asked = chain.leftAfterNext();
             chain.add(visit(id, chain.edge.then(), in));
             readLinks(chain, asked, in);
+        }
+    }
+
+    /** A key's value in a table. */
+    private final class FromEntry extends Stretch {
+        private final @Nullable Path path;
+        long tag;
+        int entries;
+        long value;
+
+        FromEntry(byte[] key, @Nullable Path path) {
+            super(Op.GET_ENTRY, start.id(), 7 + key.length + (path == null ? 0 : PathLayout.EDGE_BYTES * path.size()));
+            this.path = path;
+            ops.bytes(key).bool(path != null).u16(path == null ? 0 : path.size());
+            if (path != null) path.writeEdges(ops);
+        }
+
+        @Override
+        void read(Reader in) {
+            tag = in.i64();
+            entries = in.u8();
+            value = in.i64();
+            if (value == Refs.NULL) return;
+            program.hold(owner.rootSet, value);
+            if (path == null) return;
+            if (in.bool()) root = visit(value, path, in);
+            else goOn(value, path, PathRead.this::setRoot);
         }
     }
 

@@ -7,13 +7,17 @@ import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Utf8;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +44,8 @@ public final class Transaction {
     /** The first so many writes, by their objects. Most bodies never read after they write, so it is made when needed. */
     private Map<Long, List<Access>> writesByObject = Map.of();
 
+    private Map<Long, Deferred> deferred = Map.of();
+    private boolean isFlushed;
     private int writesIndexed;
     /** The one reply that all its readings came in, and whether there were others after all. */
     private byte @Nullable [] snapshot;
@@ -102,6 +108,40 @@ public final class Transaction {
         reads.add(new Access.ExpectRef(object, field, tree == null ? Refs.NULL : tree.id()));
         noteInstant(read.firstReply);
         return tree == null ? null : noteReadings(tree);
+    }
+
+    /** As {@link AsyncScope#lookUp}. Only that entry of the table, and its tag, have to stay as they are. */
+    public synchronized CompletableFuture<Lookup> lookUpAsync(Ref table, byte[] key, @Nullable Path path) {
+        checkRunning();
+        CompletableFuture<Lookup> found;
+        if (isNew(table) || !writesTo(table.id).isEmpty()) {
+            found = readAsync(table, Path.NONE).thenApply(view -> lookUpIn(view, key));
+        } else {
+            engine.checkOwns(table);
+            byte[] copy = key.clone();
+            boolean isUnchanged = writes.isEmpty();
+            PathRead read = new PathRead(owner, table, copy, isUnchanged ? path : null, timeLeftNs());
+            engine.start(read, read.promise);
+            found = read.promise.thenQuietly(tree -> noteEntry(copy, read, read.lookup(tree)));
+            if (isUnchanged) return found;
+        }
+        if (path == null) return found;
+        return found.thenCompose(entry -> readUnlessNull(entry.value(), path)
+                .thenApply(view -> new Lookup(entry.table(), entry.tag(), entry.entries(), entry.value(), view)));
+    }
+
+    private Lookup lookUpIn(View table, byte[] key) {
+        int entry = Images.search(table.image(), key);
+        Ref value = entry < 0 ? null : table.getRef(entry);
+        return new Lookup(table.ref(), table.getLong(TableLayout.TAG), table.refCount(), value, null);
+    }
+
+    private synchronized Lookup noteEntry(byte[] key, PathRead read, Lookup entry) {
+        if (ended) return entry;
+        reads.add(new Access.ExpectEntry(entry.table().id, entry.tag(), key, idOf(entry.value())));
+        noteInstant(read.firstReply);
+        if (entry.view() != null) noteReadings(entry.view());
+        return entry;
     }
 
     private synchronized View noteReadings(View tree) {
@@ -200,6 +240,17 @@ public final class Transaction {
         write(object, new Access.SetBytes(idOf(object), field, value.clone()));
     }
 
+    /** As {@link Batch#swapEntry}. */
+    public void putEntry(Ref table, byte[] key, int capacity, @Nullable Ref value) {
+        write(table, new Access.PutEntry(idOf(table), key.clone(), Images.checkCapacity(capacity), idOf(value)));
+    }
+
+    /** Replaces all of an object's fields, however many it had. The draft must be of its type, and mutable. */
+    public void setFields(Ref object, Draft fields) {
+        if (fields.hasParts()) throw new BadArgumentException("an object's new fields cannot have parts");
+        write(object, new Access.SetImage(idOf(object), fields.toImage(this::idOf)));
+    }
+
     /** Adds empty fields until the object has at least so many of each kind. */
     public void grow(Ref object, int refs, int longs, int blobs) {
         Draft.checkCounts(refs, longs, blobs);
@@ -271,6 +322,37 @@ public final class Transaction {
     /** Points a named root at an object, or removes it if the value is null. */
     public synchronized void setRoot(String name, @Nullable Ref value) {
         writes.add(new Access.SetRoot(Utf8.encode(name, BadArgumentException::new), idOf(value)));
+    }
+
+    /** As {@link Scope#keep}: a handle of this attempt's own, so that the other's scope may close before the commit. */
+    public Ref keep(Ref handle) {
+        engine.checkOwns(handle);
+        return owner.copy(handle.owner, handle.id);
+    }
+
+    /** This attempt's {@link Deferred} changes to the structure that begins at an object. They are made if need be. */
+    public synchronized <T extends Deferred> T deferred(Ref structure, Class<T> type, Supplier<T> make) {
+        checkRunning();
+        if (deferred.isEmpty()) deferred = new LinkedHashMap<>();
+        return type.cast(deferred.computeIfAbsent(structure.id(), id -> make.get()));
+    }
+
+    /** Null if nothing was deferred, or it has been flushed. */
+    synchronized @Nullable CompletableFuture<?> flush() {
+        if (deferred.isEmpty() || isFlushed) return null;
+        isFlushed = true;
+        return CompletableFuture.allOf(List.copyOf(deferred.values()).stream()
+                .map(changes -> CompletableFuture.completedFuture(changes).thenCompose(Deferred::flush))
+                .toArray(CompletableFuture[]::new));
+    }
+
+    void committed() {
+        if (!deferred.isEmpty()) deferred.values().forEach(Deferred::committed);
+    }
+
+    /** Until the deadline. It may be negative. */
+    public Duration timeLeft() {
+        return Duration.ofNanos(timeLeftNs());
     }
 
     /** Waits for one of this transaction's futures, and throws what a blocking call would. */

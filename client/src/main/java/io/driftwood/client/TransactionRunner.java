@@ -106,6 +106,11 @@ final class TransactionRunner<T extends @Nullable Object> {
         }
 
         void bodyEnded(@Nullable T value, @Nullable Throwable wrapped) {
+            CompletableFuture<?> flushed = wrapped == null ? tx.flush() : null;
+            if (flushed != null) {
+                var unused = flushed.whenComplete((none, failure) -> bodyEnded(value, failure));
+                return;
+            }
             Throwable thrown =
                     wrapped instanceof CompletionException && wrapped.getCause() != null ? wrapped.getCause() : wrapped;
             ChangeSet changes;
@@ -169,6 +174,7 @@ final class TransactionRunner<T extends @Nullable Object> {
         private void settle(CompletableFuture<T> future, @Nullable T value, @Nullable Throwable failure) {
             if (failure == null) {
                 scope.adopt(owner);
+                tx.committed();
                 future.complete(value);
             } else {
                 owner.fail();

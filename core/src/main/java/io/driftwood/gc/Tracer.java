@@ -4,6 +4,7 @@ import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.ScanBatch;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.TableLayout;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,8 @@ public final class Tracer {
     /** Objects are fetched this many at a time, so that their cache misses overlap. */
     private static final int BATCH = 64;
 
-    /** An object with more references than this is scanned a piece at a time. */
-    private static final int PIECE = 256;
+    /** An object with more references than this is scanned a piece at a time. No table is, since its entries shift. */
+    private static final int PIECE = TableLayout.MAX_ENTRIES + 1;
 
     /** What it counts as, in objects and references, to take one word of roots. */
     private static final int WORK_PER_WORD = 4;

@@ -39,6 +39,7 @@ final class Interpreter {
     private final Operands operands;
     private final Results results;
     private final PathWalker walker;
+    private final Tables tables;
     private final Reader in = new Reader();
     private final RequestFailure conflict = new RequestFailure(Outcome.CONFLICT);
 
@@ -61,6 +62,7 @@ final class Interpreter {
         this.operands = new Operands(heap, mutator);
         this.results = new Results(heap);
         this.walker = new PathWalker(state, results);
+        this.tables = new Tables(heap, mutator, operands, results);
     }
 
     /** Checks that a frame divides into requests. What is wrong inside one fails only that request. */
@@ -181,6 +183,8 @@ final class Interpreter {
             case EXPECT_TYPE -> expectType(readable(), in.u16());
             case EXPECT_IMAGE -> expectImage(readable());
             case EXPECT_ROOT -> expect(state.pins.root(rootName()) == in.i64());
+            case GET_ENTRY -> expect(tables.get(readable(), in, walker, kind));
+            case EXPECT_ENTRY -> expect(tables.expect(readable(), in));
             case GET_ROOT -> results.ref(state.pins.root(rootName()));
             case LIST_ROOTS -> {
                 List<String> names = state.pins.namesAfter(in.string(), Math.clamp(in.i32(), 0, MAX_LISTED_ROOTS));
@@ -203,6 +207,8 @@ final class Interpreter {
             case SET_REF, SWAP_REF, CAS_REF -> writeRef(op, writable());
             case SET_LONG, SWAP_LONG, CAS_LONG, ADD -> writeLong(op, writable());
             case SET_BYTES, SWAP_BYTES, CAS_BYTES -> writeBytes(op, writable());
+            case SET_ENTRY, SWAP_ENTRY -> expect(tables.write(writable(), in, op == Op.SWAP_ENTRY));
+            case SET_IMAGE -> operands.setImage(writable(), in);
             case SWAP_ROOT, CAS_ROOT -> writeRoot(op, rootName());
             case OPEN_CHANNEL -> {
                 long ref = operands.nextNew();

@@ -8,6 +8,7 @@ import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Writer;
 
 /**
@@ -138,6 +139,24 @@ final class Mutator {
     /** Adds empty fields after the existing ones of each kind. */
     void grow(int slot, long newHeader) {
         ObjectLayout.writeGrown(beginRewrite(slot), newHeader, scratch);
+        endRewrite(slot);
+    }
+
+    void insertEntry(int table, int entry, byte[] key, int at, int length, long value) {
+        TableLayout.writeWith(beginRewrite(table), entry, key, at, length, value, scratch);
+        endRewrite(table);
+    }
+
+    void removeEntry(int table, int entry) {
+        collector.barrier().onDelete(table, heap.getRef(table, entry));
+        TableLayout.writeWithout(beginRewrite(table), entry, scratch);
+        endRewrite(table);
+    }
+
+    void setImage(int slot, byte[] image, int at, int size) {
+        beginRewrite(slot);
+        collector.barrier().onDeleteAll(slot);
+        scratch.raw(image, at, size);
         endRewrite(slot);
     }
 

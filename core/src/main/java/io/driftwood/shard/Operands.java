@@ -4,6 +4,7 @@ import io.driftwood.heap.Heap;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -23,6 +24,7 @@ final class Operands {
 
     private int made;
     private int allocated;
+    private long found;
 
     Operands(Heap heap, Mutator mutator) {
         this.heap = heap;
@@ -34,6 +36,7 @@ final class Operands {
         if (named.length > MAX_KEPT_NAMES) named = new long[16];
         made = 0;
         allocated = 0;
+        found = Refs.NULL;
     }
 
     void end() {
@@ -58,7 +61,16 @@ final class Operands {
     /** An object to operate on. */
     long target(Reader in) {
         long ref = in.i64();
-        return Refs.isName(ref) ? created(ref) : ref;
+        if (!Refs.isName(ref)) return ref;
+        if (ref != Refs.FOUND) return created(ref);
+        if (!heap.contains(found) || heap.type(Refs.slot(found)) == ObjectLayout.FORWARDER)
+            throw new RequestFailure(Outcome.CONFLICT);
+        return found;
+    }
+
+    /** What {@link Refs#FOUND} stands for from now on. */
+    void found(long value) {
+        found = value;
     }
 
     /** An object that this request has created, and that no other program can hold yet. */
@@ -92,9 +104,23 @@ final class Operands {
     void fill(int slot, Reader in) {
         int at = in.position();
         int size = skipUserImage(in);
-        byte[] image = in.array();
+        mutator.fill(slot, in.array(), at, size);
+        resolveFields(slot, in.array(), at);
+    }
+
+    /** The same, for an object that has an image already. */
+    void setImage(int slot, Reader in) {
+        int at = in.position();
+        int size = skipUserImage(in);
+        long header = Bytes.i64(in.array(), at);
+        if (ObjectLayout.type(header) != heap.type(slot) || ObjectLayout.isImmutable(header))
+            throw new RequestFailure("an object cannot change its type, or become immutable");
+        mutator.setImage(slot, in.array(), at, size);
+        resolveFields(slot, in.array(), at);
+    }
+
+    private void resolveFields(int slot, byte[] image, int at) {
         long header = Bytes.i64(image, at);
-        mutator.fill(slot, image, at, size);
         for (int field = 0; field < ObjectLayout.refs(header); field++) {
             long given = Bytes.i64(image, at + ObjectLayout.refOffset(field));
             long ref = resolve(given);

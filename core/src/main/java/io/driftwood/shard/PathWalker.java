@@ -52,6 +52,15 @@ final class PathWalker {
         }
     }
 
+    /** As the end of an edge, an object that has been found in some other way, and then a path from it. */
+    void walkFrom(long ref, boolean isShown, Reader in, FrameKind frame) {
+        this.frame = frame;
+        results.ref(ref);
+        int place = isShown && heap.contains(ref) ? show(ref) : absent();
+        if (place == ABSENT) PathLayout.skip(in);
+        else walk(place, in, frame, false);
+    }
+
     private void followEdges(int from, int first, int end) {
         for (int edge = first; edge < end; edge = PathLayout.end(path, edge)) {
             int field = PathLayout.field(path, edge);

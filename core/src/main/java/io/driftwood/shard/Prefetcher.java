@@ -74,7 +74,16 @@ final class Prefetcher {
                 }
                 case EXPECT_TYPE -> addTarget(request, 2);
                 case CAS_LONG -> addTarget(request, 20);
-                case SET_BYTES, SWAP_BYTES, CAS_BYTES, GROW, SEND, TAKE -> addTarget(request, request.remaining() - 8);
+                case SET_BYTES,
+                        SWAP_BYTES,
+                        CAS_BYTES,
+                        GROW,
+                        SEND,
+                        TAKE,
+                        GET_ENTRY,
+                        EXPECT_ENTRY,
+                        SET_ENTRY,
+                        SWAP_ENTRY -> addTarget(request, request.remaining() - 8);
                 default -> request.skip(request.remaining());
             }
         }

@@ -31,6 +31,9 @@ final class HostileRequests {
         Integer.MIN_VALUE
     };
 
+    /** The type of the objects that begin as tables. */
+    private static final int TABLE = 3;
+
     private final SplittableRandom random;
     private final ShardModel model;
 
@@ -120,6 +123,10 @@ final class HostileRequests {
             case MIGRATE -> () -> userObject().i64(home()).u16(peer());
             case EXPECT_IMAGE -> this::expectImage;
             case EXPECT_ROOT -> () -> rootName().i64(expected());
+            case GET_ENTRY -> this::getEntry;
+            case EXPECT_ENTRY -> () -> entry().i64(expected());
+            case SET_ENTRY, SWAP_ENTRY -> () -> entry().u8(2 + number(8)).i64(value());
+            case SET_IMAGE -> this::setImage;
             case POST ->
                 () -> object(allocated).write(out.i64(isWild() ? anyRef() : Refs.of(Rig.OTHER_SHARD, 1 << 20, 1)));
             case PREPARE -> this::prepare;
@@ -136,6 +143,36 @@ final class HostileRequests {
         int edges = random.nextInt(5);
         target(_ -> true).u8(random.nextInt(4)).u16(edges);
         edges(edges);
+    }
+
+    private void setImage() {
+        userObject();
+        object(allocated).write(out);
+    }
+
+    private void getEntry() {
+        int edges = random.nextInt(3);
+        entry().bool(random.nextBoolean()).u16(edges);
+        edges(edges);
+        if (random.nextInt(3) == 0) out.code(Op.GET_LONG).i64(Refs.FOUND).i32(number(2));
+    }
+
+    private Writer entry() {
+        byte[] key = new byte[1 + number(2) % 3 & 3];
+        for (int i = 0; i < key.length; i++) key[i] = (byte) (40 * random.nextInt(7));
+        target(type -> type == TABLE);
+        return out.bytes(key);
+    }
+
+    private ModelObject table(int madeSoFar) {
+        var table = new ModelObject(TABLE, new ArrayList<>(), List.of(7L), new ArrayList<>());
+        table.blobs().add(new byte[] {(byte) random.nextInt(2)});
+        for (int key = 40; key < 200; key += 40 * random.nextInt(1, 4)) {
+            table.refs().add(madeSoFar > 8 ? Refs.NULL : value());
+            table.blobs().add(isWild() ? blob() : new byte[] {(byte) key});
+        }
+        table.blobs().add(new byte[] {(byte) random.nextInt(239, 250)});
+        return table;
     }
 
     private void edges(int count) {
@@ -222,7 +259,7 @@ final class HostileRequests {
             case 2 -> model.state.predict(random.nextInt(4));
             case 3 -> existing(_ -> true) ^ 1L << random.nextInt(64);
             case 4 -> existing(_ -> true) - 1;
-            case 5 -> number(2);
+            case 5 -> random.nextBoolean() ? number(2) : Refs.FOUND;
             default -> existing(type -> type > ObjectLayout.MAX_USER_TYPE);
         };
     }
@@ -247,6 +284,7 @@ final class HostileRequests {
     }
 
     private ModelObject object(int madeSoFar) {
+        if (mix.contains(Op.SWAP_ENTRY) && random.nextInt(4) == 0) return table(madeSoFar);
         int type = isWild() ? ObjectLayout.MAX_USER_TYPE + random.nextInt(8) : random.nextInt(3);
         var object =
                 new ModelObject(type, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), random.nextInt(10) == 0);

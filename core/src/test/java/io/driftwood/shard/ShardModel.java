@@ -36,6 +36,7 @@ final class ShardModel {
     private Writer out = new Writer();
     private final List<Long> named = new ArrayList<>();
     private int allocated;
+    private long found;
     /** The locks that it has taken. */
     private List<LockTable.Lock> own = new ArrayList<>();
 
@@ -57,6 +58,7 @@ final class ShardModel {
         named.clear();
         this.kind = kind;
         allocated = 0;
+        found = Refs.NULL;
         own = new ArrayList<>();
         try {
             for (boolean first = true; in.hasMore(); first = false) {
@@ -110,6 +112,10 @@ final class ShardModel {
             case MIGRATE -> migrate(first, movable(), in.i64(), in.u16());
             case EXPECT_IMAGE -> expectImage(visible(), ModelObject.read(in));
             case EXPECT_ROOT -> expect(state.roots.getOrDefault(rootName(), Refs.NULL) == in.i64());
+            case GET_ENTRY -> getEntry(ModelTable.of(visible(), in));
+            case EXPECT_ENTRY -> expect(ModelTable.of(visible(), in).value() == target());
+            case SET_ENTRY, SWAP_ENTRY -> writeEntry(op, writable());
+            case SET_IMAGE -> setImage(writable(), ModelObject.read(in));
             case POST -> post(in.i64());
             case PREPARE -> prepare(first, in.i64(), peer(in.u16()));
             case COMMIT -> commit(in.i64(), peer(in.u16()));
@@ -147,6 +153,10 @@ final class ShardModel {
 
     private long target(long ref) {
         if (!Refs.isName(ref)) return ref;
+        if (ref == Refs.FOUND) {
+            expect(state.objects.containsKey(found) && state.get(found).type() != ObjectLayout.FORWARDER);
+            return found;
+        }
         require(Refs.slot(ref) < allocated);
         return named.get(Refs.slot(ref));
     }
@@ -309,6 +319,15 @@ final class ShardModel {
         ModelObject given = ModelObject.read(in);
         require(given.type() <= ObjectLayout.MAX_USER_TYPE && state.get(blank).type() == ObjectLayout.BLANK);
         state.put(blank, given);
+        return resolve(blank, given);
+    }
+
+    private long setImage(long ref, ModelObject given) {
+        require(given.type() == state.get(ref).type() && !given.isImmutable());
+        return resolve(rewrite(ref, given), given);
+    }
+
+    private long resolve(long blank, ModelObject given) {
         List<Long> refs = new ArrayList<>();
         for (long ref : given.refs()) refs.add(value(ref));
         return state.put(blank, new ModelObject(given.type(), refs, given.longs(), given.blobs(), given.isImmutable()));
@@ -352,6 +371,25 @@ final class ShardModel {
         return op == Op.SET_BYTES ? out : out.bytes(old);
     }
 
+    private boolean getEntry(ModelTable table) {
+        found = table.value();
+        out.i64(table.object().longs().getFirst()).u8(table.size());
+        boolean isShown = in.bool();
+        if (isShown && state.objects.containsKey(found)) checkSettled(found);
+        return show(found, isShown, edges(in.u16()));
+    }
+
+    private Writer writeEntry(Op op, long ref) {
+        ModelTable table = ModelTable.of(state.get(ref), in);
+        int capacity = in.u8();
+        long value = value(in.i64());
+        expect(value == Refs.NULL || table.size() < capacity);
+        rewrite(ref, table.with(value));
+        return op == Op.SET_ENTRY
+                ? out
+                : out.i64(table.value()).u8(state.get(ref).refs().size());
+    }
+
     private String rootName() {
         byte[] name = in.bytes();
         require(name.length >= 1 && name.length <= 256);
@@ -386,7 +424,7 @@ final class ShardModel {
     }
 
     private long send(long target, long name) {
-        require(Refs.isName(name));
+        require(Refs.isName(name) && name != Refs.FOUND);
         long message = target(name);
         long channel = channel(target);
         ModelObject body = state.get(message);

@@ -36,6 +36,14 @@ public enum Op implements Coded {
     EXPECT_IMAGE(34, Access.READS),
     /** {@code name:string i64 ->}. The same for a named root. */
     EXPECT_ROOT(35, Access.READS),
+    /**
+     * {@code target key:bytes shown:bool path -> tag:i64 entries:u8 ref present:bool [image found...]}. Looks up a key in a
+     * {@link TableLayout table}. If the value is to be shown, it is read as the end of an edge is, and the path goes on from
+     * it. Later operations may take it for their target, as {@link Refs#FOUND}.
+     */
+    GET_ENTRY(40, Access.READS),
+    /** {@code target key:bytes ref ->}. The request ends in CONFLICT unless the key has this value, or for null, none. */
+    EXPECT_ENTRY(41, Access.READS),
     /** {@code name:string -> ref}. Named roots live on {@link ClusterMap#rootShard}. */
     GET_ROOT(9, Access.READS),
     /** {@code after:string limit:i32 -> count:i32 string...}. Names in order. */
@@ -69,6 +77,15 @@ public enum Op implements Coded {
     CAS_BYTES(23, Access.WRITES),
     /** {@code target field i64 -> old:i64} */
     ADD(24, Access.WRITES),
+    /**
+     * {@code target key:bytes capacity:u8 ref -> old:ref entries:u8}. Null removes the entry. Anything else is a CONFLICT
+     * if the table has as many entries as the capacity, so that a full one stays still for whoever is splitting it.
+     */
+    SWAP_ENTRY(42, Access.WRITES),
+    /** {@code target key:bytes capacity:u8 ref ->} */
+    SET_ENTRY(46, Access.WRITES),
+    /** {@code target image ->}. Replaces all of an object's fields. It stays of the same type, and mutable. */
+    SET_IMAGE(43, Access.WRITES),
     /** {@code name:string ref -> old:ref}. Null removes the root. */
     SWAP_ROOT(25, Access.WRITES),
     /** {@code name:string expected:ref ref -> old:ref} */

@@ -23,6 +23,12 @@ public final class Refs {
 
     private static final int NAMES = MAX_SHARD + 1;
 
+    /**
+     * A name for the value that the request's latest GET_ENTRY found. To use it is a conflict if there was none, or it is on
+     * another shard.
+     */
+    public static final long FOUND = name(MAX_SLOTS - 1);
+
     private Refs() {}
 
     public static long of(int shard, int slot, int generation) {

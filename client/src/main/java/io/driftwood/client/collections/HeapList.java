@@ -144,7 +144,7 @@ public final class HeapList<T> implements AutoCloseable {
     public CompletableFuture<@Nullable Snapshot<T>> readAsync(TypedTransaction tx, long index, Fetch<T> fetch) {
         return tx.raw()
                 .followAsync(pageNear(index), offset(index), fetch.path(type))
-                .thenApply(view -> view == null ? null : tx.snapshot(view, type));
+                .thenApply(view -> view == null ? null : tx.fetched(view, type));
     }
 
     /** As part of a transaction. */

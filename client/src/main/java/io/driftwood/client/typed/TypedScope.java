@@ -1,5 +1,6 @@
 package io.driftwood.client.typed;
 
+import io.driftwood.client.Batch;
 import io.driftwood.client.Message;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
@@ -18,7 +19,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Scope} over records. See there for how long handles last, and for the ways in which a call can end. */
-public final class TypedScope implements AutoCloseable {
+public final class TypedScope implements Context, AutoCloseable {
     /** A refusal may come at once, if the client is overloaded. */
     private static final Executor RETRIES = CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS);
 
@@ -94,7 +95,7 @@ public final class TypedScope implements AutoCloseable {
         return schema.read(object, fetch, scope.async()::read);
     }
 
-    /** What an untyped read found. If it missed lists of these records, they are read now. */
+    @Override
     public <T> Snapshot<T> snapshot(View view, Class<T> type) {
         return schema.snapshot(Handle.of(type, view.ref()), view, await(listsOf(view)));
     }
@@ -116,6 +117,11 @@ public final class TypedScope implements AutoCloseable {
 
     public <T, V> void set(Handle<T> object, Field<T, V> field, @Nullable V value) {
         write(object, field).set(value);
+    }
+
+    /** The same, as the last operation of a batch, which it commits. */
+    public <T, V> void set(Batch batch, Handle<T> object, Field<T, V> field, @Nullable V value) {
+        new FieldWrite(schema, batch, object, field).set(value);
     }
 
     /** Sets a field if it holds what is expected, and says whether it did. */

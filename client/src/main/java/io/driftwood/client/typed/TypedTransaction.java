@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Transaction} over records: what the body of {@link TypedScope#transact} reads and writes with. */
-public final class TypedTransaction {
+public final class TypedTransaction implements Context {
     private final Schema schema;
     private final Transaction tx;
 
@@ -48,9 +48,17 @@ public final class TypedTransaction {
         return schema.read(object, fetch, tx::readAsync);
     }
 
-    /** What an untyped read of this transaction found. */
+    /** It blocks only if lists were missed. */
+    @Override
     public <T> Snapshot<T> snapshot(View view, Class<T> type) {
-        return new Snapshot<>(schema::decode, Handle.of(type, view.ref()), view);
+        CompletableFuture<Lists> missed = Lists.missingFrom(view, schema::listFields, tx::readAsync);
+        boolean isReady = missed.isDone() && !missed.isCompletedExceptionally();
+        return schema.snapshot(Handle.of(type, view.ref()), view, isReady ? missed.join() : tx.await(missed));
+    }
+
+    /** As {@link #snapshot}, if the read followed a {@link Fetch} of records alone. It never blocks. */
+    public <T> Snapshot<T> fetched(View view, Class<T> type) {
+        return schema.snapshot(Handle.of(type, view.ref()), view, Lists.NONE);
     }
 
     /** Makes an object, on the shard of what the transaction changes. Until the commit, its handle works only here. */

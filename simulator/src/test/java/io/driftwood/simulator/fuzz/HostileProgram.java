@@ -152,7 +152,10 @@ final class HostileProgram implements Actor {
             case LIST_ROOTS -> "si";
             case ALLOCATE -> "o";
             case RESERVE -> "h";
-            case FILL, POST, EXPECT_IMAGE -> "ro";
+            case FILL, POST, EXPECT_IMAGE, SET_IMAGE -> "ro";
+            case GET_ENTRY -> "rsp";
+            case EXPECT_ENTRY -> "rsr";
+            case SET_ENTRY, SWAP_ENTRY -> "rszr";
             case GROW -> "riii";
             case SET_BYTES, SWAP_BYTES -> "ris";
             case CAS_REF -> "rirr";

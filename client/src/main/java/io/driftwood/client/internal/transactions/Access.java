@@ -2,8 +2,11 @@ package io.driftwood.client.internal.transactions;
 
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.Request.Use;
+import io.driftwood.wire.Bytes;
+import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.TableLayout;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -48,6 +51,15 @@ public sealed interface Access {
         else request.ref(ref, Use.VALUE);
     }
 
+    static void storeImage(Request request, byte[] image, LongUnaryOperator resolve) {
+        long header = Bytes.i64(image, 0);
+        request.ops.i64(header);
+        int count = ObjectLayout.refs(header);
+        for (int field = 0; field < count; field++)
+            store(request, resolve.applyAsLong(Bytes.i64(image, ObjectLayout.refOffset(field))));
+        request.ops.raw(image, ObjectLayout.refOffset(count), image.length - ObjectLayout.refOffset(count));
+    }
+
     /** The object was read, and had the image that lies in these bytes. */
     record ExpectImage(long object, byte[] bytes, int at, int size) implements Access {
         @Override
@@ -76,6 +88,20 @@ public sealed interface Access {
         @Override
         public void addTo(Request request, LongUnaryOperator resolve) {
             begin(request, Op.EXPECT_REF, object).ops.i32(field).i64(value);
+        }
+    }
+
+    /** Only this entry of a table, and its tag, were read. */
+    record ExpectEntry(long object, long tag, byte[] key, long value) implements Access {
+        @Override
+        public boolean writes() {
+            return false;
+        }
+
+        @Override
+        public void addTo(Request request, LongUnaryOperator resolve) {
+            begin(request, Op.EXPECT_LONG, object).ops.i32(TableLayout.TAG).i64(tag);
+            begin(request, Op.EXPECT_ENTRY, object).ops.bytes(key).i64(value);
         }
     }
 
@@ -115,6 +141,27 @@ public sealed interface Access {
         @Override
         public void addTo(Request request, LongUnaryOperator resolve) {
             begin(request, Op.SET_BYTES, object).ops.i32(field).bytes(value);
+        }
+    }
+
+    record PutEntry(long object, byte[] key, int capacity, long stored) implements Access {
+        @Override
+        public void addTo(Request request, LongUnaryOperator resolve) {
+            begin(request, Op.SET_ENTRY, object).ops.bytes(key).u8(capacity);
+            store(request, resolve.applyAsLong(stored));
+        }
+    }
+
+    /** @param image may hold names */
+    record SetImage(long object, byte[] image) implements Access {
+        @Override
+        public int minBytes() {
+            return image.length;
+        }
+
+        @Override
+        public void addTo(Request request, LongUnaryOperator resolve) {
+            storeImage(begin(request, Op.SET_IMAGE, object), image, resolve);
         }
     }
 

@@ -185,15 +185,21 @@ final class CommitPlan implements LongUnaryOperator {
 
     /** A name means something only in its own request, and every request is made before any is sent. */
     private void blankWhatOtherShardsName() {
-        for (int name = 0; name < shards.length; name++) {
-            for (int field = ObjectLayout.refs(Bytes.i64(image(name), 0)) - 1; field >= 0; field--)
-                blankIfNamedFrom(shards[name], Bytes.i64(image(name), ObjectLayout.refOffset(field)));
-        }
-        for (int i = 0; i < atHome.size(); i++)
-            blankIfNamedFrom(home, atHome.get(i).stored());
+        for (int name = 0; name < shards.length; name++) blankIfNamedFrom(shards[name], image(name));
+        for (int i = 0; i < atHome.size(); i++) blankIfNamedFrom(home, atHome.get(i));
         // A participant's writes come before its new objects, so they count as another shard's.
         for (List<Access> accesses : participants.values())
-            for (Access access : accesses) blankIfNamedFrom(ShardSelector.NONE, access.stored());
+            for (Access access : accesses) blankIfNamedFrom(ShardSelector.NONE, access);
+    }
+
+    private void blankIfNamedFrom(int shard, Access access) {
+        if (access instanceof Access.SetImage set) blankIfNamedFrom(shard, set.image());
+        else blankIfNamedFrom(shard, access.stored());
+    }
+
+    private void blankIfNamedFrom(int shard, byte[] image) {
+        for (int field = ObjectLayout.refs(Bytes.i64(image, 0)) - 1; field >= 0; field--)
+            blankIfNamedFrom(shard, Bytes.i64(image, ObjectLayout.refOffset(field)));
     }
 
     private void blankIfNamedFrom(int shard, long ref) {
@@ -298,13 +304,7 @@ final class CommitPlan implements LongUnaryOperator {
         request.op(op);
         // L2: a blank that is posted is exported, like any reference that another shard will keep.
         if (op != Op.ALLOCATE) request.ref(refs[name], op == Op.POST ? Use.VALUE : Use.TARGET);
-        byte[] image = image(name);
-        long header = Bytes.i64(image, 0);
-        request.ops.i64(header);
-        int count = ObjectLayout.refs(header);
-        for (int field = 0; field < count; field++)
-            Access.store(request, applyAsLong(Bytes.i64(image, ObjectLayout.refOffset(field))));
-        request.ops.raw(image, ObjectLayout.refOffset(count), image.length - ObjectLayout.refOffset(count));
+        Access.storeImage(request, image(name), this);
     }
 
     /** About how long a shard's request is. */

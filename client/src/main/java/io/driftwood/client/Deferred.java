@@ -1,0 +1,15 @@
+package io.driftwood.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Changes that a data structure gathers during an attempt at a transaction, to make them all together when the body has
+ * returned. See {@link Transaction#deferred}. Either call may be on the client's loop.
+ */
+public interface Deferred {
+    /** Makes the changes, with the transaction. A failure is taken for the body's. */
+    CompletableFuture<?> flush();
+
+    /** The attempt has committed. */
+    default void committed() {}
+}
