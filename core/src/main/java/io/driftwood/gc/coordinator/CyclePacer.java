@@ -39,7 +39,7 @@ final class CyclePacer {
     /** The part of that before the sweep, which frees faster than programs allocate. */
     private long markedAfterNs;
 
-    /** About how much of that was work. Waiting for a program that is slow to report costs nothing, and earns no rest. */
+    /** About how much of that was work. Waiting for a slow report or a lost mark costs nothing, and earns no rest. */
     private long workNs;
 
     private int idleBackoff = 1;
@@ -64,11 +64,11 @@ final class CyclePacer {
         startedAtNs = begunAtNs;
     }
 
-    void ended(Collection<ShardGcStatus> shards, long rootsNs, long sweepNs, long nowNs) {
+    void ended(Collection<ShardGcStatus> shards, long waitedNs, long sweepNs, long nowNs) {
         endedAtNs = nowNs;
         cycleNs = nowNs - startedAtNs;
         markedAfterNs = cycleNs - sweepNs;
-        workNs = Math.min(cycleNs, 2 * (cycleNs - rootsNs));
+        workNs = Math.min(cycleNs, 2 * (cycleNs - waitedNs));
         liveObjects = objects(shards) - allocatedSinceStart(shards);
         keptBytes = shards.stream().collect(Collectors.toUnmodifiableMap(ShardGcStatus::shard, this::keptBytes));
         lastCycleWasBusy |= liveObjects != objects(atStart.values());

@@ -190,8 +190,8 @@ public final class GcCoordinator {
             }
 
             @Override
-            public void completed(Collection<ShardGcStatus> answers, long rootsNs) {
-                GcCoordinator.this.completed(answers, rootsNs);
+            public void completed(Collection<ShardGcStatus> answers, long waitedNs) {
+                GcCoordinator.this.completed(answers, waitedNs);
             }
 
             @Override
@@ -202,9 +202,9 @@ public final class GcCoordinator {
         cycle.start();
     }
 
-    private void completed(Collection<ShardGcStatus> answers, long rootsNs) {
+    private void completed(Collection<ShardGcStatus> answers, long waitedNs) {
         idleSinceNs = loop.nanoTime();
-        pacer.ended(answers, rootsNs, idleSinceNs - Objects.requireNonNull(cycle).stageSinceNs, idleSinceNs);
+        pacer.ended(answers, waitedNs, idleSinceNs - Objects.requireNonNull(cycle).stageSinceNs, idleSinceNs);
         cycle = null;
         if (boundary.id() != latestCycle)
             directory.completeCycle(latestCycle, boundary.isNone(), pacer.lastCycleNs() / 1_000_000);

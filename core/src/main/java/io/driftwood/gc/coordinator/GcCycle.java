@@ -39,7 +39,8 @@ final class GcCycle {
     interface Listener {
         void onBarrierOn(Map<Integer, ShardGcStatus> answers);
 
-        void completed(Collection<ShardGcStatus> answers, long rootsNs);
+        /** @param waitedNs how much of the cycle went in waiting for reports, and for a mark that stood still */
+        void completed(Collection<ShardGcStatus> answers, long waitedNs);
 
         void failed(String why);
     }
@@ -56,7 +57,8 @@ final class GcCycle {
 
     Stage stage = Stage.BARRIER_ON;
     long stageSinceNs;
-    private long rootsNs;
+    private long waitedNs;
+    private long lastWaveNs;
     private boolean isOver;
     private @Nullable PollRound round;
 
@@ -143,7 +145,7 @@ final class GcCycle {
             fail("a program has gone that may have had contact with an absent party");
             return;
         }
-        rootsNs = loop.nanoTime() - stageSinceNs;
+        waitedNs += loop.nanoTime() - stageSinceNs;
         enter(Stage.TRACE);
         ask(new GcCommand.Trace(number, fence), shards, _ -> traced());
     }
@@ -162,6 +164,8 @@ final class GcCycle {
     }
 
     private void polled(Map<Integer, ShardGcStatus> wave) {
+        if (termination.isStalled(wave)) waitedNs += loop.nanoTime() - lastWaveNs;
+        lastWaveNs = loop.nanoTime();
         switch (termination.onWave(wave)) {
             case TERMINATED -> sweep();
             case PASSIVE -> poll();
@@ -193,7 +197,7 @@ final class GcCycle {
                 fail("a shard changed its leader before it had swept");
             } else {
                 abandon();
-                listener.completed(swept.values(), rootsNs);
+                listener.completed(swept.values(), waitedNs);
             }
         });
     }

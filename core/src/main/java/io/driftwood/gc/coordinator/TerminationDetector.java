@@ -37,12 +37,19 @@ final class TerminationDetector {
         return allPassive ? Result.PASSIVE : Result.ACTIVE;
     }
 
+    /** Whether no shard has marked anything since the last wave. Then the mark only waits, as for a lost frame or a leader. */
+    boolean isStalled(Map<Integer, ShardGcStatus> wave) {
+        return wave.values().stream().allMatch(this::hasDoneNothing);
+    }
+
     private boolean isUnchanged(ShardGcStatus now) {
         ShardGcStatus before = lastWave.get(now.shard());
-        return before != null
-                && before.passive()
-                && before.term() == now.term()
-                && before.activityCount() == now.activityCount();
+        return before != null && before.passive() && hasDoneNothing(now);
+    }
+
+    private boolean hasDoneNothing(ShardGcStatus now) {
+        ShardGcStatus before = lastWave.get(now.shard());
+        return before != null && before.term() == now.term() && before.activityCount() == now.activityCount();
     }
 
     /** G6: the term of the leader whose mark bits the result is about, or 0. */
