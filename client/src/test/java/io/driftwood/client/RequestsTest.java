@@ -24,7 +24,9 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Presence;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +63,25 @@ class RequestsTest {
         stage.reply(again, outcome(Outcome.OK, 5));
         stage.reply(first, outcome(Outcome.OK, 5));
         assertEquals(5, result(add));
+    }
+
+    /** The leader answers pings, and drops writes: at first all of them, and then all but the first of each run. */
+    @Test
+    void aWriteDoesNotPayForTheTriesThatTheOneBeforeItNeeded() {
+        List<CompletableFuture<Long>> adds = new ArrayList<>();
+        for (int i = 0; i < 5; i++) {
+            adds.add(async.getAndAdd(a, 0, 1));
+            stage.turn();
+        }
+        stage.pass(2000);
+        List<Sent> run = stage.take(MessageType.WRITE);
+        for (int i = 0; i < adds.size(); i++) {
+            assertFalse(run.isEmpty(), "write " + i + " has been sent again");
+            stage.reply(run.get(0), outcome(Outcome.OK, i));
+            assertEquals(i, result(adds.get(i)));
+            stage.pass(120);
+            run = stage.take(MessageType.WRITE);
+        }
     }
 
     @Test

@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.driftwood.client.Stage.Sent;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Writer;
 import java.io.IOException;
@@ -149,6 +150,22 @@ class TransactionFailuresTest {
         });
         stage.pass(20);
         failure(RefusedException.class, attempt);
+        stage.none(MessageType.WRITE);
+    }
+
+    @Test
+    void anAbortFollowsAnUnansweredPrepareAtOnceAndOnlyOnce() {
+        var attempt = once(tx -> {
+            tx.setLong(a, 0, 1);
+            tx.setLong(b, 0, 1);
+        });
+        Sent prepare = stage.one(MessageType.WRITE);
+        stage.pass(6000);
+        failure(RefusedException.class, attempt);
+        Sent abort = stage.last(MessageType.WRITE);
+        assertEquals(prepare.group(), abort.group());
+        assertEquals(Op.ABORT.code(), abort.requests().get(0)[0]);
+        stage.reply(prepare, ok());
         stage.none(MessageType.WRITE);
     }
 

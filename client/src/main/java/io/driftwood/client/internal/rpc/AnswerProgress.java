@@ -1,5 +1,7 @@
 package io.driftwood.client.internal.rpc;
 
+import io.driftwood.client.internal.routing.LeaderLocator;
+
 /**
  * How a shard is getting through one kind of frame. It answers them in order, so one that is behind others which are being
  * answered is slow, not lost (as in TCP's RACK). To send it again would add to the queue that it is in.
@@ -20,10 +22,15 @@ final class AnswerProgress {
         if (frame.firstSentNs - reachedNs > 0) reachedNs = frame.firstSentNs;
     }
 
-    /** From when the frame's wait for an answer counts. */
-    long quietSinceNs(RequestFrame frame) {
+    /**
+     * An answer to a frame ahead of it starts its wait afresh, and ends its backing off. A shard that is short of room
+     * takes only the first few of a run of writes, and the rest must not pay for the tries that those needed.
+     */
+    boolean isLost(RequestFrame frame, LeaderLocator locator) {
         boolean isOvertaken = reachedNs - frame.sentNs > 0;
-        return isOvertaken || frame.sentNs - answeredNs > 0 ? frame.sentNs : answeredNs;
+        return isOvertaken || frame.sentNs - answeredNs > 0
+                ? locator.isLost(frame.sentNs, frame.sendings)
+                : locator.isLost(answeredNs, 1);
     }
 
     /** Whether the frame has waited since then, and no other has been answered either. */

@@ -103,12 +103,15 @@ public final class Dispatcher implements OutcomeHandler {
     /**
      * For a write to one given shard, which nobody wants any more. Unless it has left, it never will, and has no outcome.
      * Otherwise it is answered as usual, but not tried again.
+     *
+     * @return whether it has left, and so may yet run
      */
-    public void withdraw(Request request) {
-        if (request.ended || request.hold == null) return;
+    public boolean withdraw(Request request) {
+        if (request.ended || request.hold == null) return false;
         request.withdrawn = true;
         ShardSession session = sessions.find(request.onlyAt);
         if (!request.sent && session != null && session.withdraw(request)) end(request, false);
+        return request.sent;
     }
 
     @Override

@@ -287,7 +287,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
             if (frame.earlyReply != null) continue;
             boolean lost = frame.sentTo != leader
                     || leader.queuedBytes() < MAX_LINK_BYTES
-                            && locator.isLost(progressOf(frame).quietSinceNs(frame), frame.sendings);
+                            && progressOf(frame).isLost(frame, locator);
             // No follower has confirmed the term, so the leader must have itself confirmed.
             lost |= frame.provisional != null && frame.sendings == 1 && readQuorum.isLate(frame.sentNs);
             // A shard drops a WRITE that comes before the one that it follows.

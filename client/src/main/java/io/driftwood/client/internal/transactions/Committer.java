@@ -141,7 +141,7 @@ public final class Committer {
         private final long number = ++lastNumber;
         private final int patienceGivenMs = patienceMs();
         private final long startNs = loop.now();
-        private List<Request> firstRound = List.of();
+        private List<FirstRound> firstRound = List.of();
         private List<Integer> prepared = List.of();
         private @Nullable Request decision;
         private int unanswered;
@@ -177,13 +177,12 @@ public final class Committer {
         public boolean done(long @Nullable [] blanks) {
             if (blanks != null) plan.useBlanks(blanks);
             if (trace != null && loop.now() != startNs) trace.waitedForBlanks(startNs, loop.now());
-            List<Request> requests = new ArrayList<>(1);
+            List<FirstRound> requests = new ArrayList<>();
             for (int shard : plan.firstRound()) requests.add(new FirstRound(shard));
             unanswered = requests.size();
-            requests.add(new Decision());
-            int longest = 0;
+            decision = new Decision();
+            int longest = decision.ops.length();
             for (Request request : requests) longest = Math.max(longest, request.ops.length());
-            decision = requests.remove(unanswered);
             firstRound = requests;
             if (requests.isEmpty() && changes.reads().isEmpty()) decision.stage(Request.Stage.NEW);
             if (longest > Request.MAX_BYTES) failed(CallFailure.badArgument(Limit.REQUEST_BYTES.exceededBy(longest)));
@@ -226,7 +225,10 @@ public final class Committer {
             if (abandoned) return false;
             abandoned = true;
             // One that waits for a silent shard would hold garbage until its deadline, or take locks for nothing.
-            firstRound.forEach(dispatcher::withdraw);
+            // One that has left is followed at once by its abort, which runs after it (R5). Until then its locks
+            // hold others up, and a cycle in which it is undone keeps all that it wrote.
+            for (FirstRound part : firstRound)
+                if (dispatcher.withdraw(part) && plan.isParticipant(part.shard)) abort(part.shard);
             for (int shard : prepared) abort(shard);
             return true;
         }
@@ -331,7 +333,6 @@ public final class Committer {
                     if (number > timedThrough && !hasMetLocks) noteRound(loop.now() - sentNs);
                     if (prepared.isEmpty()) prepared = new ArrayList<>();
                     prepared.add(shard);
-                    if (abandoned) abort(shard);
                 }
                 if (--unanswered == 0 && decision != null) submit(decision);
             }
