@@ -20,24 +20,33 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With production's timers and in virtual time: how long does any call wait while one node is paused? */
 class PauseTest {
-    @Test
-    void aMoveFollowsTheNewLeaderAtOnce() {
-        long[] waitsMs = sortedWaitsMs(100, 400 * US, 10);
+    @ParameterizedTest(name = "plans: {0}")
+    @ValueSource(booleans = {false, true})
+    void aMoveFollowsTheNewLeaderAtOnce(boolean plans) {
+        long[] waitsMs = sortedWaitsMs(100, 400 * US, 10, plans);
         assertTrue(waitsMs[90] <= 450, Arrays.toString(waitsMs));
     }
 
     @Test
     void votesAreSeldomSplitWhenAnswersAreSlow() {
-        long[] waitsMs = sortedWaitsMs(200, 20 * MS, 0);
+        long[] waitsMs = sortedWaitsMs(200, 20 * MS, 0, false);
         assertTrue(waitsMs[196] <= 580, Arrays.toString(waitsMs));
     }
 
-    private static long[] sortedWaitsMs(int seeds, long latencyNs, int migratePercent) {
-        WorkloadMix registers =
-                new WorkloadMix(3, 2, 20 * MS, 0, 3, 0, 0, 0, List.of(1, 0, 0), List.of(1), 0, migratePercent, 2000);
+    @Test
+    void deliveriesAndMovesAddLittleToASlowElection() {
+        long[] waitsMs = sortedWaitsMs(200, 20 * MS, 0, true);
+        assertTrue(waitsMs[196] <= 580, Arrays.toString(waitsMs));
+    }
+
+    private static long[] sortedWaitsMs(int seeds, long latencyNs, int migratePercent, boolean plans) {
+        WorkloadMix registers = new WorkloadMix(
+                3, 2, 20 * MS, 0, 3, 0, 0, 0, List.of(1, 0, 0), List.of(1), 0, migratePercent, 2000, plans);
         return LongStream.range(0, seeds)
                 .map(seed -> longestWaitNs(seed, latencyNs, registers) / MS)
                 .sorted()

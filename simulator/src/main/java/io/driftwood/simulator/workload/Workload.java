@@ -69,7 +69,7 @@ public final class Workload implements ExternalRoots {
         this.cluster = cluster;
         this.context = new WorkloadContext(world, cluster, shadows, mix);
         this.mix = mix;
-        this.playsPlans = mix.programs() > 0 && random.chance(40);
+        this.playsPlans = mix.plans() && random.chance(40);
         this.fixtures = new RootedFixtures(world);
         this.registers = new RegisterWorkload(world, fixtures, mix.migratePercent());
         this.ledgers = new LedgerWorkload(world, fixtures, mix.migratePercent());

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param games the weights of registers, channels, the shell game and ledgers
  * @param moves the weights of the shell game's moves
  * @param spine how long a rooted chain across the shards is, which makes marks take many hops
+ * @param plans whether two runs in five also publish, read and migrate plans, on top of the games
  */
 public record WorkloadMix(
         int programs,
@@ -32,10 +33,11 @@ public record WorkloadMix(
         List<Integer> moves,
         int spine,
         int migratePercent,
-        long deadlineMs) {
+        long deadlineMs,
+        boolean plans) {
     /** For a run whose programs are started by something else. */
     public static final WorkloadMix NO_GAMES =
-            new WorkloadMix(0, 0, 0, 0, Integer.MAX_VALUE, 0, 0, 0, List.of(), List.of(), 0, 0, 0);
+            new WorkloadMix(0, 0, 0, 0, Integer.MAX_VALUE, 0, 0, 0, List.of(), List.of(), 0, 0, 0, false);
 
     public static WorkloadMix draw(SeededRandom random) {
         // Some seeds make nothing but rings by transactions, so that the collector's other races are not crowded out.
@@ -63,6 +65,7 @@ public record WorkloadMix(
                 moves,
                 random.oneOf(0, 0, 4, 8, 16),
                 random.oneOf(0, 3, 15),
-                random.oneOf(100, 400, 2000));
+                random.oneOf(100, 400, 2000),
+                true);
     }
 }
