@@ -1,6 +1,7 @@
 package io.driftwood.cli;
 
 import io.driftwood.admin.local.LocalNode;
+import io.driftwood.platform.Grouping;
 import io.driftwood.torture.RunSummary;
 import io.driftwood.torture.Torture;
 import io.driftwood.torture.TortureOptions;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,13 @@ final class TortureCommand implements Callable<Integer> {
 
     @Option(names = "--tls", description = "Gives the cluster TLS and tokens.")
     boolean tls;
+
+    @Option(
+            names = "--grouping",
+            paramLabel = "WHEN",
+            description = "Use of relay groups: always, never or measured. Default: always for every third seed.")
+    @Nullable
+    Grouping grouping;
 
     @Option(names = "--keep-going", description = "Goes on after a round with a violation.")
     boolean keepGoing;
@@ -103,6 +112,12 @@ final class TortureCommand implements Callable<Integer> {
         return summary.verdict().exitStatus();
     }
 
+    /** So small a cluster would seldom choose relay groups by itself. */
+    private Grouping grouping() {
+        if (grouping != null) return grouping;
+        return cluster.isEmpty() && seed % 3 == 0 ? Grouping.ALWAYS : Grouping.MEASURED;
+    }
+
     private TortureOptions plan() {
         return new TortureOptions(
                 minutes,
@@ -115,6 +130,7 @@ final class TortureCommand implements Callable<Integer> {
                 only,
                 !noMounts,
                 tls,
+                grouping().name().toLowerCase(Locale.ROOT),
                 keepGoing,
                 busyMachine,
                 cluster,

@@ -52,6 +52,8 @@ public final class Torture {
         if (Files.exists(options.directory().resolve("account.txt")))
             throw new IllegalArgumentException(options.directory() + " holds an earlier run");
         List<String> nodeCommand = new ArrayList<>(options.nodeCommand());
+        String grouping = "-Ddriftwood.grouping=" + options.grouping();
+        nodeCommand.add(1, grouping);
         // The cap keeps a shard that is meant to be tight, beside a dead program, from taking its neighbours' memory.
         nodeCommand.addAll(List.of("--shard-cap", String.valueOf((512 << 20) / 3)));
         nodeCommand.addAll(List.of("--memory", "512m", "--grace", ClusterRepair.GRACE_S + "s"));
@@ -61,7 +63,7 @@ public final class Torture {
             nodeCommand.addAll(
                     List.of("--credentials", options.credentialFiles().of(CredentialFiles.NODE)));
         }
-        try (Testbed testbed = new Testbed(options.directory(), nodeCommand, options.mayMount())) {
+        try (Testbed testbed = new Testbed(options.directory(), nodeCommand, List.of(grouping), options.mayMount())) {
             Runtime.getRuntime().addShutdownHook(new Thread(testbed::close));
             torture.run(testbed);
         }
@@ -86,7 +88,8 @@ public final class Torture {
     }
 
     private void run(Testbed testbed) {
-        log.say("Torture with seed " + options.seed() + ", in " + options.directory());
+        log.say("Torture with seed " + options.seed() + " and grouping " + options.grouping() + ", in "
+                + options.directory());
         if (options.ownsCluster()) testbed.addFirstNodes(options.nodes());
         testbed.nodes().forEach(NodeProcess::start);
         String name = "torture-" + Long.toString(new SplittableRandom().nextLong(1L << 30), 36);
@@ -103,6 +106,7 @@ public final class Torture {
             RunContext context = new RunContext(options, name, testbed, access, poller, workers, nemesis, random);
             long startUs = clock.nowUs();
             summary.put("seed", options.seed());
+            summary.put("grouping", options.grouping());
             summary.put("nodes", first.nodes().size());
             summary.put("rounds", playRounds(context, startUs + (long) (options.minutes() * 60 * Clock.SECOND_US)));
             summary.put("minutes", Math.round((clock.nowUs() - startUs) / 6e6) / 10.0);

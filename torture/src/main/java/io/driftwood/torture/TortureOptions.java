@@ -11,10 +11,11 @@ import java.util.stream.Stream;
  * What a run is to do.
  *
  * @param minutes no round begins that would end long after this
- * @param nodeCommand starts a node, given its options; its last word is the subcommand
+ * @param nodeCommand starts a node, given its options; its first word is java, and its last the subcommand
  * @param only the faults and scenarios to use; empty for all
  * @param mayMount whether to try to give each node a file system of its own
  * @param tls whether our own cluster has TLS and tokens
+ * @param grouping when our nodes and programs send through relay groups: always, never or measured
  * @param busyMachine whether other work shares the machine, and may hold up a probe unseen
  * @param existing the seeds of a cluster to use as it is, with no faults of ours; empty to start one
  * @param credentials for such a cluster, or empty
@@ -31,6 +32,7 @@ public record TortureOptions(
         List<String> only,
         boolean mayMount,
         boolean tls,
+        String grouping,
         boolean keepGoing,
         boolean busyMachine,
         List<String> existing,

@@ -5,6 +5,7 @@ import io.driftwood.torture.check.Promise;
 import io.driftwood.torture.load.StatusPoller;
 import io.driftwood.torture.machine.NodeProcess;
 import io.driftwood.torture.machine.Testbed;
+import io.driftwood.torture.record.Clock;
 import io.driftwood.torture.record.LoadNames;
 import io.driftwood.torture.record.Recorder;
 import io.driftwood.wire.AdminCommand;
@@ -12,6 +13,7 @@ import io.driftwood.wire.ClusterStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 
 /** Waits for the cluster to repair itself after the faults, and does what an operator would, only where one must. */
@@ -21,6 +23,7 @@ public final class ClusterRepair {
 
     private static final long OPERATOR_AFTER_MS = 30_000;
     private static final long LIMIT_MS = 120_000;
+    private static final long FAULTS_LIMIT_MS = 300_000;
 
     private ClusterRepair() {}
 
@@ -49,6 +52,24 @@ public final class ClusterRepair {
                 poller.ask().map(status -> status.problems().toString()).orElse("there is no coordinator");
         broken(recorder, "the cluster was not whole " + LIMIT_MS / 1000 + " s after the last fault: " + problems);
         return false;
+    }
+
+    /**
+     * Waits for the last faults to end. An attack begins only once the cluster has served it, and that may take an operator.
+     *
+     * @param mayForce whether a node was lost, and no fault is left that could make a sound member seem silent
+     */
+    static void awaitEnd(Future<?> faults, BooleanSupplier mayForce, StatusPoller poller, Recorder recorder) {
+        BooleanSupplier patient = StatusPoller.within(OPERATOR_AFTER_MS);
+        for (BooleanSupplier going = StatusPoller.within(FAULTS_LIMIT_MS); !faults.isDone(); Clock.sleepMs(100)) {
+            if (!going.getAsBoolean())
+                throw new IllegalStateException("a fault was still waiting for the cluster after five minutes");
+            if (mayForce.getAsBoolean()) {
+                if (patient.getAsBoolean()) continue;
+                forceOn(poller, recorder);
+            }
+            patient = StatusPoller.within(OPERATOR_AFTER_MS);
+        }
     }
 
     /** A drain that was to be taken back may have found no coordinator to tell. */

@@ -40,6 +40,7 @@ public final class Nemesis {
     private final List<Fault> kinds;
     private final SplittableRandom random;
     private final List<Fault> deck = new ArrayList<>();
+    private final List<Fault> inPlay = new ArrayList<>();
     private final Set<Object> busy = new HashSet<>();
     private final Map<String, Integer> byAim = new ConcurrentSkipListMap<>();
     private int dealt;
@@ -74,11 +75,17 @@ public final class Nemesis {
     public void run(Recorder recorder, int lanes, long lengthMs) {
         if (kinds.isEmpty()) return;
         BooleanSupplier going = StatusPoller.within(lengthMs);
-        List<CompletableFuture<Void>> threads = IntStream.range(0, lanes)
+        List<NodeProcess> before = testbed.nodes();
+        CompletableFuture<Void> ended = CompletableFuture.allOf(IntStream.range(0, lanes)
                 .mapToObj(_ -> fork(() -> lane(recorder, lanes == 1, going)))
-                .toList();
+                .toArray(CompletableFuture<?>[]::new));
         while (going.getAsBoolean()) hurryCycles();
-        threads.forEach(CompletableFuture::join);
+        ClusterRepair.awaitEnd(ended, () -> !testbed.nodes().containsAll(before) && hasOnlyAttacks(), poller, recorder);
+        ended.join();
+    }
+
+    private synchronized boolean hasOnlyAttacks() {
+        return inPlay.stream().allMatch(fault -> fault.target == Fault.Target.HOSTILE_CLIENT);
     }
 
     private static CompletableFuture<Void> fork(Runnable work) {
@@ -174,6 +181,7 @@ public final class Nemesis {
             if ((fault.destroysNode() || fault == Fault.SHRINK) && node == nodes.getFirst()) continue;
             if (fault.losesDisk() && !claimDisk()) continue;
             deck.remove(fault);
+            inPlay.add(fault);
             busy.addAll(claims);
             FaultContext context = new FaultContext(
                     testbed, poller, access, recorder, random.split(), node, program, new ArrayList<>());
@@ -196,6 +204,7 @@ public final class Nemesis {
     }
 
     private synchronized void release(Deal deal) {
+        inPlay.remove(deal.fault());
         deal.claims().forEach(busy::remove);
         if (!deal.fault().losesDisk()) return;
         losingDisk = false;

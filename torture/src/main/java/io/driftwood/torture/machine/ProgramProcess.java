@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,7 @@ public final class ProgramProcess {
 
     private final String role;
     private final String mainClass;
+    private final List<String> jvmOptions = new ArrayList<>(JVM_OPTIONS);
     private final Path logs;
     private final FaultProxy proxy;
     private int generation;
@@ -31,9 +33,10 @@ public final class ProgramProcess {
     private volatile String name = "";
     private @Nullable String assignment;
 
-    ProgramProcess(String role, String mainClass, Path logs, FaultProxy proxy) {
+    ProgramProcess(String role, String mainClass, List<String> moreJvmOptions, Path logs, FaultProxy proxy) {
         this.role = role;
         this.mainClass = mainClass;
+        jvmOptions.addAll(moreJvmOptions);
         this.logs = logs;
         this.proxy = proxy;
         process = launch();
@@ -41,7 +44,7 @@ public final class ProgramProcess {
 
     private Process launch() {
         name = role + "." + ++generation;
-        List<String> command = Os.java(JVM_OPTIONS, mainClass);
+        List<String> command = Os.java(jvmOptions, mainClass);
         command.add(name);
         try {
             Process started = new ProcessBuilder(command)

@@ -21,6 +21,7 @@ public final class Testbed implements AutoCloseable {
     private final Path directory;
     private final Path logs;
     private final List<String> nodeCommand;
+    private final List<String> programOptions;
     private final boolean mayMount;
     private final FaultProxy proxy = new FaultProxy();
     private final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
@@ -30,10 +31,14 @@ public final class Testbed implements AutoCloseable {
     private int firstSize;
     private boolean closed;
 
-    /** @param nodeCommand starts a node, given its addresses, seeds and data directory */
-    public Testbed(Path directory, List<String> nodeCommand, boolean mayMount) {
+    /**
+     * @param nodeCommand starts a node, given its addresses, seeds and data directory
+     * @param programOptions for each program's JVM
+     */
+    public Testbed(Path directory, List<String> nodeCommand, List<String> programOptions, boolean mayMount) {
         this.directory = directory;
         this.nodeCommand = nodeCommand;
+        this.programOptions = programOptions;
         this.mayMount = mayMount;
         logs = Os.makeDirectory(directory.resolve("logs"));
     }
@@ -101,7 +106,7 @@ public final class Testbed implements AutoCloseable {
     }
 
     public ProgramProcess addProgram(String role, Class<?> main) {
-        ProgramProcess program = new ProgramProcess(role, main.getName(), logs, proxy);
+        ProgramProcess program = new ProgramProcess(role, main.getName(), programOptions, logs, proxy);
         programs.add(program);
         return program;
     }
