@@ -630,17 +630,42 @@ undelivered object took 806 ms. Now such a refusal has the frame sent again at t
 | 73b86bc, before the fix | 17 | 806 |
 | after it | 14 | 702 |
 
-**Still open.** The test allows 3 runs in 200, so it has almost no slack, and any change that shifts the simulator's random numbers may fail it: it failed at 269b0db
+The test has its registers alone again, and the mix with plans is a test of its own, with the same limit.
+
+**Still open.** Each allows 3 runs in 200, so they have almost no slack, and any change that shifts the simulator's random numbers may fail them: the mix failed at 269b0db
 and passed at 73b86bc. In the slow runs that were traced after the fix, the longest call was nearly always a migration, a transaction or a read of a plan. Those take several round
 trips of their own on top of the election.
 
-## Two seeds that are still open
+## A mark that only waited earned a long rest
 
-Both fail at 466d7f9, in a run of 24,000. Neither check has been changed.
+Seed 704546 at 466d7f9, "cycles stop in a clean outage". Its nodes had a budget of 28 KB, which is room for four unacknowledged batches of marks. The rest were dropped, and sent again after 200, 400 and 800 ms,
+so a mark of 400 objects took up to 1.5 s. The pacer took all of that for work, and rested for five times as long. A mark that waits for an election does the same with any budget.
 
-- **704546, "cycles stop in a clean outage".** They did not stop. Four partial cycles ended in 40 s, 7 to 10 s apart, and the scene wants more. The coordinator had been resting for 5 s when time ran out. Why the cycles were so long was not traced.
-- **722828, "garbage outlived three complete cycles".** The last call that named the object was a transaction whose first round had been sent and was never answered in time. Each of its program's writes to that shard was sent six or seven times over 2.3 s, while reads were
-  answered at once. A request holds its references until it is resolved (T1), and the oracle stops counting them when the transaction is refused. That is the likely cause, and is not proved. Nor is it known why the writes were so slow.
+The time between two waves of polls in which no shard has marked anything now counts as waiting, like the wait for reports. In that seed the cycles then came 4.3 to 5.1 s apart, not 7 to 10 (`StalledMarkTest`).
+Marks are as slow as before with such a budget.
+
+## One dropped write slowed all those behind it, and a late abort kept garbage
+
+Seed 722828 at 466d7f9, "garbage outlived three complete cycles". The leader had room for 1.5 KB of proposals, so it took the first of each run of WRITE frames and dropped the rest. Each frame doubled its own wait at
+every sending, though it had been dropped only for being behind another. So the session came down to one frame in 800 ms, and stayed there.
+
+The object's last call was a transaction, refused at 13.52 s with its prepare unanswered. The guess had been that the prepare held the object (T1), and that was two thirds of it:
+
+| cycle ended | why the object stayed |
+|---|---|
+| 13.58 s, 15.21 s | the prepare held it until its answer at 14.37 s, which was after the second cycle had asked for roots |
+| 16.82 s | the prepare had made it point to itself. The abort was sent only after that answer, and ran at 16.80 s, when the barrier caught the edge that it undid |
+
+- An answer now ends the backing off of the frames behind it, as in TCP (`RequestsTest`). Switched on at 11 s, that alone passed the seed.
+- An abort now follows an unanswered prepare at once, so a report that waits for the one usually waits for the other (`TransactionFailuresTest`). That alone did not pass the seed: the session's window was full, and the abort left after the report had begun.
+- The barrier can't skip what an abort undoes. A leader may have marked through that edge and logged nothing, and the next would then miss the mark (G8).
+
+The oracle is unchanged. It counts the cycle in which an object dies, and so is stricter by one than promise 4. An abort that is held up for a whole cycle could still fail it.
+
+## Torture waited for an attack that waited for an operator
+
+An attack on a shard begins with an honest program's allocation. If earlier faults had left the directory or that shard needing a forced recovery, it waited, and torture forces one only after the last fault has ended.
+It now does so too when only attacks have been left for 30 s, and fails the round if a fault outlasts five minutes.
 
 ## Contended transactions can use up their deadline
 

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Outcome;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -67,11 +69,14 @@ class QueueLimitsTest {
 
     /** Makes calls that nobody answers. Some leave the queue for the network, so more than {@code room} may fit. */
     private void overflow(Limit limit, int room, Supplier<CompletableFuture<?>> call) {
+        List<CompletableFuture<?>> calls = new ArrayList<>();
         for (int made = 0; made < 2 * room; made++) {
             CompletableFuture<?> last = call.get();
+            calls.add(last);
             if (made % 1024 == 0 || made >= room) stage.turn();
             if (!last.isDone()) continue;
-            assertTrue(made >= room, "only " + made + " fitted");
+            long fitted = calls.stream().filter(each -> !each.isDone()).count();
+            assertTrue(fitted >= room, "only " + fitted + " fitted");
             names(limit, last);
             return;
         }

@@ -8,6 +8,7 @@ import static io.driftwood.client.Stage.ok;
 import static io.driftwood.client.Stage.outcome;
 import static io.driftwood.client.Stage.result;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -210,14 +211,15 @@ class RootReportTest {
         stage.pass(100);
         var later = scope.async().setRef(far, 0, a);
         ask(1, OutageBoundary.NONE, 1, 2, 3);
-        acknowledgeMarks();
+        assertFalse(acknowledgeMarks().contains(far.id()));
+        stage.none(MessageType.WRITE);
         stage.reachableByRelay.add(3);
         stage.pass(420);
         List<Sent> writes = stage.take(MessageType.WRITE);
         assertEquals(stuck.number(), writes.get(0).number());
         assertEquals(2, writes.stream().map(Sent::number).distinct().count());
 
-        acknowledgeMarks();
+        assertEquals(Set.of(far.id()), acknowledgeMarks());
         stage.none(MessageType.REPORTED);
         stage.reply(stuck, outcome(Outcome.OK, id(3, 4)));
         assertEquals(id(3, 4), result(swap).id());

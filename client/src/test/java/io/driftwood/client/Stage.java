@@ -42,7 +42,7 @@ final class Stage implements Loop {
 
     final Driftwood heap;
     final Set<Integer> down = new HashSet<>();
-    /** Those that are down only to the client itself. */
+    /** Those that are down only to the client itself. What it sends them directly is lost, and the test never sees it. */
     final Set<Integer> reachableByRelay = new HashSet<>();
 
     final int[] leaders = {1, 1, 2, 3};
@@ -252,7 +252,8 @@ final class Stage implements Loop {
             Reader in = new Reader().wrap(bytes, offset, length);
             MessageType type = MessageType.read(in);
             int group = in.u16();
-            if (type != MessageType.RELAY) return arrive(node, type, group, in, !down.contains(node));
+            if (type != MessageType.RELAY)
+                return reachableByRelay.contains(node) || arrive(node, type, group, in, !down.contains(node));
             int to = RelayMessage.read(in).to();
             if (down.contains(node) || !reachableByRelay.contains(to)) return true;
             return arrive(to, MessageType.read(in), in.u16(), in, true);

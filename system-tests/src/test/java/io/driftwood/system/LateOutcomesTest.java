@@ -21,8 +21,9 @@ import io.driftwood.client.typed.TypedScope;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.Credentials;
 import io.driftwood.transport.EventLoop;
-import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.message.RelayMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,8 +61,16 @@ class LateOutcomesTest extends SmallCluster {
 
         @Override
         public boolean send(byte[] frame, int at, int length) {
-            boolean lost = frame[at] == MessageType.WRITE.code() && deafShards.contains(Bytes.u16(frame, at + 1));
-            return lost || link.send(frame, at, length);
+            return isLost(new Reader().wrap(frame, at, length)) || link.send(frame, at, length);
+        }
+
+        /** In an envelope too, since a node that stalls for a moment is reached through a relay. */
+        private boolean isLost(Reader frame) {
+            MessageType type = MessageType.read(frame);
+            int shard = frame.u16();
+            if (type == MessageType.RELAY)
+                return isLost(RelayMessage.read(frame).inner());
+            return type == MessageType.WRITE && deafShards.contains(shard);
         }
 
         @Override
