@@ -16,15 +16,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,14 +47,17 @@ abstract class ClusterCase {
     static final Duration PATIENCE = Duration.ofSeconds(90);
 
     private static final int LOG_LINES = 8;
+    private static final int PORTS_EACH = 50;
 
     /** Tests that run together each take a range of ports, since a killed node's port looks free. */
-    private static final AtomicInteger NEXT_PORTS =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(20));
+    private static final Queue<Integer> FREE_PORTS = IntStream.range(0, 20)
+            .mapToObj(range -> 11_000 + PORTS_EACH * range)
+            .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
 
     private final List<AutoCloseable> toClose = new ArrayList<>();
     private @Nullable LocalCluster cluster;
     private Path directory = Path.of("");
+    private int lowestPort;
 
     /** Where only the message of a failure can be seen, it must say what state the cluster was in. */
     @RegisterExtension
@@ -89,8 +94,9 @@ abstract class ClusterCase {
     }
 
     @BeforeEach
-    void useDirectory(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path temporary) {
+    void takeDirectoryAndPorts(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path temporary) {
         directory = temporary;
+        lowestPort = FREE_PORTS.remove();
     }
 
     @AfterEach
@@ -100,6 +106,7 @@ abstract class ClusterCase {
             if (cluster != null) cluster.checkAlive();
         } finally {
             if (cluster != null) cluster.close();
+            FREE_PORTS.add(lowestPort);
         }
     }
 
@@ -108,9 +115,8 @@ abstract class ClusterCase {
     }
 
     ClusterPlan plan(int nodes) {
-        int lowest = 11_000 + NEXT_PORTS.getAndIncrement() % 20 * 50;
         return new ClusterPlan(directory.resolve("cluster"), nodes)
-                .freePorts(lowest, lowest + 49)
+                .freePorts(lowestPort, lowestPort + PORTS_EACH - 1)
                 .memory(1L << 30);
     }
 
