@@ -40,6 +40,7 @@ final class Connection {
             else
                 engine.program.close(new CallFailure(CallFailure.Kind.BAD_ARGUMENT, address + ": " + reason), () -> {});
         });
+        loop.pollWhile(engine.waiters::isWorthPolling);
         loop.spaceTurns(() -> engine.program.turnSpacingNs(options.lingerNs)).start(() -> engine);
         Connection connection = new Connection(engine, loop);
         var unused = loop.stopped().whenComplete((nothing, thrown) -> connection.stopped(thrown));

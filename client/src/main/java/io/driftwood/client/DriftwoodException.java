@@ -15,6 +15,12 @@ public class DriftwoodException extends RuntimeException {
         this.mayHaveTakenEffect = mayHaveTakenEffect;
     }
 
+    /** The loop's stack would tell a blocked caller nothing, so this gives it its own. */
+    final DriftwoodException inThisThread() {
+        super.fillInStackTrace();
+        return this;
+    }
+
     /** True of an unknown outcome, and of a write that was on its way when the program expired or closed. */
     public final boolean mayHaveTakenEffect() {
         return mayHaveTakenEffect;

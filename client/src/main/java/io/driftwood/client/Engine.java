@@ -25,6 +25,7 @@ final class Engine implements Actor {
 
     final Loop loop;
     final ProgramProtocol program;
+    final Waiters waiters;
     private final Mailbox mailbox;
     private final @Nullable Cleaner cleaner;
     private volatile Topology topology = new Topology(ClusterMap.EMPTY);
@@ -37,6 +38,7 @@ final class Engine implements Actor {
         this.loop = loop;
         this.cleaner = cleaner;
         mailbox = new Mailbox(wake);
+        waiters = new Waiters(loop, () -> isOnLoop() && !stopped, options.spins);
         program = new ProgramProtocol(loop, network, options.seeds, map -> topology = new Topology(map));
     }
 
@@ -54,10 +56,13 @@ final class Engine implements Actor {
     @Override
     public boolean endTurn() {
         if (loopThread == null) loopThread = Thread.currentThread();
+        waiters.wake(); // first, so that they run while the loop sends
         program.readClock();
         // A1: a queue here would keep commits behind new work, and no session would know of it.
         mailbox.drain(Math.max(WORK_PER_TURN, mailbox.size()));
-        return program.endTurn() || !mailbox.sleep();
+        boolean more = program.endTurn();
+        waiters.wake();
+        return more || !mailbox.sleep();
     }
 
     /** For work that must not be refused. There is at most one piece for each handle or scope that the caller made. */
@@ -80,6 +85,7 @@ final class Engine implements Actor {
     /** On the loop, once the program has ended. Calls still in the queue fail as they reach it. */
     void stop() {
         stopped = true;
+        waiters.wake();
         mailbox.drain(Integer.MAX_VALUE);
     }
 
@@ -109,6 +115,8 @@ final class Engine implements Actor {
     }
 
     <T> T await(CompletableFuture<T> future) {
+        // This saves the wrapper that join would throw, and its stack trace.
+        if (waiters.await(future) instanceof DriftwoodException failure) throw failure.inThisThread();
         try {
             return future.join();
         } catch (CompletionException e) {
@@ -129,11 +137,10 @@ final class Engine implements Actor {
         }
     }
 
-    /** The loop's stack would tell the caller nothing. */
     private static RuntimeException inThisThread(Exception wrapper) {
-        if (!(wrapper.getCause() instanceof DriftwoodException cause)) return new CompletionException(wrapper);
-        cause.setStackTrace(new Throwable().getStackTrace());
-        return cause;
+        return wrapper.getCause() instanceof DriftwoodException ours
+                ? ours.inThisThread()
+                : new CompletionException(wrapper);
     }
 
     Topology topology() {

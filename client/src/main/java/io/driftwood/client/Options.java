@@ -22,6 +22,8 @@ public final class Options {
 
     Credentials credentials = Credentials.NONE;
     boolean closesAtExit = true;
+    /** It takes a core for the caller and one for the loop, which should not be all that there are. */
+    boolean spins = Runtime.getRuntime().availableProcessors() > 2;
 
     private Options(List<String> seeds) {
         this.seeds = List.copyOf(seeds);
@@ -103,6 +105,16 @@ public final class Options {
         return changed;
     }
 
+    /**
+     * Threads always sleep while they wait. Otherwise, while one thread alone makes blocking calls that take under 0.15 ms,
+     * it and the client's loop stay awake between them. That halves a call's time, and keeps two cores busy.
+     */
+    public Options neverSpin() {
+        Options changed = copy();
+        changed.spins = false;
+        return changed;
+    }
+
     /** Uses TLS, with the {@code program} or {@code operator} directory that {@code driftwood certs} makes. */
     public Options credentials(java.nio.file.Path directory) {
         return with(() -> Credentials.ofToken(directory));
@@ -140,6 +152,7 @@ public final class Options {
         copy.connectTimeout = connectTimeout;
         copy.lingerNs = lingerNs;
         copy.credentials = credentials;
+        copy.spins = spins;
         copy.closesAtExit = closesAtExit;
         return copy;
     }

@@ -24,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -60,8 +61,11 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
     private final OffloadThread offloadThread = new OffloadThread();
 
     private final Runnable sweep = this::sweep;
+    private final Spinner spinner = new Spinner();
+    private final BooleanSupplier poll = this::poll;
     private BiConsumer<String, String> onRefused = (address, reason) -> {};
     private LongSupplier spacingNs = () -> 0;
+    private BooleanSupplier isWorthPolling = () -> false;
     private LongConsumer afterTurn = nowNs -> {};
     private LongUnaryOperator cpuClock = nowNs -> nowNs;
     private @Nullable Address listen;
@@ -122,6 +126,12 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
      */
     public EventLoop spaceTurns(LongSupplier nanos) {
         spacingNs = nanos;
+        return this;
+    }
+
+    /** Before {@link #start}: when it had better poll for a moment than sleep, which is asked before each sleep. */
+    public EventLoop pollWhile(BooleanSupplier condition) {
+        isWorthPolling = condition;
         return this;
     }
 
@@ -287,9 +297,11 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
 
     private boolean turn(boolean hurry) {
         if (!hurry) rest();
-        long sleepNs = hurry || sockets.needsAttention() ? 0 : timers.untilNextNs(System.nanoTime());
-        if (sleepNs > 0) io.run(sleepNs);
-        else io.runNow();
+        if (hurry || !isWorthPolling.getAsBoolean() || !spinner.spinUntil(poll)) {
+            long sleepNs = hurry ? 0 : sleepNs();
+            if (sleepNs > 0) io.run(sleepNs);
+            else io.runNow();
+        }
         if (failure != null) return false;
         long nowNs = callbacks.beginTurn();
         if (woken) {
@@ -306,6 +318,15 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         turnBegun = false;
         afterTurn.accept(endNs);
         return more;
+    }
+
+    private long sleepNs() {
+        return sockets.needsAttention() ? 0 : timers.untilNextNs(System.nanoTime());
+    }
+
+    /** Takes what input there is. True if there is anything to do. */
+    private boolean poll() {
+        return io.runNow() > 0 || turnBegun || woken || sleepNs() <= 0;
     }
 
     private void rest() {

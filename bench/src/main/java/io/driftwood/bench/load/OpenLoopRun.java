@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class OpenLoopRun {
     private static final long SECOND_NS = 1_000_000_000;
     private static final int MAX_IN_FLIGHT = 1 << 18;
+
+    /**
+     * Virtual threads that wait for a carrier are a queue with no bound, which the client cannot see. So a planner has only so
+     * many, and the other replans wait to begin.
+     */
+    private static final int THREADS_PER_NODE = 256;
     /**
      * A planner that is behind begins only so many in a turn, for each node. With more, what is in flight outgrows the
      * processor's cache, each replan costs twice as much, and it never catches up.
@@ -57,8 +63,9 @@ final class OpenLoopRun {
     private final ReplanRunner runner;
     private final ControlMessage.StartRun work;
     private final @Nullable ShellGameLoad game;
-    private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
-    private final Runnable giveBackRoom = room::release;
+    private final int mostInFlight;
+    private final Semaphore room;
+    private final Runnable giveBackRoom;
     private final CountDownLatch stopping = new CountDownLatch(1);
     private final long startNs = System.nanoTime();
     private final CountDownLatch paced = new CountDownLatch(1);
@@ -105,6 +112,9 @@ final class OpenLoopRun {
         random = new SplittableRandom(runner.workload().seed() + 1_000_003L * work.run() + runner.index());
         orders = new Zipf(runner.workload().orders(), runner.workload().zipf());
         atOnce = Math.min(MAX_AT_ONCE, AT_ONCE_PER_NODE * runner.heap().nodes().size());
+        mostInFlight = work.blocks() ? THREADS_PER_NODE * runner.heap().nodes().size() : MAX_IN_FLIGHT;
+        room = new Semaphore(mostInFlight);
+        giveBackRoom = room::release;
         warmUp = runner.recorder(work.run(), false);
         measured = runner.recorder(work.run(), true);
         reporter = Thread.ofPlatform().name("reporter").daemon().start(this::report);
@@ -119,7 +129,7 @@ final class OpenLoopRun {
         stopping.countDown();
         paced.await();
         reporter.join();
-        room.acquire(MAX_IN_FLIGHT);
+        room.acquire(mostInFlight);
         return atStop.since(atWarmUpEnd);
     }
 
