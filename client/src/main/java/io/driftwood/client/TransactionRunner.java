@@ -1,7 +1,7 @@
 package io.driftwood.client;
 
-import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.transactions.ChangeSet;
+import io.driftwood.client.internal.transactions.Contention.Contender;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -14,9 +14,12 @@ final class TransactionRunner<T extends @Nullable Object> {
     private final Engine engine;
     private final long deadlineNs;
     private final boolean retries;
-    private int attempts;
+
     private long attemptStartNs;
-    private long lastTookNs;
+    /** What the latest attempt tried to commit. */
+    private @Nullable ChangeSet wanted;
+    /** Null until an attempt has lost a conflict. */
+    private @Nullable Contender contender;
 
     TransactionRunner(HandleOwner scope, long timeoutNs, boolean retries) {
         this.scope = scope;
@@ -35,7 +38,7 @@ final class TransactionRunner<T extends @Nullable Object> {
                 return engine.await(outcome);
             } catch (ConflictException conflict) {
                 if (!retries) throw conflict;
-                engine.await(backOff(conflict));
+                engine.await(awaitTurn(conflict));
             } catch (CompletionException wrapped) {
                 Throwable thrown = outcome.handle((value, failure) -> failure).join();
                 if (thrown instanceof Error error) throw error;
@@ -63,7 +66,7 @@ final class TransactionRunner<T extends @Nullable Object> {
             else if (!(failure instanceof ConflictException conflict) || last.isDone())
                 last.completeExceptionally(failure);
             else
-                backOff(conflict).whenDone((none, tooLate) -> {
+                awaitTurn(conflict).whenDone((none, tooLate) -> {
                     CompletableFuture<T> next = new CompletableFuture<>();
                     if (tooLate != null) next.completeExceptionally(tooLate);
                     else attempt(body, next);
@@ -72,20 +75,18 @@ final class TransactionRunner<T extends @Nullable Object> {
         });
     }
 
-    private CallFuture<Void> backOff(ConflictException conflict) {
-        CallFuture<Void> rested = new CallFuture<>();
+    private CallFuture<Void> awaitTurn(ConflictException conflict) {
+        if (contender == null) contender = engine.program.contender(deadlineNs);
+        Contender loser = contender;
         long tookNs = engine.deadline(0) - attemptStartNs;
-        long previousNs = lastTookNs;
-        lastTookNs = tookNs;
-        CallFailure ifTooLate = CallFailure.refused(
-                "the transaction ran out of time after " + attempts + " attempts: " + conflict.getMessage());
-        int failures = attempts;
-        engine.start(() -> engine.program.backOff(failures, tookNs, previousNs, deadlineNs, ifTooLate, rested), rested);
-        return rested;
+        String why = String.valueOf(conflict.getMessage());
+        CallFuture<Void> turn = new CallFuture<>();
+        engine.start(() -> engine.program.awaitTurn(loser, wanted, tookNs, why, turn), turn);
+        return turn;
     }
 
     private void attempt(Function<Transaction, ? extends CompletionStage<T>> body, CompletableFuture<T> outcome) {
-        attempts++;
+
         attemptStartNs = engine.deadline(0);
         Attempt attempt = new Attempt(outcome);
         try {
@@ -133,13 +134,14 @@ final class TransactionRunner<T extends @Nullable Object> {
         }
 
         private CallFuture<Void> commit(ChangeSet changes) {
+            wanted = changes;
             CallFuture<Void> committed = new CallFuture<>();
             engine.start(
                     () -> {
                         if (!tx.holdBorrowed()) committed.failed(HandleOwner.CLOSED);
                         else
                             engine.program.commit(
-                                    changes, owner.rootSet, deadlineNs, owner.trace, committed.after(ids -> {
+                                    changes, owner.rootSet, contender, deadlineNs, owner.trace, committed.after(ids -> {
                                         owner.name(ids);
                                         return null;
                                     }));
@@ -172,6 +174,9 @@ final class TransactionRunner<T extends @Nullable Object> {
         }
 
         private void settle(CompletableFuture<T> future, @Nullable T value, @Nullable Throwable failure) {
+            // After a conflict the claim stands, and so keeps its place.
+            if (contender != null && !(failure instanceof ConflictException))
+                engine.start(contender::withdraw, new CallFuture<>());
             if (failure == null) {
                 scope.adopt(owner);
                 tx.committed();

@@ -18,6 +18,7 @@ import io.driftwood.wire.Utf8;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,9 @@ final class Interpreter {
 
     /** Once a frame has read, rewritten or undone this much, its other requests get BUSY, and others get a turn. */
     private static final int FRAME_BUDGET_BYTES = 1 << 20;
+
+    /** About as many bytes can be copied in the time that it takes to look at one claim. */
+    private static final int WORK_BYTES_PER_CLAIM = 64;
 
     private static final int MAX_RESERVE = Limit.RESERVED_OBJECTS.max();
     private static final int MAX_LISTED_ROOTS = Limit.LISTED_ROOTS.max();
@@ -48,6 +52,8 @@ final class Interpreter {
 
     /** An expectation of this request was not met. That is too common to be thrown: unwinding takes microseconds. */
     private boolean hasConflict;
+
+    private boolean ignoresClaims;
 
     private boolean hasLoggedBug;
     private long refusedAllocations;
@@ -147,6 +153,7 @@ final class Interpreter {
     /** Returns the request's work, in bytes. A node has many shards, so none keeps the buffers of its largest request. */
     private int finish() {
         hasConflict = false;
+        ignoresClaims = false;
         operands.reset();
         state.locks.endRequest();
         return mutator.finish();
@@ -228,6 +235,8 @@ final class Interpreter {
             case PREPARE -> prepare(first, transaction());
             case COMMIT -> state.home.commit(transaction(), peer(in.u16()));
             case ABORT -> abort(first, transaction());
+            case CLAIM -> claim(transaction(), in.i64(), in.u16());
+            case IGNORE_CLAIMS -> ignoresClaims = true;
             default -> throw new AssertionError(op);
         }
     }
@@ -244,6 +253,7 @@ final class Interpreter {
         int slot = movable();
         if (ObjectLayout.isImmutable(heap.header(slot)))
             throw new RequestFailure(Refs.format(heap.refAt(slot)) + " is immutable");
+        if (!ignoresClaims) state.claims.checkUnclaimed(heap.refAt(slot));
         return slot;
     }
 
@@ -449,6 +459,23 @@ final class Interpreter {
     private void abort(boolean first, TransactionId id) {
         if (!first || in.hasMore()) throw new RequestFailure("an abort must be alone in its request");
         state.participant.decide(id, false);
+    }
+
+    private void claim(TransactionId id, long timestamp, int lifeMs) {
+        ClaimTable claims = state.claims;
+        SortedMap<Long, Boolean> objects = ClaimTable.readObjects(in);
+        ClaimTable.Claim old = claims.remove(id);
+        mutator.onRollback(() -> {
+            claims.remove(id);
+            if (old != null) claims.add(old);
+        });
+        long endMs = state.clockMs + Math.min(lifeMs, Limit.CLAIM_MS.max());
+        var claim = new ClaimTable.Claim(id, timestamp > 0 ? timestamp : claims.nextTimestamp(objects), endMs, objects);
+        claims.checkRoomFor(claim);
+        claims.add(claim);
+        mutator.charge(WORK_BYTES_PER_CLAIM
+                * (claims.rivals(claim) + (old == null ? 0 : old.objects().size())));
+        results.plain().i64(claim.timestamp()).i32(claims.turnsBefore(claim));
     }
 
     private TransactionId transaction() {

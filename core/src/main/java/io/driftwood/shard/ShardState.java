@@ -24,6 +24,7 @@ final class ShardState implements RootProvider {
     final IncomingMigrations incoming;
     final ClientSessions sessions;
     final LockTable locks = new LockTable();
+    final ClaimTable claims = new ClaimTable();
     final Outbox outbox;
     final TransactionHome home;
     final TransactionParticipant participant;
@@ -68,6 +69,7 @@ final class ShardState implements RootProvider {
         long limitBytes = entry.i64();
         mutator.setLimit(limitBytes);
         sessions.quota.beginEntry(limitBytes, clockMs);
+        claims.expire(clockMs);
         for (int i = 0; i < TICKETS_ENDED_PER_ENTRY; i++) {
             Pins.Ticket ticket = pins.nextToEnd();
             if (ticket == null || ticket.endMs() >= clockMs) break;
@@ -115,6 +117,7 @@ final class ShardState implements RootProvider {
         sessions.write(out);
         out.next().longs(peers.toLongArray());
         locks.write(out.next());
+        claims.write(out.next());
         outbox.write(out.next());
         home.write(out.next());
         return out;
@@ -131,6 +134,7 @@ final class ShardState implements RootProvider {
         sessions.read(in);
         peers.or(BitSet.valueOf(in.longs()));
         locks.read(in);
+        claims.read(in);
         outbox.read(in);
         home.read(in);
     }

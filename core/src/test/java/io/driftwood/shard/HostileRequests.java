@@ -132,6 +132,8 @@ final class HostileRequests {
             case PREPARE -> this::prepare;
             case COMMIT -> () -> out.i64(number(1000)).u16(peer());
             case ABORT -> () -> out.i64(number(4));
+            case CLAIM -> this::claim;
+            case IGNORE_CLAIMS -> () -> {};
         };
     }
 
@@ -193,8 +195,18 @@ final class HostileRequests {
     }
 
     private void prepare() {
+        out.i64(number(4)).u16(peer()).u16(60_000);
+        objectsToReadOrWrite();
+    }
+
+    private void claim() {
+        out.i64(number(6)).i64(number(3)).u16(number(700));
+        objectsToReadOrWrite();
+    }
+
+    private void objectsToReadOrWrite() {
         int count = random.nextInt(3);
-        out.i64(number(4)).u16(peer()).u16(60_000).i32(count);
+        out.i32(count);
         for (; count > 0; count--) {
             target = isWild() ? anyRef() : existing(type -> type <= ObjectLayout.MAX_USER_TYPE);
             out.i64(target).bool(random.nextInt(3) > 0);

@@ -8,6 +8,7 @@ import io.driftwood.wire.Refs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +33,9 @@ final class ModelState {
     final TreeMap<Long, Long> arriving = new TreeMap<>();
     /** By the number of the transaction. */
     final TreeMap<Long, List<LockTable.Lock>> prepared = new TreeMap<>();
+
+    /** By their numbers. Those that have lapsed are left here. */
+    final TreeMap<Long, ClaimTable.Claim> claims = new TreeMap<>();
 
     final Set<Long> committed = new HashSet<>();
     /** Every reference in the outbox. The other shard never acknowledges it. */
@@ -76,6 +80,7 @@ final class ModelState {
         copy.objects.putAll(objects);
         copy.roots.putAll(roots);
         copy.tickets.putAll(tickets);
+        copy.claims.putAll(claims);
         copy.queues.putAll(queues);
         copy.departing.putAll(departing);
         copy.arriving.putAll(arriving);
@@ -202,5 +207,12 @@ final class ModelState {
             }
         }
         return white;
+    }
+
+    List<ClaimTable.Claim> claimsOn(long object) {
+        return claims.values().stream()
+                .filter(claim -> claim.endMs() >= clockMs && claim.objects().containsKey(object))
+                .sorted(Comparator.comparingLong(ClaimTable.Claim::timestamp))
+                .toList();
     }
 }

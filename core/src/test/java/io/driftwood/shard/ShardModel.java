@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
 
 /**
  * What each operation means, as plainly as it can be said. A request runs on a copy of the whole {@link ModelState},
@@ -37,6 +38,7 @@ final class ShardModel {
     private final List<Long> named = new ArrayList<>();
     private int allocated;
     private long found;
+    private boolean ignoresClaims;
     /** The locks that it has taken. */
     private List<LockTable.Lock> own = new ArrayList<>();
 
@@ -57,6 +59,7 @@ final class ShardModel {
         completed.clear();
         named.clear();
         this.kind = kind;
+        ignoresClaims = false;
         allocated = 0;
         found = Refs.NULL;
         own = new ArrayList<>();
@@ -120,6 +123,8 @@ final class ShardModel {
             case PREPARE -> prepare(first, in.i64(), peer(in.u16()));
             case COMMIT -> commit(in.i64(), peer(in.u16()));
             case ABORT -> abort(first, in.i64());
+            case CLAIM -> claim(in.i64(), in.i64(), in.u16());
+            case IGNORE_CLAIMS -> ignoresClaims = true;
         };
     }
 
@@ -207,6 +212,7 @@ final class ShardModel {
     private long writable() {
         long ref = movable();
         require(!state.get(ref).isImmutable());
+        require(ignoresClaims || state.claimsOn(ref).isEmpty(), Outcome.CLAIMED);
         return ref;
     }
 
@@ -519,6 +525,29 @@ final class ShardModel {
         require(transaction > 0, Outcome.ABORTED);
         require(participant == Rig.OTHER_SHARD && state.committed.add(transaction));
         return out;
+    }
+
+    private Writer claim(long number, long asked, int lifeMs) {
+        SortedMap<Long, Boolean> objects = ClaimTable.readObjects(in);
+        state.claims.remove(number);
+        long last = objects.keySet().stream()
+                .flatMap(object -> state.claimsOn(object).stream())
+                .mapToLong(ClaimTable.Claim::timestamp)
+                .max()
+                .orElse(0);
+        long timestamp = asked > 0 ? asked : Math.max(last, last + 1);
+        var claim = new ClaimTable.Claim(
+                new TransactionId(1, number), timestamp, state.clockMs + Math.min(lifeMs, 500), objects);
+        state.claims.put(number, claim);
+        int most = 0;
+        for (long object : objects.keySet()) {
+            List<ClaimTable.Claim> queue = state.claimsOn(object);
+            int turns = 0;
+            for (int i = 0; i < queue.indexOf(claim); i++)
+                if (queue.get(i).writes(object) || queue.get(i + 1).writes(object)) turns++;
+            most = Math.max(most, turns);
+        }
+        return out.i64(timestamp).i32(most);
     }
 
     private Writer abort(boolean first, long transaction) {

@@ -36,7 +36,9 @@ public enum Outcome implements Coded {
     /** The COMMIT came too late: a participant has been told that the transaction aborted (X7). */
     ABORTED(14),
     /** The request was in an IMMUTABLE_READ, and its answer might be stale (I2). Ask again in a READ. */
-    UNCONFIRMED(15);
+    UNCONFIRMED(15),
+    /** It would write an object that transactions are queueing for (X9). */
+    CLAIMED(16);
 
     private static final Codes<Outcome> CODES = Codes.of(Outcome.class);
 

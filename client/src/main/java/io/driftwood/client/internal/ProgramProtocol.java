@@ -24,6 +24,8 @@ import io.driftwood.client.internal.rpc.ShardSessions;
 import io.driftwood.client.internal.rpc.SpanRecorder;
 import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.client.internal.transactions.Committer;
+import io.driftwood.client.internal.transactions.Contention;
+import io.driftwood.client.internal.transactions.Contention.Contender;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
@@ -71,6 +73,7 @@ public final class ProgramProtocol implements Actor {
     private final ProgramRoots roots;
     private final BlankPools pools;
     private final Committer committer;
+    private final Contention contention;
     private final ChannelTable channels;
     private final Lease lease;
     private final Consumer<ClusterMap> onMap;
@@ -99,6 +102,7 @@ public final class ProgramProtocol implements Actor {
 
         pools = new BlankPools(loop, dispatcher, selector, roots);
         committer = new Committer(loop, dispatcher, selector, forwarding, roots, pools, sessions, this::id);
+        contention = new Contention(loop, dispatcher, forwarding);
         channels = new ChannelTable(loop, dispatcher, sessions, roots);
         lease = new Lease(loop, encoder, maps, coordinator, roots, why -> close(why, () -> {}));
     }
@@ -188,19 +192,23 @@ public final class ProgramProtocol implements Actor {
 
     /** See {@link Committer#commit}. */
     public void commit(
-            ChangeSet changes, RootSet rootSet, long deadlineNs, @Nullable SpanRecorder trace, Caller<long[]> caller) {
-        if (isRunning(caller)) committer.commit(changes, rootSet, deadlineNs, trace, caller);
+            ChangeSet changes,
+            RootSet rootSet,
+            @Nullable Contender contender,
+            long deadlineNs,
+            @Nullable SpanRecorder trace,
+            Caller<long[]> caller) {
+        if (isRunning(caller)) committer.commit(changes, rootSet, contender, deadlineNs, trace, caller);
     }
 
-    /** See {@link Committer#backOff}. */
-    public void backOff(
-            int conflicts,
-            long attemptNs,
-            long previousNs,
-            long deadlineNs,
-            CallFailure ifTooLate,
-            Caller<Void> caller) {
-        if (isRunning(caller)) committer.backOff(conflicts, attemptNs, previousNs, deadlineNs, ifTooLate, caller);
+    /** For a transaction that has lost its first conflict. Any thread may call this. */
+    public Contender contender(long deadlineNs) {
+        return contention.new Contender(deadlineNs);
+    }
+
+    /** See {@link Contender#awaitTurn}. */
+    public void awaitTurn(Contender contender, @Nullable ChangeSet lost, long tookNs, String why, Caller<Void> caller) {
+        if (isRunning(caller)) contender.awaitTurn(lost, tookNs, why, caller);
     }
 
     @Override
@@ -313,7 +321,7 @@ public final class ProgramProtocol implements Actor {
         loop.end(why);
         channels.end(why);
         pools.end(why);
-        committer.end(why);
+        contention.end(why);
         admin.end(why);
         for (Request request : roots.requests()) dispatcher.fail(request, why);
     }

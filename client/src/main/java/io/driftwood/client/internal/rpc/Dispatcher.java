@@ -29,6 +29,7 @@ public final class Dispatcher implements OutcomeHandler {
 
     private static final long MAP_WAIT_NS = 1000 * MS;
     private static final long BRISK_POLL_NS = 12 * MS;
+    private static final long MAX_GIVING_WAY_NS = 250 * MS;
     private static final int APART = -1;
 
     private final ProgramLoop loop;
@@ -269,6 +270,7 @@ public final class Dispatcher implements OutcomeHandler {
                     retryAfterMove(request, shard, "the object is locked by a transaction");
                 else decline(request, outcome);
             }
+            case CLAIMED -> giveWay(request, shard);
             case UNDELIVERED ->
                 awaitObject(request, shard, outcome, "the object has yet to come from its transaction's home shard");
             case OUTBOX_FULL, ABORTED -> decline(request, outcome);
@@ -328,6 +330,17 @@ public final class Dispatcher implements OutcomeHandler {
     private void awaitObject(Request request, int shard, Outcome outcome, String why) {
         if (request.mayWait()) retryAfterMove(request, shard, why);
         else decline(request, outcome);
+    }
+
+    /** X9. A plain call has no place in the queue, which may never empty. So it gives way only for a while. */
+    private void giveWay(Request request, int shard) {
+        if (request.queuesForClaims()) {
+            decline(request, Outcome.CLAIMED);
+            return;
+        }
+        if (loop.now() - request.startNs > Math.min(MAX_GIVING_WAY_NS, (request.deadlineNs - request.startNs) / 4))
+            request.ignoreClaims();
+        retryAfterMove(request, shard, "transactions are queueing for the object");
     }
 
     private void decline(Request request, Outcome outcome) {

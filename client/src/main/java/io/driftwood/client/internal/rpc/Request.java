@@ -135,6 +135,11 @@ public abstract class Request {
         return mayWait();
     }
 
+    /** X9: whether its sender would rather join the queue for a claimed object than have it wait for a gap. */
+    protected boolean queuesForClaims() {
+        return false;
+    }
+
     /** It ends with no effect, for a reason that its sender must deal with: see {@link #onlyAt} and {@link #mayWait}. */
     protected void onDeclined(Outcome outcome) {
         onFailure(new CallFailure(CallFailure.Kind.BROKEN, "a shard gave the unexpected answer " + outcome));
@@ -162,6 +167,15 @@ public abstract class Request {
         for (int i = 1; i < count; i++) uses[i] -= visitBytes << 2;
         where = Where.ANYWHERE;
         mayLeaveNeighbour = false;
+    }
+
+    /** X9: from now on it may write claimed objects. */
+    final void ignoreClaims() {
+        int length = ops.length();
+        ops.u8(0);
+        System.arraycopy(ops.array(), 0, ops.array(), 1, length);
+        ops.array()[0] = (byte) Op.IGNORE_CLAIMS.code();
+        for (int i = 0; i < count; i++) uses[i] += 1 << 2;
     }
 
     /** I2: a hint that it reads nothing but immutable objects, with READ and FOLLOW. */

@@ -1,6 +1,7 @@
 package io.driftwood.client.internal.transactions;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
+import static java.util.Objects.requireNonNull;
 
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.CallFailure.Kind;
@@ -15,15 +16,14 @@ import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.ShardSessions;
 import io.driftwood.client.internal.rpc.SpanRecorder;
+import io.driftwood.client.internal.transactions.Contention.Contender;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.TransactionId;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +36,6 @@ public final class Committer {
     private static final int MIN_PATIENCE_MS = 250;
     private static final int MAX_PATIENCE_MS = Limit.PATIENCE_MS.max();
     private static final long ABORT_NS = 5000 * MS;
-    private static final long MAX_BACKOFF_UNIT_NS = 16 * MS;
-    private static final int MAX_BACKOFF_DOUBLINGS = 4;
     private static final CallFailure CLOSED = new CallFailure(Kind.CLOSED, "the transaction's scope has closed");
 
     private final ProgramLoop loop;
@@ -49,7 +47,7 @@ public final class Committer {
     private final IntPredicate postingPays;
     private final IntSupplier program;
     private long lastNumber;
-    private final Set<Caller<Void>> backingOff = new LinkedHashSet<>();
+
     /** X7: how long a participant is to hold locks before it asks the home. It grows only when that has proved too short. */
     private int patienceMs = MIN_PATIENCE_MS;
     /** How long the last two first rounds took. One slow one may have met an election. */
@@ -77,41 +75,21 @@ public final class Committer {
         postingPays = home -> !sessions.isBusy() || sessions.get(home).locator.isFar();
     }
 
-    /** Gives the new objects, which go in the root set. It must hold every reference in the changes. */
+    /**
+     * Gives the new objects, which go in the root set. It must hold every reference in the changes.
+     *
+     * @param contender null until the transaction has lost a conflict
+     */
     public void commit(
-            ChangeSet changes, RootSet rootSet, long deadlineNs, @Nullable SpanRecorder trace, Caller<long[]> caller) {
+            ChangeSet changes,
+            RootSet rootSet,
+            @Nullable Contender contender,
+            long deadlineNs,
+            @Nullable SpanRecorder trace,
+            Caller<long[]> caller) {
         // R6: once the deciding write has left, it can no longer be refused.
         if (loop.now() - deadlineNs >= 0) caller.failed(CallFailure.refused("the transaction's body used up its time"));
-        else new Commit(changes, rootSet, deadlineNs, trace, caller).start(true);
-    }
-
-    /**
-     * Waits a random time after a conflict. It is counted in attempts' lengths, so it suits any network, and it grows slowly,
-     * or a transaction that had been unlucky would starve behind newer ones.
-     *
-     * @param previousNs how long the attempt before that took, or 0. One slow attempt may have met an election, but two show the pace
-     */
-    public void backOff(
-            int conflicts,
-            long attemptNs,
-            long previousNs,
-            long deadlineNs,
-            CallFailure ifTooLate,
-            Caller<Void> caller) {
-        long unitNs = Math.max(MS / 4, Math.min(attemptNs, MAX_BACKOFF_UNIT_NS));
-        long windowNs = unitNs << Math.min((conflicts - 1) / 2, MAX_BACKOFF_DOUBLINGS);
-        // Two that have each locked what the other needs both lose, again and again, until they are an attempt apart.
-        long waitNs = loop.random().nextLong(Math.max(windowNs, 2 * Math.min(attemptNs, previousNs)));
-        // An attempt that begins at the last moment would turn a plain refusal into an unknown outcome.
-        if (loop.now() + waitNs + 4 * unitNs - deadlineNs >= 0) {
-            caller.failed(ifTooLate);
-            return;
-        }
-        backingOff.add(caller);
-        loop.after(waitNs, () -> {
-            backingOff.remove(caller);
-            caller.done(null);
-        });
+        else new Commit(changes, rootSet, contender, deadlineNs, trace, caller).start(true);
     }
 
     /** On a slow network, enough for the second round, and for two more tries at it behind another's locks. */
@@ -125,15 +103,11 @@ public final class Committer {
         timedThrough = lastNumber;
     }
 
-    public void end(CallFailure why) {
-        for (Caller<Void> caller : backingOff) caller.failed(why);
-        backingOff.clear();
-    }
-
     /** One try with one plan. It is the caller of the pools. */
     private final class Commit implements Caller<long[]> {
         private final ChangeSet changes;
         private final RootSet rootSet;
+        private final @Nullable Contender contender;
         private final long deadlineNs;
         private final @Nullable SpanRecorder trace;
         private final Caller<long[]> caller;
@@ -154,11 +128,13 @@ public final class Committer {
         Commit(
                 ChangeSet changes,
                 RootSet rootSet,
+                @Nullable Contender contender,
                 long deadlineNs,
                 @Nullable SpanRecorder trace,
                 Caller<long[]> caller) {
             this.changes = changes;
             this.rootSet = rootSet;
+            this.contender = contender;
             this.deadlineNs = deadlineNs;
             this.trace = trace;
             this.caller = caller;
@@ -186,9 +162,19 @@ public final class Committer {
             firstRound = requests;
             if (requests.isEmpty() && changes.reads().isEmpty()) decision.stage(Request.Stage.NEW);
             if (longest > Request.MAX_BYTES) failed(CallFailure.badArgument(Limit.REQUEST_BYTES.exceededBy(longest)));
-            else if (requests.isEmpty()) submit(decision);
+            else if (requests.isEmpty()) decide();
             else requests.forEach(this::submit);
             return true;
+        }
+
+        private void decide() {
+            submit(requireNonNull(decision));
+            // X9. The withdrawal follows the decision into the home's log, and elsewhere locks have taken over.
+            if (contender != null && !abandoned) contender.withdraw();
+        }
+
+        private boolean hasTurn() {
+            return contender != null && contender.hasTurn();
         }
 
         /** T1: a request may name only what is held, and between the rounds only the root set holds it. */
@@ -256,7 +242,7 @@ public final class Committer {
             if (loop.now() - deadlineNs >= 0) {
                 failed(CallFailure.refused(ifTooLate));
             } else if (abandon()) {
-                Commit next = new Commit(changes, rootSet, deadlineNs, trace, caller);
+                Commit next = new Commit(changes, rootSet, contender, deadlineNs, trace, caller);
                 next.firstNs = firstNs;
                 next.start(posting);
             }
@@ -300,6 +286,11 @@ public final class Committer {
             }
 
             @Override
+            protected boolean queuesForClaims() {
+                return true;
+            }
+
+            @Override
             protected boolean hasRoomElsewhere(int shard) {
                 return maySeekRoom() && plan.hasRoomElsewhere(shard);
             }
@@ -316,7 +307,7 @@ public final class Committer {
 
             FirstRound(int shard) {
                 super(shard);
-                plan.writeFirstRound(shard, this, number, patienceGivenMs);
+                plan.writeFirstRound(shard, this, number, patienceGivenMs, hasTurn());
             }
 
             /** The wait is a share of the patience, which would feed on itself if such a round were timed. */
@@ -334,7 +325,7 @@ public final class Committer {
                     if (prepared.isEmpty()) prepared = new ArrayList<>();
                     prepared.add(shard);
                 }
-                if (--unanswered == 0 && decision != null) submit(decision);
+                if (--unanswered == 0) decide();
             }
 
             @Override
@@ -351,7 +342,7 @@ public final class Committer {
         private final class Decision extends Part {
             Decision() {
                 super(plan.home);
-                plan.writeCommit(this, number);
+                plan.writeCommit(this, number, hasTurn());
             }
 
             @Override
