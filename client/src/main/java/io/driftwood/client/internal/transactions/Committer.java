@@ -89,6 +89,8 @@ public final class Committer {
             Caller<long[]> caller) {
         // R6: once the deciding write has left, it can no longer be refused.
         if (loop.now() - deadlineNs >= 0) caller.failed(CallFailure.refused("the transaction's body used up its time"));
+        else if (contender != null && loop.now() + contender.marginNs() - deadlineNs >= 0)
+            caller.failed(contender.outOfTime());
         else new Commit(changes, rootSet, contender, deadlineNs, trace, caller).start(true);
     }
 
@@ -173,8 +175,8 @@ public final class Committer {
             if (contender != null && !abandoned) contender.withdraw();
         }
 
-        private boolean hasTurn() {
-            return contender != null && contender.hasTurn();
+        private long claimRank() {
+            return contender == null ? 0 : contender.rank();
         }
 
         /** T1: a request may name only what is held, and between the rounds only the root set holds it. */
@@ -225,6 +227,7 @@ public final class Committer {
         }
 
         private void declined(Outcome outcome) {
+            if (outcome == Outcome.CLAIMED && contender != null) contender.gaveWay();
             switch (outcome) {
                 case MOVED -> planAgain(mayPost, "an object of the transaction keeps moving");
                 case OUTBOX_FULL -> planAgain(false, "shard " + plan.home + " has too much to deliver");
@@ -286,8 +289,8 @@ public final class Committer {
             }
 
             @Override
-            protected boolean queuesForClaims() {
-                return true;
+            protected boolean mayWaitForClaims() {
+                return false;
             }
 
             @Override
@@ -307,7 +310,7 @@ public final class Committer {
 
             FirstRound(int shard) {
                 super(shard);
-                plan.writeFirstRound(shard, this, number, patienceGivenMs, hasTurn());
+                plan.writeFirstRound(shard, this, number, patienceGivenMs, claimRank());
             }
 
             /** The wait is a share of the patience, which would feed on itself if such a round were timed. */
@@ -342,7 +345,7 @@ public final class Committer {
         private final class Decision extends Part {
             Decision() {
                 super(plan.home);
-                plan.writeCommit(this, number, hasTurn());
+                plan.writeCommit(this, number, claimRank());
             }
 
             @Override

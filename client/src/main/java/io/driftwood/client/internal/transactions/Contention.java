@@ -10,6 +10,7 @@ import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
+import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.util.LinkedHashMap;
@@ -21,23 +22,26 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * X9: what transactions do between a conflict and their next attempt. Optimism is unfair, since the quick always beat the
- * slow. So one that keeps losing claims its objects, and waits for its turn at them.
+ * X9: what transactions do between a conflict and their next attempt. At first they wait a random time. But optimism is
+ * unfair, since the quick always beat the slow. So one that keeps losing claims its objects before it reads them again.
  */
 public final class Contention {
-    private static final int FREE_CONFLICTS = 1;
-    /** A turn is a read, two writes, and the asking. Each is about as long as a round of claims. */
-    private static final int ROUNDS_PER_TURN = 4;
+    // A claim costs a round, and halves the rate of an object that all want. So it is kept for those who are starving.
+    private static final int LOSSES_BEFORE_CLAIMING = 5;
+    private static final long AGE_BEFORE_CLAIMING_NS = 200 * MS;
 
-    private static final long MAX_PAUSE_NS = 16 * MS;
+    /** The most that is assumed of an attempt's length, until there have been two. */
+    private static final long FIRST_PACE_NS = 8 * MS;
+
     private static final long MIN_LIFE_MS = 50;
     private static final long MAX_LIFE_MS = Limit.CLAIM_MS.max();
+    /** A rank is the transaction's age in milliseconds, and then so many random bits. */
+    private static final int TIE_BITS = 20;
 
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
     private final ForwardingCache forwarding;
     private final Set<Contender> waiting = new LinkedHashSet<>();
-    private long lastNumber;
 
     public Contention(ProgramLoop loop, Dispatcher dispatcher, ForwardingCache forwarding) {
         this.loop = loop;
@@ -51,24 +55,23 @@ public final class Contention {
 
     /** One transaction, from its first conflict on. It can be made on any thread, and is then the loop's. */
     public final class Contender {
+        private final long startNs;
         private final long deadlineNs;
         /** What its attempts have used, and whether any wrote it. A body may go another way each time. */
         private final Map<Long, Boolean> objects = new LinkedHashMap<>();
-        /** The shards that may hold its claim. */
-        private Set<Integer> claimedAt = Set.of();
 
-        private long number;
-        /** It is kept through all attempts, so one that loses in its turn does not go to the back. */
-        private long timestamp;
+        private int attempts;
+        private int timesGivenWay;
+        /** The shorter of the last two attempts. One slow attempt may have met an election, but two show the pace. */
+        private long paceNs;
 
-        private int conflicts;
         private long attemptNs;
-        private long quickestRoundNs = Long.MAX_VALUE;
         private String conflict = "";
         private @Nullable Caller<Void> caller;
-        private @Nullable Round round;
+        private @Nullable Claim claim;
 
-        public Contender(long deadlineNs) {
+        public Contender(long startNs, long deadlineNs) {
+            this.startNs = startNs;
             this.deadlineNs = deadlineNs;
         }
 
@@ -78,7 +81,8 @@ public final class Contention {
          * @param lost what the attempt wanted, if it came as far as a commit
          */
         public void awaitTurn(@Nullable ChangeSet lost, long tookNs, String why, Caller<Void> next) {
-            conflicts++;
+            attempts++;
+            paceNs = Math.min(tookNs, attempts == 1 ? FIRST_PACE_NS : attemptNs);
             attemptNs = tookNs;
             conflict = why;
             caller = next;
@@ -87,11 +91,7 @@ public final class Contention {
                 lost.writes().forEach(this::note);
                 lost.reads().forEach(this::note);
             }
-            long unitNs = Math.clamp(tookNs, MS / 4, MAX_PAUSE_NS);
-            // An attempt that begins at the last moment would turn a plain refusal into an unknown outcome.
-            if (deadlineNs - loop.now() < 5 * unitNs) giveUp("ran out of time");
-            else if (conflicts > FREE_CONFLICTS && !objects.isEmpty()) new Round(true).send();
-            else loop.after(loop.random().nextLong(unitNs), () -> stopWaiting(null));
+            backOff();
         }
 
         private void note(Access access) {
@@ -100,25 +100,51 @@ public final class Contention {
                 objects.merge(access.object(), access.writes(), Boolean::logicalOr);
         }
 
-        /** Whether the attempt that is running has its turn, and so need not give way to those who wait behind it. */
-        boolean hasTurn() {
-            return !claimedAt.isEmpty();
+        /** The wait is counted in attempts' lengths, so it suits any network, and lets the winner finish. */
+        private void backOff() {
+            withdraw();
+            long waitNs = loop.random().nextLong(Math.max(MS / 4, 2 * paceNs));
+            if (loop.now() + waitNs + marginNs() - deadlineNs >= 0) stopWaiting(outOfTime());
+            else loop.after(waitNs, this::tryAgain);
         }
 
-        /** Lets the next in each queue go on. If this is lost, the claim lapses. */
+        CallFailure outOfTime() {
+            return CallFailure.refused("the transaction ran out of time after " + attempts + " attempts: " + conflict);
+        }
+
+        private void tryAgain() {
+            if (!isStarving() || objects.isEmpty()) {
+                stopWaiting(null);
+                return;
+            }
+            claim = new Claim();
+            claim.send();
+        }
+
+        private boolean isStarving() {
+            return attempts - timesGivenWay >= LOSSES_BEFORE_CLAIMING && loop.now() - startNs >= AGE_BEFORE_CLAIMING_NS;
+        }
+
+        /** The attempt has met another's claim. Were that to count as a loss, each claim would lead to more, until all claimed. */
+        void gaveWay() {
+            timesGivenWay++;
+        }
+
+        /** A commit that begins at the last moment would turn a plain refusal into an unknown outcome. */
+        long marginNs() {
+            return Math.max(MS, paceNs) * 2;
+        }
+
+        /** What the attempt that is running has claimed its objects with, or 0. */
+        long rank() {
+            return claim == null ? 0 : claim.rank;
+        }
+
+        /** Gives up its claim, if it has one. Should that be lost on the way, the claim lapses. */
         public void withdraw() {
-            for (int shard : claimedAt) withdrawFrom(shard);
-            claimedAt = Set.of();
-            round = null;
-        }
-
-        private void withdrawFrom(int shard) {
-            dispatcher.submit(new ClaimRequest(null, shard, Map.of(), 0), loop.now() + MAX_LIFE_MS * MS);
-        }
-
-        private void giveUp(String why) {
-            stopWaiting(
-                    CallFailure.refused("the transaction " + why + " after " + conflicts + " attempts: " + conflict));
+            Claim held = claim;
+            claim = null;
+            if (held != null) held.withdraw();
         }
 
         private void stopWaiting(@Nullable CallFailure failure) {
@@ -131,93 +157,65 @@ public final class Contention {
             else next.failed(failure);
         }
 
-        /** Makes or renews the claim at each of its shards, and learns how far it is from the front. */
-        private final class Round {
-            private final boolean isFirst;
-            private final long startNs = loop.now();
+        /** One try at claiming all the objects, on all their shards at once. */
+        private final class Claim {
+            final long rank = ((loop.now() - startNs) / MS + 1) << TIE_BITS
+                    | loop.random().nextInt(1 << TIE_BITS);
+            private final Map<Integer, Map<Long, Boolean>> byShard = new TreeMap<>();
             private int unanswered;
-            private int turnsToWait;
-
-            Round(boolean isFirst) {
-                this.isFirst = isFirst;
-            }
 
             void send() {
-                if (number == 0) number = ++lastNumber;
-                round = this;
-                Map<Integer, Map<Long, Boolean>> byShard = new TreeMap<>();
                 objects.forEach((object, writes) -> {
                     long location = forwarding.locationOf(object);
-                    byShard.computeIfAbsent(Refs.shard(location), _ -> new LinkedHashMap<>())
+                    byShard.computeIfAbsent(Refs.shard(location), shard -> new LinkedHashMap<>())
                             .put(location, writes);
                 });
-                for (int shard : claimedAt) if (!byShard.containsKey(shard)) withdrawFrom(shard);
-                claimedAt = byShard.keySet();
                 unanswered = byShard.size();
                 long lifeMs = Math.clamp(4 * attemptNs / MS, MIN_LIFE_MS, MAX_LIFE_MS);
-                byShard.forEach((shard, there) -> {
-                    if (round == this) dispatcher.submit(new ClaimRequest(this, shard, there, lifeMs), deadlineNs);
-                });
+                for (int shard : byShard.keySet())
+                    if (claim == this) dispatcher.submit(new Part(shard, lifeMs), deadlineNs);
             }
 
-            void answered(long proposed, int turns) {
-                if (round != this) return;
-                timestamp = Math.max(timestamp, proposed);
-                turnsToWait = Math.max(turnsToWait, turns);
-                if (--unanswered > 0) return;
-                quickestRoundNs = Math.min(quickestRoundNs, loop.now() - startNs);
-                long leftNs = deadlineNs - loop.now();
-                long turnNs = ROUNDS_PER_TURN * quickestRoundNs;
-                if (turnsToWait == 0) stopWaiting(null);
-                // A queue that is too long would otherwise bring each of its members to the front with no time left.
-                // One round is too few to judge by: it may have met an election.
-                else if (!isFirst && turnsToWait * turnNs > leftNs / 2) giveUp("had too long to wait for its turn");
-                else if (leftNs < 4 * MAX_PAUSE_NS) giveUp("ran out of time");
-                else loop.after(pauseNs(), this::askAgain);
+            void withdraw() {
+                for (int shard : byShard.keySet()) dispatcher.submit(new Part(shard, 0), loop.now() + MAX_LIFE_MS * MS);
             }
 
-            /** Well within the claim's life, and short enough that it notices its turn at once. */
-            private long pauseNs() {
-                return Math.min(
-                        Math.min(attemptNs, MAX_LIFE_MS * MS / 4), (turnsToWait - 1) * quickestRoundNs + MS / 4);
-            }
+            /** Its objects are only named, so nothing need hold them. What comes once it is withdrawn is of no interest. */
+            private final class Part extends Request {
+                Part(int shard, long lifeMs) {
+                    super(64);
+                    onlyAt(shard);
+                    op(Op.CLAIM);
+                    Map<Long, Boolean> there = byShard.getOrDefault(shard, Map.of());
+                    ops.i64(rank).u16((int) lifeMs).i32(there.size());
+                    there.forEach((object, writes) -> ops.i64(object).bool(writes));
+                }
 
-            private void askAgain() {
-                if (round == this) new Round(false).send();
-            }
+                @Override
+                protected void onReply(Reader in) {
+                    if (claim == Claim.this && --unanswered == 0) stopWaiting(null);
+                }
 
-            /** Whatever became of the claim, the transaction has had no effect. */
-            void failed(CallFailure failure) {
-                if (round == this) stopWaiting(new CallFailure(failure.kind(), failure.message()));
-            }
-        }
+                @Override
+                protected boolean mayWaitForClaims() {
+                    return false;
+                }
 
-        private final class ClaimRequest extends Request {
-            private final @Nullable Round of;
+                @Override
+                protected void onDeclined(Outcome outcome) {
+                    if (claim == Claim.this) backOff();
+                }
 
-            /** The objects are only named, so nothing need hold them. */
-            ClaimRequest(@Nullable Round of, int shard, Map<Long, Boolean> there, long lifeMs) {
-                super(24 + 9 * there.size());
-                this.of = of;
-                onlyAt(shard);
-                op(Op.CLAIM);
-                ops.i64(number).i64(timestamp).u16((int) lifeMs).i32(there.size());
-                there.forEach((object, writes) -> ops.i64(object).bool(writes));
-            }
+                /** Whatever became of the claim, the transaction has had no effect. */
+                @Override
+                protected void onFailure(CallFailure failure) {
+                    if (claim == Claim.this) stopWaiting(new CallFailure(failure.kind(), failure.message()));
+                }
 
-            @Override
-            protected void onReply(Reader in) {
-                if (of != null) of.answered(in.i64(), in.i32());
-            }
-
-            @Override
-            protected void onFailure(CallFailure failure) {
-                if (of != null) of.failed(failure);
-            }
-
-            @Override
-            protected void onOverdue(String why) {
-                onFailure(CallFailure.refused("a shard has not answered the transaction's claim in time"));
+                @Override
+                protected void onOverdue(String why) {
+                    onFailure(CallFailure.refused("a shard has not answered the transaction's claim in time"));
+                }
             }
         }
     }
