@@ -76,7 +76,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     }
 
     private CallFuture<Void> awaitTurn(ConflictException conflict) {
-        if (contender == null) contender = engine.program.contender(attemptStartNs, deadlineNs);
+        if (contender == null) contender = engine.program.contender(deadlineNs);
         Contender loser = contender;
         long tookNs = engine.deadline(0) - attemptStartNs;
         String why = String.valueOf(conflict.getMessage());
@@ -174,7 +174,9 @@ final class TransactionRunner<T extends @Nullable Object> {
         }
 
         private void settle(CompletableFuture<T> future, @Nullable T value, @Nullable Throwable failure) {
-            if (contender != null) engine.start(contender::withdraw, new CallFuture<>());
+            // After a conflict the claim stands, and so keeps its place.
+            if (contender != null && !(failure instanceof ConflictException))
+                engine.start(contender::withdraw, new CallFuture<>());
             if (failure == null) {
                 scope.adopt(owner);
                 tx.committed();

@@ -1,74 +1,139 @@
 package io.driftwood.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Writer;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * X9: objects that are kept for a transaction which has lost too often, so that its next attempt wins. This is the
- * reservation of Polaris (Ye and others, 2023), with age for priority. No answer depends on a claim, so it may lapse, be
- * taken over, or name an object that has gone. It is replicated, and lapses by the shard's own clock.
+ * X9: the queues of transactions that have lost conflicts, and are waiting for a turn at their objects. A claim only keeps
+ * writers away for a while. No answer depends on it, so it may lapse, be ignored, or name an object that has gone. It is
+ * replicated, and lapses by the shard's own clock.
+ *
+ * <p>Shards come to agree on the order as in Skeen's atomic multicast. Each proposes a timestamp that puts a new claim last
+ * in its own queues, and the program repeats the claim with the highest of them.
  */
 final class ClaimTable {
     private static final RequestFailure CLAIMED = new RequestFailure(Outcome.CLAIMED);
 
-    private record Claim(long rank, long endMs, boolean writes) {}
-
-    /** The highest claim on each object, oldest first. */
-    private final SequencedMap<Long, Claim> claims = new LinkedHashMap<>();
-
-    private long clockMs;
-
-    /** One that has lapsed can stay behind an older one, but not for longer than the longest life. */
-    void expire(long nowMs) {
-        clockMs = nowMs;
-        while (!claims.isEmpty() && claims.firstEntry().getValue().endMs() < nowMs) claims.pollFirstEntry();
+    /** @param objects for each, whether it is to be written */
+    record Claim(TransactionId id, long timestamp, long endMs, SortedMap<Long, Boolean> objects) {
+        boolean writes(long object) {
+            return requireNonNull(objects.get(object));
+        }
     }
+
+    private static final Comparator<Claim> BY_TURN =
+            Comparator.comparingLong(Claim::timestamp).thenComparing(Claim::id);
+
+    private final Map<TransactionId, Claim> byId = new HashMap<>();
+    private final TreeSet<Claim> byEnd =
+            new TreeSet<>(Comparator.comparingLong(Claim::endMs).thenComparing(Claim::id));
+    private final Long2ObjectHashMap<TreeSet<Claim>> queues = new Long2ObjectHashMap<>();
+    private int count;
 
     /** Reads are never held up: only a write can make a claimant lose. */
-    void checkWritable(long object, long rank) {
-        if (!claims.isEmpty() && higherThan(rank, object) != null) throw CLAIMED;
+    void checkUnclaimed(long object) {
+        if (count > 0 && queues.containsKey(object)) throw CLAIMED;
     }
 
-    private @Nullable Claim higherThan(long rank, long object) {
-        Claim claim = claims.get(object);
-        return claim != null && claim.rank() > rank && claim.endMs() >= clockMs ? claim : null;
+    /** A timestamp that comes after every claim on these objects. */
+    long nextTimestamp(SortedMap<Long, Boolean> objects) {
+        long latest = 0;
+        for (long object : objects.keySet()) {
+            TreeSet<Claim> queue = queues.get(object);
+            if (queue != null) latest = Math.max(latest, queue.last().timestamp());
+        }
+        return latest == Long.MAX_VALUE ? latest : latest + 1;
     }
 
-    /**
-     * Takes all the objects or none. Nobody waits here while holding some, or the objects would stand idle in convoys.
-     *
-     * @param objects for each, whether it is to be written
-     */
-    void claim(Map<Long, Boolean> objects, long rank, int lifeMs) {
-        if (claims.size() + objects.size() > Limit.CLAIMS.max()) throw RequestFailure.busy(Limit.CLAIMS);
-        objects.forEach((object, writes) -> {
-            Claim higher = higherThan(rank, object);
-            if (higher != null && (writes || higher.writes())) throw CLAIMED;
-        });
-        long endMs = clockMs + Math.min(lifeMs, Limit.CLAIM_MS.max());
-        objects.forEach((object, writes) -> {
-            if (higherThan(rank, object) == null) claims.putLast(object, new Claim(rank, endMs, writes));
-        });
+    /** How many turns it has to wait at least. Readers that are next to each other share one. */
+    int turnsBefore(Claim claim) {
+        int most = 0;
+        for (long object : claim.objects().keySet()) {
+            int turns = 0;
+            boolean nextWrites = claim.writes(object);
+            for (Claim earlier :
+                    requireNonNull(queues.get(object)).descendingSet().tailSet(claim, false)) {
+                if (nextWrites || earlier.writes(object)) turns++;
+                nextWrites = earlier.writes(object);
+            }
+            most = Math.max(most, turns);
+        }
+        return most;
     }
 
-    void withdraw(Iterable<Long> objects, long rank) {
-        for (long object : objects) claims.computeIfPresent(object, (_, claim) -> claim.rank() == rank ? null : claim);
+    /** How many claims share its objects, which is what {@link #turnsBefore} can cost. */
+    int rivals(Claim claim) {
+        int rivals = 0;
+        for (long object : claim.objects().keySet())
+            rivals += requireNonNull(queues.get(object)).size();
+        return rivals;
+    }
+
+    void checkRoomFor(Claim claim) {
+        if (count + claim.objects().size() > Limit.CLAIMS.max()) throw RequestFailure.busy(Limit.CLAIMS);
+    }
+
+    void add(Claim claim) {
+        if (claim.objects().isEmpty()) return;
+        byId.put(claim.id(), claim);
+        byEnd.add(claim);
+        for (long object : claim.objects().keySet())
+            queues.computeIfAbsent(object, (long _) -> new TreeSet<>(BY_TURN)).add(claim);
+        count += claim.objects().size();
+    }
+
+    @Nullable
+    Claim remove(TransactionId id) {
+        Claim claim = byId.remove(id);
+        if (claim == null) return null;
+        byEnd.remove(claim);
+        for (long object : claim.objects().keySet()) {
+            TreeSet<Claim> queue = requireNonNull(queues.get(object));
+            queue.remove(claim);
+            if (queue.isEmpty()) queues.remove(object);
+        }
+        count -= claim.objects().size();
+        return claim;
+    }
+
+    /** So a program that has died or paused holds nobody up for long. */
+    void expire(long clockMs) {
+        while (count > 0 && byEnd.first().endMs() < clockMs)
+            remove(byEnd.first().id());
     }
 
     void write(Writer out) {
-        out.i32(claims.size());
-        claims.forEach((object, claim) ->
-                out.i64(object).i64(claim.rank()).i64(claim.endMs()).bool(claim.writes()));
+        out.i32(byEnd.size());
+        for (Claim claim : byEnd) {
+            claim.id().write(out);
+            out.i64(claim.timestamp()).i64(claim.endMs()).i32(claim.objects().size());
+            claim.objects().forEach((object, writes) -> out.i64(object).bool(writes));
+        }
     }
 
     void read(Reader in) {
-        for (int left = in.count(3 * Long.BYTES); left > 0; left--)
-            claims.put(in.i64(), new Claim(in.i64(), in.i64(), in.bool()));
+        for (int left = in.count(TransactionId.BYTES); left > 0; left--)
+            add(new Claim(TransactionId.read(in), in.i64(), in.i64(), readObjects(in)));
+    }
+
+    static SortedMap<Long, Boolean> readObjects(Reader in) {
+        int count = in.count(Long.BYTES + 1);
+        if (count > Limit.CLAIMED_OBJECTS.max()) throw new RequestFailure(Limit.CLAIMED_OBJECTS.exceededBy(count));
+        SortedMap<Long, Boolean> objects = new TreeMap<>();
+        for (int i = 0; i < count; i++) objects.put(in.i64(), in.bool());
+        return objects;
     }
 }

@@ -17,9 +17,8 @@ import io.driftwood.wire.TransactionId;
 import io.driftwood.wire.Utf8;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SortedMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +30,9 @@ final class Interpreter {
 
     /** Once a frame has read, rewritten or undone this much, its other requests get BUSY, and others get a turn. */
     private static final int FRAME_BUDGET_BYTES = 1 << 20;
+
+    /** About as many bytes can be copied in the time that it takes to look at one claim. */
+    private static final int WORK_BYTES_PER_CLAIM = 64;
 
     private static final int MAX_RESERVE = Limit.RESERVED_OBJECTS.max();
     private static final int MAX_LISTED_ROOTS = Limit.LISTED_ROOTS.max();
@@ -51,8 +53,7 @@ final class Interpreter {
     /** An expectation of this request was not met. That is too common to be thrown: unwinding takes microseconds. */
     private boolean hasConflict;
 
-    /** X9: which claims this request need not give way to. */
-    private long rank;
+    private boolean ignoresClaims;
 
     private boolean hasLoggedBug;
     private long refusedAllocations;
@@ -152,7 +153,7 @@ final class Interpreter {
     /** Returns the request's work, in bytes. A node has many shards, so none keeps the buffers of its largest request. */
     private int finish() {
         hasConflict = false;
-        rank = 0;
+        ignoresClaims = false;
         operands.reset();
         state.locks.endRequest();
         return mutator.finish();
@@ -234,8 +235,8 @@ final class Interpreter {
             case PREPARE -> prepare(first, transaction());
             case COMMIT -> state.home.commit(transaction(), peer(in.u16()));
             case ABORT -> abort(first, transaction());
-            case CLAIM -> claim(first, in.i64(), in.u16());
-            case RANK -> rank = in.i64();
+            case CLAIM -> claim(transaction(), in.i64(), in.u16());
+            case IGNORE_CLAIMS -> ignoresClaims = true;
             default -> throw new AssertionError(op);
         }
     }
@@ -252,7 +253,7 @@ final class Interpreter {
         int slot = movable();
         if (ObjectLayout.isImmutable(heap.header(slot)))
             throw new RequestFailure(Refs.format(heap.refAt(slot)) + " is immutable");
-        state.claims.checkWritable(heap.refAt(slot), rank);
+        if (!ignoresClaims) state.claims.checkUnclaimed(heap.refAt(slot));
         return slot;
     }
 
@@ -460,14 +461,21 @@ final class Interpreter {
         state.participant.decide(id, false);
     }
 
-    private void claim(boolean first, long claimRank, int lifeMs) {
-        int count = in.count(9);
-        if (count > Limit.CLAIMED_OBJECTS.max()) throw new RequestFailure(Limit.CLAIMED_OBJECTS.exceededBy(count));
-        Map<Long, Boolean> objects = new LinkedHashMap<>();
-        for (int i = 0; i < count; i++) objects.put(in.i64(), in.bool());
-        if (!first || in.hasMore()) throw new RequestFailure("a claim must be alone in its request");
-        if (lifeMs == 0) state.claims.withdraw(objects.keySet(), claimRank);
-        else state.claims.claim(objects, claimRank, lifeMs);
+    private void claim(TransactionId id, long timestamp, int lifeMs) {
+        ClaimTable claims = state.claims;
+        SortedMap<Long, Boolean> objects = ClaimTable.readObjects(in);
+        ClaimTable.Claim old = claims.remove(id);
+        mutator.onRollback(() -> {
+            claims.remove(id);
+            if (old != null) claims.add(old);
+        });
+        long endMs = state.clockMs + Math.min(lifeMs, Limit.CLAIM_MS.max());
+        var claim = new ClaimTable.Claim(id, timestamp > 0 ? timestamp : claims.nextTimestamp(objects), endMs, objects);
+        claims.checkRoomFor(claim);
+        claims.add(claim);
+        mutator.charge(WORK_BYTES_PER_CLAIM
+                * (claims.rivals(claim) + (old == null ? 0 : old.objects().size())));
+        results.plain().i64(claim.timestamp()).i32(claims.turnsBefore(claim));
     }
 
     private TransactionId transaction() {

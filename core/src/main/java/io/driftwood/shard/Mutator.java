@@ -172,7 +172,7 @@ final class Mutator {
 
     /** Returns the object's image. Its next one is to be written to {@link #scratch}. */
     private byte[] beginRewrite(int slot) {
-        if (workBytes > MAX_REWRITTEN_BYTES) throw new RequestFailure(Limit.REWRITTEN_BYTES.exceededBy(workBytes));
+        charge(0);
         heap.copyImage(slot, before.truncate(0));
         scratch.truncate(0);
         return before.array();
@@ -183,6 +183,12 @@ final class Mutator {
         workBytes += Math.max(size, before.length());
         if (size > ObjectLayout.MAX_BYTES) throw new RequestFailure(Limit.OBJECT_BYTES.exceededBy(size));
         replace(slot, scratch.array(), 0, size);
+    }
+
+    /** Counts more work, unless the request has had its share. */
+    void charge(int bytes) {
+        if (workBytes > MAX_REWRITTEN_BYTES) throw new RequestFailure(Limit.REWRITTEN_BYTES.exceededBy(workBytes));
+        workBytes += bytes;
     }
 
     /** For a change to something other than an object. */

@@ -69,7 +69,7 @@ final class HostileRequests {
             if (kind == FrameKind.IMMUTABLE_READ && !isWild()) op = random.nextBoolean() ? Op.READ : Op.FOLLOW;
             if (mayWrite && !isWild()) prepareFor(op);
             if (mayWrite || !op.writes() || isWild()) add(op);
-            if ((op == Op.MIGRATE || op == Op.ABORT || op == Op.CLAIM) && !isWild()) break;
+            if ((op == Op.MIGRATE || op == Op.ABORT) && !isWild()) break;
         }
         while (allocated < named && !isWild()) add(Op.ALLOCATE);
         // A failure at the very end has the most to take back.
@@ -133,7 +133,7 @@ final class HostileRequests {
             case COMMIT -> () -> out.i64(number(1000)).u16(peer());
             case ABORT -> () -> out.i64(number(4));
             case CLAIM -> this::claim;
-            case RANK -> () -> out.i64(number(4));
+            case IGNORE_CLAIMS -> () -> {};
         };
     }
 
@@ -200,7 +200,7 @@ final class HostileRequests {
     }
 
     private void claim() {
-        out.i64(number(4)).u16(number(4) * 200);
+        out.i64(number(6)).i64(number(3)).u16(number(700));
         objectsToReadOrWrite();
     }
 

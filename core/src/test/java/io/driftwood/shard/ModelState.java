@@ -8,9 +8,9 @@ import io.driftwood.wire.Refs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -34,8 +34,8 @@ final class ModelState {
     /** By the number of the transaction. */
     final TreeMap<Long, List<LockTable.Lock>> prepared = new TreeMap<>();
 
-    /** By object. Those that have lapsed are left here. */
-    final TreeMap<Long, Claim> claims = new TreeMap<>();
+    /** By their numbers. Those that have lapsed are left here. */
+    final TreeMap<Long, ClaimTable.Claim> claims = new TreeMap<>();
 
     final Set<Long> committed = new HashSet<>();
     /** Every reference in the outbox. The other shard never acknowledges it. */
@@ -45,8 +45,6 @@ final class ModelState {
     long departures;
     long clockMs;
     private long bytes;
-
-    record Claim(long rank, long endMs, boolean writes) {}
 
     record Queued(long cell, long message, ModelObject body) {}
 
@@ -211,7 +209,10 @@ final class ModelState {
         return white;
     }
 
-    Optional<Claim> claimAbove(long rank, long object) {
-        return Optional.ofNullable(claims.get(object)).filter(claim -> claim.endMs() >= clockMs && claim.rank() > rank);
+    List<ClaimTable.Claim> claimsOn(long object) {
+        return claims.values().stream()
+                .filter(claim -> claim.endMs() >= clockMs && claim.objects().containsKey(object))
+                .sorted(Comparator.comparingLong(ClaimTable.Claim::timestamp))
+                .toList();
     }
 }

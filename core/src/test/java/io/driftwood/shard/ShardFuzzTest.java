@@ -34,8 +34,7 @@ class ShardFuzzTest {
             assertTrue(counts.containsKey(outcome.name()), "never " + outcome);
         for (Op op : Op.values()) {
             assertTrue(counts.containsKey(op.name()), "never " + op);
-            boolean goesAlone = op == Op.MIGRATE || op == Op.ABORT || op == Op.CLAIM;
-            assertTrue(goesAlone || counts.containsKey("undone " + op), "never undone: " + op);
+            assertTrue(op == Op.MIGRATE || op == Op.ABORT || counts.containsKey("undone " + op), "never undone: " + op);
         }
         for (FuzzRun.Event event : FuzzRun.Event.values())
             assertTrue(counts.containsKey(event.name()), "never " + event);

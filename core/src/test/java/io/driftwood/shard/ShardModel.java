@@ -16,10 +16,8 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
+import java.util.SortedMap;
 
 /**
  * What each operation means, as plainly as it can be said. A request runs on a copy of the whole {@link ModelState},
@@ -40,7 +38,7 @@ final class ShardModel {
     private final List<Long> named = new ArrayList<>();
     private int allocated;
     private long found;
-    private long rank;
+    private boolean ignoresClaims;
     /** The locks that it has taken. */
     private List<LockTable.Lock> own = new ArrayList<>();
 
@@ -61,7 +59,7 @@ final class ShardModel {
         completed.clear();
         named.clear();
         this.kind = kind;
-        rank = 0;
+        ignoresClaims = false;
         allocated = 0;
         found = Refs.NULL;
         own = new ArrayList<>();
@@ -125,8 +123,8 @@ final class ShardModel {
             case PREPARE -> prepare(first, in.i64(), peer(in.u16()));
             case COMMIT -> commit(in.i64(), peer(in.u16()));
             case ABORT -> abort(first, in.i64());
-            case CLAIM -> claim(first, in.i64(), in.u16());
-            case RANK -> rank = in.i64();
+            case CLAIM -> claim(in.i64(), in.i64(), in.u16());
+            case IGNORE_CLAIMS -> ignoresClaims = true;
         };
     }
 
@@ -214,7 +212,7 @@ final class ShardModel {
     private long writable() {
         long ref = movable();
         require(!state.get(ref).isImmutable());
-        require(state.claimAbove(rank, ref).isEmpty(), Outcome.CLAIMED);
+        require(ignoresClaims || state.claimsOn(ref).isEmpty(), Outcome.CLAIMED);
         return ref;
     }
 
@@ -529,19 +527,27 @@ final class ShardModel {
         return out;
     }
 
-    private Writer claim(boolean first, long claimRank, int lifeMs) {
-        Map<Long, Boolean> objects = new HashMap<>();
-        for (int left = in.count(9); left > 0; left--) objects.put(in.i64(), in.bool());
-        require(first && !in.hasMore());
-        objects.forEach((object, writes) -> {
-            Optional<ModelState.Claim> higher = state.claimAbove(claimRank, object);
-            if (lifeMs == 0) state.claims.computeIfPresent(object, (_, old) -> old.rank() == claimRank ? null : old);
-            else if (higher.isPresent()) require(!writes && !higher.get().writes(), Outcome.CLAIMED);
-            else
-                state.claims.put(
-                        object, new ModelState.Claim(claimRank, state.clockMs + Math.min(lifeMs, 500), writes));
-        });
-        return out;
+    private Writer claim(long number, long asked, int lifeMs) {
+        SortedMap<Long, Boolean> objects = ClaimTable.readObjects(in);
+        state.claims.remove(number);
+        long last = objects.keySet().stream()
+                .flatMap(object -> state.claimsOn(object).stream())
+                .mapToLong(ClaimTable.Claim::timestamp)
+                .max()
+                .orElse(0);
+        long timestamp = asked > 0 ? asked : Math.max(last, last + 1);
+        var claim = new ClaimTable.Claim(
+                new TransactionId(1, number), timestamp, state.clockMs + Math.min(lifeMs, 500), objects);
+        state.claims.put(number, claim);
+        int most = 0;
+        for (long object : objects.keySet()) {
+            List<ClaimTable.Claim> queue = state.claimsOn(object);
+            int turns = 0;
+            for (int i = 0; i < queue.indexOf(claim); i++)
+                if (queue.get(i).writes(object) || queue.get(i + 1).writes(object)) turns++;
+            most = Math.max(most, turns);
+        }
+        return out.i64(timestamp).i32(most);
     }
 
     private Writer abort(boolean first, long transaction) {

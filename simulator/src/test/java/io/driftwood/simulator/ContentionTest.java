@@ -66,7 +66,7 @@ class ContentionTest {
             Calls others = scene.new Calls(heap -> scene.program.transact(heap, 1, true)).by(1, 0);
             AtomicInteger attempts = new AtomicInteger();
             var unused = slowly(scene, victim, victim.client.scope().async(), () -> {
-                if (attempts.incrementAndGet() == 6) victim.process.pause();
+                if (attempts.incrementAndGet() == 5) victim.process.pause();
             });
             assertTrue(scene.world.runUntil(victim.process::isPaused, 2 * SECOND));
             scene.runFor(2);

@@ -43,7 +43,7 @@ public enum Limit {
     PATIENCE_MS(8000, "milliseconds before a shard asks for a prepared transaction's decision"),
     PREPARED_TRANSACTIONS(4096, "prepared transactions on a shard"),
     CLAIMED_OBJECTS(1024, "objects in a transaction's claim"),
-    CLAIMS(1 << 14, "claimed objects on a shard"),
+    CLAIMS(1 << 14, "claims on a shard's objects"),
     CLAIM_MS(500, "milliseconds for which a claim lasts"),
     UNDELIVERED_DECISIONS(1 << 14, "undelivered decisions of a shard"),
     OUTBOX_BYTES(1 << 20, "undelivered bytes of a shard"),

@@ -123,12 +123,12 @@ public enum Op implements Coded {
     /** {@code transaction:i64 ->}. To a shard that has prepared, from a program that will never commit. It must be alone. */
     ABORT(39, Access.WRITES),
     /**
-     * {@code rank:i64 lifeMs:u16 count:i32 (object:i64 writes:bool)... ->}. For so long, requests of a lower rank can't write
-     * these objects (X9). A life of 0 withdraws the claim. It must be alone.
+     * {@code claim:i64 timestamp:i64 lifeMs:u16 count:i32 (object:i64 writes:bool)... -> timestamp:i64 turnsToWait:i32}. Queues for
+     * these objects, in place of the program's earlier claim of that number (X9). With a timestamp of 0 it goes last.
      */
     CLAIM(44, Access.WRITES),
-    /** {@code rank:i64 ->}. The rest of the request may write objects that are claimed with at most this rank, and not only 0. */
-    RANK(45, Access.WRITES);
+    /** {@code ->}. The rest of the request may write objects that are claimed. */
+    IGNORE_CLAIMS(45, Access.WRITES);
 
     private static final Codes<Op> CODES = Codes.of(Op.class);
 

@@ -37,7 +37,7 @@ public enum Outcome implements Coded {
     ABORTED(14),
     /** The request was in an IMMUTABLE_READ, and its answer might be stale (I2). Ask again in a READ. */
     UNCONFIRMED(15),
-    /** It would write or claim an object that is claimed with a higher rank (X9). */
+    /** It would write an object that transactions are queueing for (X9). */
     CLAIMED(16);
 
     private static final Codes<Outcome> CODES = Codes.of(Outcome.class);

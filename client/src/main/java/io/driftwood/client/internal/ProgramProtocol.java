@@ -202,8 +202,8 @@ public final class ProgramProtocol implements Actor {
     }
 
     /** For a transaction that has lost its first conflict. Any thread may call this. */
-    public Contender contender(long startNs, long deadlineNs) {
-        return contention.new Contender(startNs, deadlineNs);
+    public Contender contender(long deadlineNs) {
+        return contention.new Contender(deadlineNs);
     }
 
     /** See {@link Contender#awaitTurn}. */

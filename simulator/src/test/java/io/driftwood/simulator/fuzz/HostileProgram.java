@@ -171,8 +171,8 @@ final class HostileProgram implements Actor {
             case EXPECT_ROOT -> "sr";
             case PREPARE -> "nhh1rz";
             case COMMIT -> "nh";
-            case CLAIM -> "nh1rz";
-            case RANK -> "n";
+            case CLAIM -> "nnh1rz";
+            case IGNORE_CLAIMS -> "";
         };
     }
 

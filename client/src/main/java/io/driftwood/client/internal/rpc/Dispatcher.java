@@ -332,15 +332,15 @@ public final class Dispatcher implements OutcomeHandler {
         else decline(request, outcome);
     }
 
-    /** X9. One claim can follow another for ever, and a plain call makes none. So it gives way only for a while. */
+    /** X9. A plain call has no place in the queue, which may never empty. So it gives way only for a while. */
     private void giveWay(Request request, int shard) {
-        if (!request.mayWaitForClaims()) {
+        if (request.queuesForClaims()) {
             decline(request, Outcome.CLAIMED);
             return;
         }
         if (loop.now() - request.startNs > Math.min(MAX_GIVING_WAY_NS, (request.deadlineNs - request.startNs) / 4))
-            request.outrankClaims();
-        retryAfterMove(request, shard, "the object is claimed by a transaction");
+            request.ignoreClaims();
+        retryAfterMove(request, shard, "transactions are queueing for the object");
     }
 
     private void decline(Request request, Outcome outcome) {

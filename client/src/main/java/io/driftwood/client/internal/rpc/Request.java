@@ -135,9 +135,9 @@ public abstract class Request {
         return mayWait();
     }
 
-    /** The same, for a claim (X9). */
-    protected boolean mayWaitForClaims() {
-        return true;
+    /** X9: whether its sender would rather join the queue for a claimed object than have it wait for a gap. */
+    protected boolean queuesForClaims() {
+        return false;
     }
 
     /** It ends with no effect, for a reason that its sender must deal with: see {@link #onlyAt} and {@link #mayWait}. */
@@ -170,21 +170,12 @@ public abstract class Request {
     }
 
     /** X9: from now on it may write claimed objects. */
-    final void outrankClaims() {
+    final void ignoreClaims() {
         int length = ops.length();
-        int added = 1 + Long.BYTES;
-        ops.code(Op.RANK).i64(0);
-        System.arraycopy(ops.array(), 0, ops.array(), added, length);
-        ops.array()[0] = (byte) Op.RANK.code();
-        Bytes.putI64(ops.array(), 1, Long.MAX_VALUE);
-        for (int i = 0; i < count; i++) uses[i] += added << 2;
-    }
-
-    /** X9: the rest of it is an attempt that has claimed its objects with this rank, unless that is 0. */
-    public final void rank(long rank) {
-        if (rank == 0) return;
-        op(Op.RANK);
-        ops.i64(rank);
+        ops.u8(0);
+        System.arraycopy(ops.array(), 0, ops.array(), 1, length);
+        ops.array()[0] = (byte) Op.IGNORE_CLAIMS.code();
+        for (int i = 0; i < count; i++) uses[i] += 1 << 2;
     }
 
     /** I2: a hint that it reads nothing but immutable objects, with READ and FOLLOW. */

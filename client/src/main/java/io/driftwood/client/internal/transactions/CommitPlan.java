@@ -259,7 +259,7 @@ final class CommitPlan implements LongUnaryOperator {
     }
 
     /** X5. Nobody can reach the new objects before the commit, so they need neither locks nor undoing. */
-    void writeFirstRound(int shard, Request request, long number, int patienceMs, long rank) {
+    void writeFirstRound(int shard, Request request, long number, int patienceMs, boolean hasTurn) {
         nameAllocations(shard);
         List<Access> accesses = participants.getOrDefault(shard, List.of());
         if (!accesses.isEmpty()) {
@@ -270,7 +270,7 @@ final class CommitPlan implements LongUnaryOperator {
                 request.ref(object, Use.TARGET);
                 request.ops.bool(isExclusive);
             });
-            request.rank(rank);
+            if (hasTurn) request.op(Op.IGNORE_CLAIMS);
         }
         for (Access access : accesses) access.addTo(request, this);
         for (int name = 0; name < shards.length; name++)
@@ -285,9 +285,9 @@ final class CommitPlan implements LongUnaryOperator {
     }
 
     /** X1, X6. The checks come first, so that a conflict costs little, and the new objects' references first among the results. */
-    void writeCommit(Request request, long number, long rank) {
+    void writeCommit(Request request, long number, boolean hasTurn) {
         nameAllocations(home);
-        request.rank(rank);
+        if (hasTurn) request.op(Op.IGNORE_CLAIMS);
         int next = 0;
         while (next < atHome.size() && !atHome.get(next).writes())
             atHome.get(next++).addTo(request, this);

@@ -89,8 +89,7 @@ public final class Committer {
             Caller<long[]> caller) {
         // R6: once the deciding write has left, it can no longer be refused.
         if (loop.now() - deadlineNs >= 0) caller.failed(CallFailure.refused("the transaction's body used up its time"));
-        else if (contender != null && loop.now() + contender.marginNs() - deadlineNs >= 0)
-            caller.failed(contender.outOfTime());
+        else if (contender != null && !contender.hasTimeAfter(0)) caller.failed(contender.outOfTime());
         else new Commit(changes, rootSet, contender, deadlineNs, trace, caller).start(true);
     }
 
@@ -175,8 +174,8 @@ public final class Committer {
             if (contender != null && !abandoned) contender.withdraw();
         }
 
-        private long claimRank() {
-            return contender == null ? 0 : contender.rank();
+        private boolean hasTurn() {
+            return contender != null && contender.hasTurn();
         }
 
         /** T1: a request may name only what is held, and between the rounds only the root set holds it. */
@@ -227,7 +226,6 @@ public final class Committer {
         }
 
         private void declined(Outcome outcome) {
-            if (outcome == Outcome.CLAIMED && contender != null) contender.gaveWay();
             switch (outcome) {
                 case MOVED -> planAgain(mayPost, "an object of the transaction keeps moving");
                 case OUTBOX_FULL -> planAgain(false, "shard " + plan.home + " has too much to deliver");
@@ -289,8 +287,8 @@ public final class Committer {
             }
 
             @Override
-            protected boolean mayWaitForClaims() {
-                return false;
+            protected boolean queuesForClaims() {
+                return true;
             }
 
             @Override
@@ -310,7 +308,7 @@ public final class Committer {
 
             FirstRound(int shard) {
                 super(shard);
-                plan.writeFirstRound(shard, this, number, patienceGivenMs, claimRank());
+                plan.writeFirstRound(shard, this, number, patienceGivenMs, hasTurn());
             }
 
             /** The wait is a share of the patience, which would feed on itself if such a round were timed. */
@@ -345,7 +343,7 @@ public final class Committer {
         private final class Decision extends Part {
             Decision() {
                 super(plan.home);
-                plan.writeCommit(this, number, claimRank());
+                plan.writeCommit(this, number, hasTurn());
             }
 
             @Override

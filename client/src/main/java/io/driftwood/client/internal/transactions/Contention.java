@@ -10,7 +10,6 @@ import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
-import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.util.LinkedHashMap;
@@ -23,25 +22,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * X9: what transactions do between a conflict and their next attempt. At first they wait a random time. But optimism is
- * unfair, since the quick always beat the slow. So one that keeps losing claims its objects before it reads them again.
+ * unfair, since the quick always beat the slow. So one that keeps losing claims its objects, and waits for its turn at them.
  */
 public final class Contention {
-    // A claim costs a round, and halves the rate of an object that all want. So it is kept for those who are starving.
-    private static final int LOSSES_BEFORE_CLAIMING = 5;
-    private static final long AGE_BEFORE_CLAIMING_NS = 200 * MS;
+    /** With fewer, objects would stand idle while their claimants queue for others (journal/contention.md). */
+    private static final int CONFLICTS_BEFORE_CLAIMING = 4;
+
+    /** A turn is a read, two writes, and the asking. Each is about as long as a round of claims. */
+    private static final int ROUNDS_PER_TURN = 4;
 
     /** The most that is assumed of an attempt's length, until there have been two. */
     private static final long FIRST_PACE_NS = 8 * MS;
 
     private static final long MIN_LIFE_MS = 50;
     private static final long MAX_LIFE_MS = Limit.CLAIM_MS.max();
-    /** A rank is the transaction's age in milliseconds, and then so many random bits. */
-    private static final int TIE_BITS = 20;
 
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
     private final ForwardingCache forwarding;
     private final Set<Contender> waiting = new LinkedHashSet<>();
+    private long lastNumber;
 
     public Contention(ProgramLoop loop, Dispatcher dispatcher, ForwardingCache forwarding) {
         this.loop = loop;
@@ -55,23 +55,27 @@ public final class Contention {
 
     /** One transaction, from its first conflict on. It can be made on any thread, and is then the loop's. */
     public final class Contender {
-        private final long startNs;
         private final long deadlineNs;
         /** What its attempts have used, and whether any wrote it. A body may go another way each time. */
         private final Map<Long, Boolean> objects = new LinkedHashMap<>();
+        /** The shards that may hold its claim. */
+        private Set<Integer> claimedAt = Set.of();
 
-        private int attempts;
-        private int timesGivenWay;
+        private long number;
+        /** It is kept through all attempts, so one that loses in its turn does not go to the back. */
+        private long timestamp;
+
+        private int conflicts;
+        private long attemptNs;
         /** The shorter of the last two attempts. One slow attempt may have met an election, but two show the pace. */
         private long paceNs;
 
-        private long attemptNs;
+        private long quickestRoundNs = Long.MAX_VALUE;
         private String conflict = "";
         private @Nullable Caller<Void> caller;
-        private @Nullable Claim claim;
+        private @Nullable Round round;
 
-        public Contender(long startNs, long deadlineNs) {
-            this.startNs = startNs;
+        public Contender(long deadlineNs) {
             this.deadlineNs = deadlineNs;
         }
 
@@ -81,8 +85,7 @@ public final class Contention {
          * @param lost what the attempt wanted, if it came as far as a commit
          */
         public void awaitTurn(@Nullable ChangeSet lost, long tookNs, String why, Caller<Void> next) {
-            attempts++;
-            paceNs = Math.min(tookNs, attempts == 1 ? FIRST_PACE_NS : attemptNs);
+            paceNs = Math.max(MS / 8, Math.min(tookNs, ++conflicts == 1 ? FIRST_PACE_NS : attemptNs));
             attemptNs = tookNs;
             conflict = why;
             caller = next;
@@ -91,7 +94,21 @@ public final class Contention {
                 lost.writes().forEach(this::note);
                 lost.reads().forEach(this::note);
             }
-            backOff();
+            boolean claims = conflicts >= CONFLICTS_BEFORE_CLAIMING && !objects.isEmpty();
+            long waitNs = claims ? 0 : loop.random().nextLong(2 * paceNs);
+            if (!hasTimeAfter(waitNs)) stopWaiting(outOfTime());
+            else if (claims) new Round(true).send();
+            else loop.after(waitNs, () -> stopWaiting(null));
+        }
+
+        /** A commit that begins at the last moment would turn a plain refusal into an unknown outcome. */
+        boolean hasTimeAfter(long waitNs) {
+            return waitNs + 2 * Math.max(MS, paceNs) < deadlineNs - loop.now();
+        }
+
+        CallFailure outOfTime() {
+            return CallFailure.refused(
+                    "the transaction has no time left for another attempt, after " + conflicts + ": " + conflict);
         }
 
         private void note(Access access) {
@@ -100,51 +117,20 @@ public final class Contention {
                 objects.merge(access.object(), access.writes(), Boolean::logicalOr);
         }
 
-        /** The wait is counted in attempts' lengths, so it suits any network, and lets the winner finish. */
-        private void backOff() {
-            withdraw();
-            long waitNs = loop.random().nextLong(Math.max(MS / 4, 2 * paceNs));
-            if (loop.now() + waitNs + marginNs() - deadlineNs >= 0) stopWaiting(outOfTime());
-            else loop.after(waitNs, this::tryAgain);
+        /** Whether the attempt that is running has its turn, and so need not give way to those who wait behind it. */
+        boolean hasTurn() {
+            return !claimedAt.isEmpty();
         }
 
-        CallFailure outOfTime() {
-            return CallFailure.refused("the transaction ran out of time after " + attempts + " attempts: " + conflict);
-        }
-
-        private void tryAgain() {
-            if (!isStarving() || objects.isEmpty()) {
-                stopWaiting(null);
-                return;
-            }
-            claim = new Claim();
-            claim.send();
-        }
-
-        private boolean isStarving() {
-            return attempts - timesGivenWay >= LOSSES_BEFORE_CLAIMING && loop.now() - startNs >= AGE_BEFORE_CLAIMING_NS;
-        }
-
-        /** The attempt has met another's claim. Were that to count as a loss, each claim would lead to more, until all claimed. */
-        void gaveWay() {
-            timesGivenWay++;
-        }
-
-        /** A commit that begins at the last moment would turn a plain refusal into an unknown outcome. */
-        long marginNs() {
-            return Math.max(MS, paceNs) * 2;
-        }
-
-        /** What the attempt that is running has claimed its objects with, or 0. */
-        long rank() {
-            return claim == null ? 0 : claim.rank;
-        }
-
-        /** Gives up its claim, if it has one. Should that be lost on the way, the claim lapses. */
+        /** Lets the next in each queue go on. If this is lost, the claim lapses. */
         public void withdraw() {
-            Claim held = claim;
-            claim = null;
-            if (held != null) held.withdraw();
+            for (int shard : claimedAt) withdrawFrom(shard);
+            claimedAt = Set.of();
+            round = null;
+        }
+
+        private void withdrawFrom(int shard) {
+            dispatcher.submit(new ClaimRequest(null, shard, Map.of(), 0), loop.now() + MAX_LIFE_MS * MS);
         }
 
         private void stopWaiting(@Nullable CallFailure failure) {
@@ -157,65 +143,92 @@ public final class Contention {
             else next.failed(failure);
         }
 
-        /** One try at claiming all the objects, on all their shards at once. */
-        private final class Claim {
-            final long rank = ((loop.now() - startNs) / MS + 1) << TIE_BITS
-                    | loop.random().nextInt(1 << TIE_BITS);
-            private final Map<Integer, Map<Long, Boolean>> byShard = new TreeMap<>();
+        /** Makes or renews the claim at each of its shards, and learns how far it is from the front. */
+        private final class Round {
+            private final boolean isFirst;
+            private final long startNs = loop.now();
             private int unanswered;
+            private int turnsToWait;
+
+            Round(boolean isFirst) {
+                this.isFirst = isFirst;
+            }
 
             void send() {
+                if (number == 0) number = ++lastNumber;
+                round = this;
+                Map<Integer, Map<Long, Boolean>> byShard = new TreeMap<>();
                 objects.forEach((object, writes) -> {
                     long location = forwarding.locationOf(object);
                     byShard.computeIfAbsent(Refs.shard(location), shard -> new LinkedHashMap<>())
                             .put(location, writes);
                 });
+                for (int shard : claimedAt) if (!byShard.containsKey(shard)) withdrawFrom(shard);
+                claimedAt = byShard.keySet();
                 unanswered = byShard.size();
-                long lifeMs = Math.clamp(4 * attemptNs / MS, MIN_LIFE_MS, MAX_LIFE_MS);
-                for (int shard : byShard.keySet())
-                    if (claim == this) dispatcher.submit(new Part(shard, lifeMs), deadlineNs);
+                long lifeMs = Math.min(MAX_LIFE_MS, Math.max(MIN_LIFE_MS, 4 * attemptNs / MS));
+                byShard.forEach((shard, there) -> {
+                    if (round == this) dispatcher.submit(new ClaimRequest(this, shard, there, lifeMs), deadlineNs);
+                });
             }
 
-            void withdraw() {
-                for (int shard : byShard.keySet()) dispatcher.submit(new Part(shard, 0), loop.now() + MAX_LIFE_MS * MS);
+            void answered(long proposed, int turns) {
+                if (round != this) return;
+                timestamp = Math.max(timestamp, proposed);
+                turnsToWait = Math.max(turnsToWait, turns);
+                if (--unanswered > 0) return;
+                quickestRoundNs = Math.min(quickestRoundNs, loop.now() - startNs);
+                // A queue that is too long would bring each of its members to the front with no time left. One round is
+                // too
+                // few to judge that by: it may have met an election.
+                long queueNs = isFirst ? 0 : turnsToWait * ROUNDS_PER_TURN * quickestRoundNs;
+                if (turnsToWait == 0) stopWaiting(null);
+                else if (!hasTimeAfter(queueNs)) stopWaiting(outOfTime());
+                else loop.after(pauseNs(), this::askAgain);
             }
 
-            /** Its objects are only named, so nothing need hold them. What comes once it is withdrawn is of no interest. */
-            private final class Part extends Request {
-                Part(int shard, long lifeMs) {
-                    super(64);
-                    onlyAt(shard);
-                    op(Op.CLAIM);
-                    Map<Long, Boolean> there = byShard.getOrDefault(shard, Map.of());
-                    ops.i64(rank).u16((int) lifeMs).i32(there.size());
-                    there.forEach((object, writes) -> ops.i64(object).bool(writes));
-                }
+            /** Well within the claim's life, and short enough that it notices its turn at once. */
+            private long pauseNs() {
+                return Math.min(
+                        Math.min(attemptNs, MAX_LIFE_MS * MS / 4), (turnsToWait - 1) * quickestRoundNs + MS / 4);
+            }
 
-                @Override
-                protected void onReply(Reader in) {
-                    if (claim == Claim.this && --unanswered == 0) stopWaiting(null);
-                }
+            private void askAgain() {
+                if (round == this) new Round(false).send();
+            }
 
-                @Override
-                protected boolean mayWaitForClaims() {
-                    return false;
-                }
+            /** Whatever became of the claim, the transaction has had no effect. */
+            void failed(CallFailure failure) {
+                if (round == this) stopWaiting(new CallFailure(failure.kind(), failure.message()));
+            }
+        }
 
-                @Override
-                protected void onDeclined(Outcome outcome) {
-                    if (claim == Claim.this) backOff();
-                }
+        private final class ClaimRequest extends Request {
+            private final @Nullable Round of;
 
-                /** Whatever became of the claim, the transaction has had no effect. */
-                @Override
-                protected void onFailure(CallFailure failure) {
-                    if (claim == Claim.this) stopWaiting(new CallFailure(failure.kind(), failure.message()));
-                }
+            /** The objects are only named, so nothing need hold them. */
+            ClaimRequest(@Nullable Round of, int shard, Map<Long, Boolean> there, long lifeMs) {
+                super(24 + 9 * there.size());
+                this.of = of;
+                onlyAt(shard);
+                op(Op.CLAIM);
+                ops.i64(number).i64(timestamp).u16((int) lifeMs).i32(there.size());
+                there.forEach((object, writes) -> ops.i64(object).bool(writes));
+            }
 
-                @Override
-                protected void onOverdue(String why) {
-                    onFailure(CallFailure.refused("a shard has not answered the transaction's claim in time"));
-                }
+            @Override
+            protected void onReply(Reader in) {
+                if (of != null) of.answered(in.i64(), in.i32());
+            }
+
+            @Override
+            protected void onFailure(CallFailure failure) {
+                if (of != null) of.failed(failure);
+            }
+
+            @Override
+            protected void onOverdue(String why) {
+                onFailure(CallFailure.refused("a shard has not answered the transaction's claim in time"));
             }
         }
     }
