@@ -669,5 +669,5 @@ It now does so too when only attacks have been left for 30 s, and fails the roun
 
 ## Contended transactions can use up their deadline
 
-This is open. In torture, with cold JVMs or too few cores, transactions on the same few objects conflict until their 2 s are over, with no fault at all. Each is refused and has no effect. One that happens to end during a pause then breaks
-the limit of promise 7 or 19. Wait-die lets one of those in a conflict win, but a rank is drawn afresh for each attempt, and a read that has gone stale fails whatever its rank. So an old transaction has no advantage over a new one.
+In torture, with cold JVMs or too few cores, transactions on the same few objects conflicted until their 2 s are over, with no fault at all. Each is refused and has no effect. One that happens to end during a pause then breaks
+the limit of promise 7 or 19. Wait-die lets one of those in a conflict win, but a rank is drawn afresh for each attempt, and a read that has gone stale fails whatever its rank. So an old transaction has no advantage over a new one. Now one that keeps losing queues for its objects ([contention.md](contention.md), `ContentionTest`).
