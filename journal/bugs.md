@@ -608,6 +608,12 @@ The scene now waits for the program to know every node. What it showed remains a
 Found by `ElasticityTest`, at 78% of the capacity. A put decided between growing its bucket and splitting it early by the cluster's map. If the shard filled up before the
 next map came, the put waited there for room, and was refused. It now looks again, and splits. It still waits for half of its deadline first. The cause was found by
 reading the code, and from the figure: the old shards can hold 75%.
+## A slow disk made a replan wait for six syncs
+
+With syncs of 100 ms, a replan of two rounds took 635 ms. The simulator's `OverloadTest` had failed on that, and its limit had been raised instead. Two windows were used
+up in the first moments of a sync: a session's frames, after which even reads waited, and a leader's eight entries. Both are now spread over the round trip
+([overload.md](overload.md#a-slow-disk)), and it takes 440 ms.
+
 ## An overload outlasted its cause
 
 In the simulator with costs, nodes that were offered 2.7 times their rate got nothing done, and still got nothing done for five seconds after the load had fallen.

@@ -1,8 +1,7 @@
 # Overload
 
 **Decision.** Admit work in the client, for each shard, by how long its queue has stood and how fast answers come. New work waits behind work that has
-begun, and is refused only once the backlog has kept growing. Offered 324,000 replans a second, twice the highest rate, four nodes did 207,000 or more in
-every second. The p99 was normal again within 3 s in two runs of three. **In the third it was not,** and why is not known.
+begun, and is refused only once the backlog has kept growing. A call is refused as it is made, or not at all.
 
 ## Where the queues built
 
@@ -35,9 +34,39 @@ In the simulator, with machines made slow, unless it says otherwise. One run eac
 
 The rule is less simple than CoDel's, because CoDel would refuse a loader that keeps ten thousand calls in flight: its queue stands too.
 
+## Refusing only at the door
+
+The first version refused late in two ways: it emptied the onset's queue after a second, and it turned away the later reads of transactions. Its test hid that by skipping
+the first 3 s, and offered only 1.2 to 1.8 times what could be done. The test now has its first rates and windows, holds the onset to the same limits, and also offers twice the limit.
+The hard case is 12 nodes and 8 planners at 10,000 to 15,000 a second, of a limit of about 6,500: a few shards are swamped by work that began at others. One run each.
+
+| | result |
+|---|---|
+| Only stop refusing late, and give new work one place in 32 answers | New work starved at the swamped shards, and 1,280 calls reached their deadlines |
+| Send what has waited for three tenths of its time | No deadline was reached, but that flooded the nodes, and later reads were refused after 1.6 s |
+| **The shards that have queues pool their windows** | The steady p50 fell from 700 ms to 340. Some shards' new work still waited 2.6 s |
+| All give way to the oldest waiting work, and judge by its wait and not by an estimate | Even waits. But one shard that a loader keeps full would slow every other for as long, so it was not kept |
+| Instead, one place in 8 answers | 702 reached their deadlines, at shards that were slow for other planners' sake |
+| **Give way only to a shard where work that has begun crowds out the new** | Good at 13,000. At 10,000 the shards with no queue held nothing back, and refusals went on for 3 s after the end |
+| **Such a shard brings the others in, and later reads are never refused** | No refusal took over 0.4 ms, and the p99 was normal in the third second after the end |
+| **A turn fills a quarter of the window** | With slow planners a whole window of new work made turns of 90 ms, which refusals waited for. Their p99 is now 26 to 39 ms |
+
+The onset is still slow: an overload can't be told from a burst for about 1.2 s, and what was let in meanwhile waits up to 3.
+
+## A slow disk
+
+With syncs of 80 to 120 ms, the median replan took 635 ms, and the test's limit of 500 had been raised to 700. Admission was not the cause.
+
+| | median |
+|---|---|
+| The client spreads its frames over a slow write's round trip | 470 to 540 ms |
+| That, and delivering in place of writing first, to save a round | 370 ms, growing to 760 within 7 s: eight entries for each sync were too few |
+| A leader adds a small entry every 15 ms past its window | 490 to 590 ms |
+| **The first and the third** | 420 to 460 ms |
+
 ## Four nodes on one machine
 
-Three runs each, in turn, at 130,000 replans a second with 6 s at 324,000 ([overload.csv](../results/overload.csv)). The highest rate within 10 ms had been 162,000.
+This was the first version. Three runs each, in turn, at 130,000 replans a second with 6 s at 324,000 ([overload.csv](../results/overload.csv)). The highest rate within 10 ms had been 162,000.
 
 | | without | with |
 |---|---|---|

@@ -71,7 +71,7 @@ final class HandleOwner {
 
     /** On the loop. A1: each call is new work, but for those of a transaction that is under way. */
     void submitFirst(Request request, long deadlineNs) {
-        request.stage(isAttempt && hasHadAnswer ? Request.Stage.READING : Request.Stage.NEW);
+        if (!isAttempt || !hasHadAnswer) request.beginsWork();
         engine.program.submit(request, deadlineNs);
     }
 

@@ -98,7 +98,6 @@ final class PathRead implements Runnable {
             this.id = id;
             hasEdges = op != Op.READ;
             traceBy(owner.trace);
-            stage(Stage.READING);
             op(op);
             ref(id, Use.TARGET);
         }

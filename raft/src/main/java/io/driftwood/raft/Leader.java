@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * voter is treated as eager, since the quicker of two answers has a much shorter tail than one.
  */
 final class Leader implements Role {
+    private static final int MAX_SLOW_ENTRIES = 32;
+    private static final long SLOW_ENTRY_GAP_NS = 15_000_000;
+
     private static final byte[] NOTHING = {};
 
     private final MemberContext member;
@@ -51,6 +54,7 @@ final class Leader implements Role {
 
     private long seenCommitIndex;
     private long waitingSinceNs;
+    private long appendedNs;
     private final SendSpacing spacing = new SendSpacing();
     private boolean late;
 
@@ -120,12 +124,24 @@ final class Leader implements Role {
         int window = full || spacing.allows(context.nowNs(), readIndex.spacingNs()) ? settings.entriesInFlight() : 1;
         return serving != null
                 && transferee == null
-                && log.lastIndex() - log.commitIndex() < window
+                && (log.lastIndex() - log.commitIndex() < window || isSlowToCommit())
                 && member.applier().isReady()
                 && context.storage().hasRoom();
     }
 
+    /**
+     * A window of small entries lasts only a moment of a slow sync, and what came after would wait for two. So they go on at
+     * intervals, while they hold no more than half as much as a window of full appends.
+     */
+    private boolean isSlowToCommit() {
+        return log.lastIndex() - log.commitIndex() < MAX_SLOW_ENTRIES
+                && log.bytes(log.commitIndex(), log.lastIndex())
+                        < settings.entriesInFlight() * settings.appendBytes() / 2
+                && context.clock().reached(appendedNs + SLOW_ENTRY_GAP_NS);
+    }
+
     void append(int kind, byte[] bytes, int length) {
+        appendedNs = context.nowNs();
         if (log.commitIndex() == log.lastIndex()) waitingSinceNs = context.nowNs();
         spacing.sent(context.nowNs(), readIndex.spacingNs());
         check(log.term() == term, "a leader appends only in its own term");

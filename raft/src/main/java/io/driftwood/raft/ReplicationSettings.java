@@ -10,7 +10,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param lazyNs how far behind the members that a majority does not need are kept; 0 followers them eagerly
  * @param hedgeNs the least time that an eager follower gets to answer, before the lazy ones are asked too
  * @param steadyNs how long the preferred node must have kept up before it is handed the leadership
- * @param entriesInFlight how many entries a leader may have proposed and not yet committed
+ * @param entriesInFlight how many entries a leader may have proposed and not yet committed, but for small ones when that is slow
  * @param appendBytes the size that an append stops growing at. With its last entry it should stay under 256 KiB, since
  *     a larger array takes ZGC a page of many megabytes (journal/peak-rate.md)
  * @param checkpointLogBytes the least log that is worth a checkpoint, and how much is kept behind one for laggards

@@ -19,46 +19,62 @@ import org.junit.jupiter.api.Test;
 class OverloadTest {
     private static final CostModel SLOW_NODES = CostModel.ORDINARY.withWork(100 * US, 30 * US);
     private static final CostModel SLOW_PLANNERS = CostModel.ORDINARY.withWork(12 * US, 300 * US);
+    private static final CostModel MANY_SLOW_NODES = CostModel.ORDINARY.withWork(330 * US, 30 * US);
 
     @Test
     void nodesThatAreOfferedTwiceTheirRateKeepToIt() {
-        survivesTwice(6000, new TimedCluster(4, 2, 4096, SLOW_NODES, 1));
+        survivesTwice(6000, 6000, new TimedCluster(4, 2, 4096, SLOW_NODES, 1));
     }
 
     @Test
     void soDoPlanners() {
-        survivesTwice(5500, new TimedCluster(4, 2, 4096, SLOW_PLANNERS, 1));
+        survivesTwice(5500, 5500, new TimedCluster(4, 2, 4096, SLOW_PLANNERS, 1));
     }
 
     @Test
     void soDoManyPlannersOnManyNodes() {
-        survivesTwice(4500, new TimedCluster(12, 8, 1024, CostModel.ORDINARY.withWork(330 * US, 30 * US), 1));
+        survivesTwice(5000, 5000, new TimedCluster(12, 8, 1024, MANY_SLOW_NODES, 1));
     }
 
-    private static void survivesTwice(int highestPerS, TimedCluster timed) {
+    /** The rates above are the highest with a short p99. These are about the most that gets done, however late. */
+    @Test
+    void nodesThatAreOfferedTwiceTheirLimitKeepToIt() {
+        survivesTwice(6000, 8000, new TimedCluster(4, 2, 4096, SLOW_NODES, 1));
+    }
+
+    @Test
+    void soDoPlannersAtTwiceTheirLimit() {
+        survivesTwice(5500, 6500, new TimedCluster(4, 2, 4096, SLOW_PLANNERS, 1));
+    }
+
+    @Test
+    void soDoManyPlannersOnManyNodesAtTwiceTheirLimit() {
+        survivesTwice(5000, 6500, new TimedCluster(12, 8, 1024, MANY_SLOW_NODES, 1));
+    }
+
+    private static void survivesTwice(int usualPerS, int highestPerS, TimedCluster timed) {
         try (timed) {
-            timed.offer(highestPerS);
+            timed.offer(usualPerS);
             timed.run(SECOND);
-            // Long enough for a few marks, which set the p99.
-            ReplanTimes before = timed.run(4 * SECOND);
+            ReplanTimes before = timed.run(2 * SECOND);
             assertEquals(0, before.refused() + before.failed());
             List<Long> terms = terms(timed);
             long cycles = timed.cluster.fullCycles();
 
             timed.offer(2 * highestPerS);
-            // Until it is known not to be a burst, calls queue. Some of those are refused late.
-            ReplanTimes onset = timed.run(3 * SECOND);
-            ReplanTimes during = timed.run(5 * SECOND);
-            assertTrue(onset.done() >= 0.8 * 3 * highestPerS, () -> onset.done() + " were done");
-            assertTrue(during.done() >= 0.8 * 5 * highestPerS, () -> during.done() + " were done");
-            assertTrue(during.refused() > 0 && during.refusedMs(99) < 50, () -> during.refusedMs(99) + " ms");
-            assertEquals(0, onset.failed() + during.failed());
+            // The onset, when it is not yet known from a burst, is held to the same limits as the rest.
+            for (int seconds : new int[] {3, 5}) {
+                ReplanTimes surge = timed.run(seconds * SECOND);
+                assertTrue(surge.done() >= 0.8 * seconds * highestPerS, () -> surge.done() + " were done");
+                assertTrue(surge.refused() > 0 && surge.refusedMs(99) < 50, () -> surge.refusedMs(99) + " ms");
+                assertEquals(0, surge.failed());
+            }
             assertEquals(terms, terms(timed));
             assertTrue(timed.cluster.fullCycles() >= cycles + 2);
 
-            timed.offer(highestPerS);
+            timed.offer(usualPerS);
             assertEquals(0, timed.run(5 * SECOND).failed());
-            ReplanTimes after = timed.run(4 * SECOND);
+            ReplanTimes after = timed.run(2 * SECOND);
             assertEquals(0, after.refused() + after.failed());
             assertTrue(after.doneMs(99) < 1.5 * before.doneMs(99), () -> after.doneMs(99) + " / " + before.doneMs(99));
         }
@@ -122,8 +138,7 @@ class OverloadTest {
             ReplanTimes first = timed.run(4 * SECOND);
             ReplanTimes later = timed.run(2 * SECOND);
             assertEquals(0, first.refused() + first.failed() + later.refused() + later.failed());
-            // Without any admission control it is 655 ms.
-            assertTrue(later.doneMs(50) < 700, () -> later.doneMs(50) + " ms");
+            assertTrue(later.doneMs(50) < 500, () -> later.doneMs(50) + " ms");
         }
     }
 

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>As in CoDel, a queue is bad only if it has stood for a whole interval; until then this does nothing. As in BBR and
  * PIE, lengths are turned into times by the rate at which answers come (Little's law). It measures from end to end, so it
- * need not know whether the program's loop, the network, the leader or the disk is what is full.
+ * need not know whether the program's loop, the network, the leader or the disk is what is full. A request is refused as
+ * it comes, or not at all.
  *
  * <pre>
  * FLOWING --- a queue has stood ---> QUEUEING --- it has grown long ---> SHEDDING
@@ -24,7 +25,6 @@ final class AdmissionQueue {
     private static final long TARGET_NS = 20 * MS;
 
     private static final int MIN_WINDOW = 16;
-    private static final int MIN_WAITING = 4;
 
     /** A3: what comes within this time of a queue's beginning is a burst. */
     private static final long BURST_NS = 500 * MS;
@@ -32,13 +32,19 @@ final class AdmissionQueue {
     /** An overload is over when nothing has been refused for so long. */
     private static final long CALM_NS = 2000 * MS;
 
-    /** The parts of its time for which a request may wait: in a queue that has grown, and while shedding. */
-    private static final double GROWN_PART = 0.2;
+    /** The parts of its time for which new work may have to wait: in a queue that has grown, and while shedding. */
+    private static final double GROWN_PART = 0.1;
 
     private static final double SHEDDING_PART = 0.02;
 
-    /** However much work that has begun comes to the shard, new work gets one place for so many answers. */
-    private static final int ANSWERS_PER_PLACE = 8;
+    /** Work that has begun is never refused. If it grows to wait so long, new work is, at every shard. */
+    private static final long SWAMPED_NS = 1000 * MS;
+
+    /** Each piece of new work leads to several requests, so a turn fills only this part of the window with it. */
+    private static final int TURNS_TO_FILL = 4;
+
+    /** New work is crowded out of a shard where it gets less than one of so many answers. */
+    private static final int CROWDED_ANSWERS = 3;
 
     private enum State {
         FLOWING,
@@ -51,15 +57,17 @@ final class AdmissionQueue {
 
     private final Backlog backlog;
     private State state = State.FLOWING;
-    /** When it left FLOWING, or last refused while SHEDDING. */
+    /** When it left FLOWING. */
     private long sinceNs;
     /** The most requests that the program had, for any shards, during the burst. */
     private int burst;
 
     private int window = MIN_WINDOW;
-    private int answersToSpend;
+    private boolean isCrowdedOut;
     private double answersPerNs;
-    private double newWorkPerNs;
+
+    /** Its part of {@link Backlog#excess}. */
+    private int excess;
 
     /** The least round trip there has been, and the least lately with the least window. */
     private long floorNs = Long.MAX_VALUE;
@@ -88,58 +96,87 @@ final class AdmissionQueue {
 
     /** A1: whether a piece of new work may go at once, behind so many requests that are queued or in flight. */
     boolean letsPass(int underWay) {
-        return waiting.isEmpty() && !isFull(underWay) && backlog.newWorkThisTurn++ < Backlog.MAX_NEW_WORK_A_TURN;
+        return waiting.isEmpty() && !mustWait(underWay, 0) && backlog.newWorkThisTurn++ < Backlog.MAX_NEW_WORK_A_TURN;
     }
 
-    /** The next that may go, or null. */
+    /** How many of those that wait may go in this turn, at most. Past that, answers bring further turns. */
+    int mostThisTurn(int share) {
+        return state == State.FLOWING ? share : Math.min(share, window / TURNS_TO_FILL);
+    }
+
+    /** The next that may go, or null. What was let in before an overload was known for one goes when half its time has. */
     @Nullable
-    Request release(int underWay) {
-        if (waiting.isEmpty() || isFull(underWay) && answersToSpend < ANSWERS_PER_PLACE) return null;
-        answersToSpend = Math.max(0, answersToSpend - ANSWERS_PER_PLACE);
-        return waiting.remove();
+    Request release(int underWay, long nowNs) {
+        Request oldest = waiting.peek();
+        if (oldest == null) return null;
+        long waitedNs = nowNs - oldest.queuedNs;
+        return mustWait(underWay, waitedNs) && waitedNs < oldest.deadlineNs - nowNs ? null : waiting.remove();
     }
 
-    /** A2: the next that came before the overload was known for one, and is now to be refused after all; or null. */
-    @Nullable
-    Request shed(long nowNs) {
-        Request oldest = state == State.SHEDDING ? waiting.peek() : null;
-        if (oldest == null || nowNs - oldest.queuedNs < GROWN_PART * (oldest.deadlineNs - oldest.queuedNs)) return null;
-        return waiting.remove();
+    /**
+     * Work that begins here goes on at other shards. So the shards that have queues pool their windows, and give way to much
+     * older work that is crowded out elsewhere.
+     */
+    private boolean mustWait(int underWay, long waitedNs) {
+        recount(underWay);
+        if (state == State.FLOWING) return false;
+        return backlog.excess - excess + underWay >= window || 2 * waitedNs < backlog.crowdedOutNs;
     }
 
-    private boolean isFull(int underWay) {
-        return state != State.FLOWING && underWay >= window;
+    /** At each tick. Returns its part in {@link Backlog#crowdedOutNs}: a shard that is full of its own new work has none. */
+    long review(int underWay, long nowNs) {
+        follow(nowNs);
+        recount(underWay);
+        boolean hasGrown = hasGrown(nowNs);
+        if (state == State.FLOWING || !isCrowdedOut) return 0;
+        // Rates are rough after a stall, and no queue has kept anyone for longer than it has stood.
+        long begunNs = (long) Math.min(Math.max(0, underWay - 2 * window) / answersPerNs, (double) (nowNs - sinceNs));
+        if (begunNs > SWAMPED_NS && hasGrown) backlog.overloadedUntilNs = nowNs + CALM_NS;
+        return Math.max(begunNs, waitedNs(nowNs));
+    }
+
+    private long waitedNs(long nowNs) {
+        Request oldest = waiting.peek();
+        return oldest == null ? 0 : nowNs - oldest.queuedNs;
+    }
+
+    /** A shard lends the room in its window only while it has work waiting, or idle ones would lend without end. */
+    private void recount(int underWay) {
+        int next = state == State.FLOWING || underWay < window && waiting.isEmpty() ? 0 : underWay - window;
+        backlog.excess += next - excess;
+        excess = next;
     }
 
     /** A2: whether a request is to be refused. */
-    boolean refuses(Request request, int underWay, long nowNs) {
-        if (state == State.SHEDDING && nowNs - sinceNs > CALM_NS) enter(State.FLOWING, nowNs);
-        if (state == State.QUEUEING && nowNs - backlog.overloadedUntilNs < 0) enter(State.SHEDDING, nowNs);
-        if (state == State.FLOWING || request.stage == Request.Stage.ESSENTIAL) return false;
-        if (state == State.QUEUEING && nowNs - sinceNs < BURST_NS) {
-            burst = Math.max(burst, backlog.requests);
-            return false;
-        }
-        boolean isNew = request.stage == Request.Stage.NEW;
-        if (isNew ? waiting.size() < MIN_WAITING : underWay < 2 * window) return false;
-        // Callers who wait for their answers keep their number, whichever shard they gather at. An overload adds to it.
-        if (state == State.QUEUEING && backlog.requests <= 2 * burst) return false;
-        double part = state == State.SHEDDING && isNew ? SHEDDING_PART : GROWN_PART;
-        double aheadNs = state == State.SHEDDING && isNew ? 0 : underWay / answersPerNs;
-        if (isNew) aheadNs += waiting.size() / newWorkPerNs;
-        // Rates are rough after a stall, and no queue has kept anyone for longer than it has stood.
-        if (state == State.QUEUEING) aheadNs = Math.min(aheadNs, (double) (nowNs - sinceNs));
-        if (aheadNs < part * (request.deadlineNs - nowNs)) return false;
-        enter(State.SHEDDING, nowNs);
+    boolean refuses(Request request, long nowNs) {
+        if (state == State.FLOWING || !request.isNewWork) return false;
+        follow(nowNs);
+        if (!hasGrown(nowNs)) return false;
+        double part = state == State.SHEDDING ? SHEDDING_PART : GROWN_PART;
+        if (Math.max(waitedNs(nowNs), backlog.crowdedOutNs) <= part * (request.deadlineNs - nowNs)) return false;
         backlog.overloadedUntilNs = nowNs + CALM_NS;
         return true;
+    }
+
+    /** A3: callers who wait for their answers keep their number, whichever shard they gather at. An overload adds to it. */
+    private boolean hasGrown(long nowNs) {
+        if (state != State.QUEUEING) return state == State.SHEDDING;
+        if (nowNs - sinceNs < BURST_NS) burst = Math.max(burst, backlog.requests);
+        return backlog.requests > 2 * burst;
+    }
+
+    /** An overload is the whole program's, once any shard has found it. */
+    private void follow(long nowNs) {
+        boolean isOverloaded = backlog.isOverloaded(nowNs);
+        if (state == State.QUEUEING && isOverloaded) state = State.SHEDDING;
+        if (state == State.SHEDDING && !isOverloaded) enter(State.FLOWING, nowNs);
     }
 
     /** @param underWay how many are left */
     void answered(RequestFrame frame, int underWay, long nowNs) {
         int outstanding = underWay + waiting.size();
         long roundTripNs = nowNs - frame.firstSentNs;
-        answersToSpend = waiting.isEmpty() ? 0 : answersToSpend + frame.size();
+        recount(underWay);
         interval.answers += frame.size();
         interval.answersToNewWork += frame.newWork;
         interval.leastOutstanding = Math.min(interval.leastOutstanding, outstanding);
@@ -150,7 +187,9 @@ final class AdmissionQueue {
         if (nowNs - interval.startNs < INTERVAL_NS) return;
 
         measure(nowNs - interval.startNs);
-        if (state == State.FLOWING && interval.leastOutstanding > window) {
+        // A shard with no queue of its own may be where the work begins that swamps another.
+        boolean isSuspect = backlog.crowdedOutNs > 0 && backlog.isOverloaded(nowNs);
+        if (state == State.FLOWING && (interval.leastOutstanding > window || isSuspect)) {
             enter(State.QUEUEING, nowNs);
             burst = backlog.requests;
         } else if (state == State.QUEUEING && interval.leastOutstanding < windowFor(floorNs) / 2) {
@@ -162,14 +201,14 @@ final class AdmissionQueue {
     private void measure(long elapsedNs) {
         // One stall says little of what the shard can do, so a rate falls slowly.
         answersPerNs = Math.max((double) interval.answers / elapsedNs, 0.75 * answersPerNs);
-        newWorkPerNs = Math.max(Math.max(1.0, interval.answersToNewWork) / elapsedNs, 0.75 * newWorkPerNs);
+        isCrowdedOut = CROWDED_ANSWERS * interval.answersToNewWork < interval.answers;
         long leastNs = interval.leastWriteNs != Long.MAX_VALUE ? interval.leastWriteNs : interval.leastReadNs;
         floorNs = Math.min(floorNs, leastNs);
         loadedFloorNs = Math.min(loadedFloorNs, leastNs);
         // What is slow with the least window is not of this program's making, and a larger one would get more done. But
         // in an overload it is of all programs' making, unless only writes are slow: one sync serves any number.
         boolean isLeast = state != State.FLOWING && window == MIN_WINDOW;
-        boolean areReadsQuick = interval.leastReadNs < TARGET_NS;
+        boolean areReadsQuick = interval.leastReadNs < Math.min(TARGET_NS, leastNs / 8);
         if (isLeast || areReadsQuick) loadedFloorNs = leastNs;
         if (isLeast && areReadsQuick) floorNs = leastNs;
         window = windowFor(state == State.QUEUEING ? Math.max(floorNs, loadedFloorNs) : floorNs);

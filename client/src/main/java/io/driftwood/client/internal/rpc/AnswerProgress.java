@@ -7,6 +7,9 @@ import io.driftwood.client.internal.routing.LeaderLocator;
  * answered is slow, not lost (as in TCP's RACK). To send it again would add to the queue that it is in.
  */
 final class AnswerProgress {
+    /** Of the latest that was sent only once. */
+    long roundTripNs;
+
     private long answeredNs;
     /** When the latest of the frames that have been answered was sent. */
     private long reachedNs;
@@ -18,6 +21,7 @@ final class AnswerProgress {
 
     void answered(RequestFrame frame, long nowNs) {
         answeredNs = nowNs;
+        if (frame.sendings == 1) roundTripNs = nowNs - frame.sentNs;
         // The answer may be to the first sending.
         if (frame.firstSentNs - reachedNs > 0) reachedNs = frame.firstSentNs;
     }

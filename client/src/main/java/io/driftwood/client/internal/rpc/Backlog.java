@@ -13,10 +13,20 @@ final class Backlog {
     /** Those that have been submitted and have not ended, for any shard. */
     int requests;
 
+    /** By how many requests the shards that have queues are over their windows, together. */
+    int excess;
+
+    /** The longest wait at any shard that is full of work which has begun, as of the last tick. */
+    long crowdedOutNs;
+
     /** Until when the program is known to be in an overload, since one of the queues has shed. */
     long overloadedUntilNs;
 
     Backlog(long nowNs) {
         overloadedUntilNs = nowNs;
+    }
+
+    boolean isOverloaded(long nowNs) {
+        return nowNs - overloadedUntilNs < 0;
     }
 }

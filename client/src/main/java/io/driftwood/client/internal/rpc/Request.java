@@ -52,7 +52,9 @@ public abstract class Request {
     int retries;
     boolean overdue;
     boolean withdrawn;
-    Stage stage = Stage.ESSENTIAL;
+
+    /** A1: it is the first of a call or a transaction, and has not been sent. Nothing else is held back or refused for an overload. */
+    boolean isNewWork;
 
     /** It is in a frame that has not been answered. */
     boolean sent;
@@ -86,16 +88,6 @@ public abstract class Request {
         void retryAfter(long delayNs, CallFailure ifTooLate);
 
         void ended(boolean ran);
-    }
-
-    /** How it fares in an overload (A1, A2), until it is first sent. */
-    public enum Stage {
-        /** The first of a call or a transaction. It may wait behind the others, and is the first to be refused. */
-        NEW,
-        /** A later read, which is refused only if such work alone is too much for its shard. */
-        READING,
-        /** A commit, or the client's own housekeeping. It is neither held back nor refused. */
-        ESSENTIAL
     }
 
     /** What a reference is doing in a request. */
@@ -207,9 +199,9 @@ public abstract class Request {
         this.sequencer = sequencer;
     }
 
-    /** One that must keep its place among others stays essential. */
-    public final void stage(Stage stage) {
-        if (sequencer == null) this.stage = stage;
+    /** One that must keep its place among others is never held back. */
+    public final void beginsWork() {
+        isNewWork = sequencer == null;
     }
 
     public final void traceBy(@Nullable SpanRecorder trace) {

@@ -20,7 +20,7 @@ public final class RequestFrame {
     @Nullable
     Link sentTo;
 
-    /** How many of its requests are {@link Request.Stage#NEW new work}. */
+    /** How many of its requests are {@link Request#isNewWork new work}. */
     int newWork;
 
     long sentNs;

@@ -45,6 +45,9 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private static final int MAX_QUEUED = Limit.QUEUED_REQUESTS.max();
     private static final long MAX_QUEUED_BYTES = Limit.QUEUED_REQUEST_BYTES.max();
     private static final int MAX_LINK_BYTES = 2 << 20;
+    private static final long SLOW_WRITE_NS = 50 * MS;
+    private static final int PACED_WRITES = 8;
+    private static final int PACED_TURNS = 16;
     private static final long STALL_NS = 500 * MS;
     private static final long GIVE_AWAY_NS = 600 * MS;
 
@@ -129,9 +132,9 @@ public final class ShardSession implements LeaderLocator.Pinger {
     CallFailure offer(Request request) {
         if (queued() + parked >= MAX_QUEUED) return refusal(Limit.QUEUED_REQUESTS);
         if (queuedBytes > MAX_QUEUED_BYTES) return refusal(Limit.QUEUED_REQUEST_BYTES);
-        if (admission.refuses(request, underWay(), loop.now())) return overloaded;
+        if (admission.refuses(request, loop.now())) return overloaded;
         if (!hasRequests() || request.deadlineNs - nextDeadlineNs < 0) nextDeadlineNs = request.deadlineNs;
-        boolean waits = request.stage == Request.Stage.NEW && !admission.letsPass(underWay());
+        boolean waits = request.isNewWork && !admission.letsPass(underWay());
         (waits ? admission.waiting : queueFor(request)).add(request);
         queuedBytes += request.ops.length();
         request.queuedNs = loop.now();
@@ -193,6 +196,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
         }
         releaseNewWork(mostNewWork);
         for (SessionListener listener : listeners) listener.flush(leader);
+        if (isPaced()) return;
         long before = lastNumber;
         while ((!reads.isEmpty() || !immutableReads.isEmpty()) && hasRoomToRead(leader)) {
             // Both kinds leave together, and so in one packet.
@@ -207,13 +211,25 @@ public final class ShardSession implements LeaderLocator.Pinger {
         if (lastNumber != before) for (SessionListener listener : listeners) listener.framesSent(leader);
     }
 
-    private void releaseNewWork(int most) {
+    /**
+     * Writes to a slow disk would use up the window early in their round trip, and then even reads would wait for its end. So,
+     * as in TCP's pacing, frames are spread over it. An answer or a tick brings the next turn.
+     */
+    private boolean isPaced() {
+        long writeNs = writeProgress.roundTripNs;
+        if (writeNs < SLOW_WRITE_NS || writeNs < 8 * readProgress.roundTripNs || writesInFlight < PACED_WRITES)
+            return false;
+        return loop.now() - frames.get(frames.size() - 1).firstSentNs < Math.min(writeNs, STALL_NS) / PACED_TURNS;
+    }
+
+    private void releaseNewWork(int share) {
+        int most = admission.mostThisTurn(share);
         for (int left = most; left > 0; left--) {
-            Request next = admission.release(underWay());
+            Request next = admission.release(underWay(), loop.now());
             if (next == null) return;
             queueFor(next).add(next);
         }
-        loop.after(0, this::wake);
+        if (most == share) loop.after(0, this::wake);
     }
 
     private boolean hasRoomToRead(Link leader) {
@@ -235,8 +251,8 @@ public final class ShardSession implements LeaderLocator.Pinger {
             Request request = queue.remove();
             Invariants.check(!request.sent, "R5: a request is in one unanswered frame at most");
             request.sent = true;
-            if (request.stage == Request.Stage.NEW) frame.newWork++;
-            request.stage = Request.Stage.ESSENTIAL;
+            if (request.isNewWork) frame.newWork++;
+            request.isNewWork = false;
             frame.requests.add(request);
             bytes += request.ops.length();
         } while (!queue.isEmpty()
@@ -461,10 +477,6 @@ public final class ShardSession implements LeaderLocator.Pinger {
         redirects = 0;
         locator.tick(hasRequests() || anyListener(SessionListener::hasWork));
         if (isStalled()) admission.stalled(loop.now());
-        for (Request late = admission.shed(loop.now()); late != null; late = admission.shed(loop.now())) {
-            queuedBytes -= late.ops.length();
-            sessions.handler().fail(late, overloaded);
-        }
         if (!locator.isSilent()) {
             resend();
             if (queued() > 0) sessions.flushSoon(this);
@@ -475,6 +487,11 @@ public final class ShardSession implements LeaderLocator.Pinger {
         }
         checkDeadlines();
         return hasRequests() || anyListener(SessionListener::hasWork) || locator.needsWatching();
+    }
+
+    /** After a tick: see {@link AdmissionQueue#review}. */
+    long reviewAdmission() {
+        return admission.review(underWay(), loop.now());
     }
 
     private boolean isStalled() {

@@ -166,13 +166,16 @@ public final class ShardSessions {
 
     private void tick() {
         int kept = 0;
+        long crowdedOutNs = 0;
         for (int i = 0; i < watched.size(); i++) {
             midTurn();
             ShardSession session = watched.get(i);
             session.watched = session.tick();
+            crowdedOutNs = Math.max(crowdedOutNs, session.reviewAdmission());
             if (session.watched) watched.set(kept++, session);
         }
         watched.subList(kept, watched.size()).clear();
+        backlog.crowdedOutNs = crowdedOutNs;
         ticking = kept > 0;
         if (ticking) loop.after(TICK_NS, this::tick);
     }

@@ -161,7 +161,7 @@ public final class Committer {
             int longest = decision.ops.length();
             for (Request request : requests) longest = Math.max(longest, request.ops.length());
             firstRound = requests;
-            if (requests.isEmpty() && changes.reads().isEmpty()) decision.stage(Request.Stage.NEW);
+            if (requests.isEmpty() && changes.reads().isEmpty()) decision.beginsWork();
             if (longest > Request.MAX_BYTES) failed(CallFailure.badArgument(Limit.REQUEST_BYTES.exceededBy(longest)));
             else if (requests.isEmpty()) decide();
             else requests.forEach(this::submit);
