@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -110,9 +111,11 @@ class GoldenDiskTest {
     }
 
     private static boolean isInCheckpoint(Map<String, byte[]> files, String text) {
+        // Packing puts a byte of its own before every eight.
+        Pattern packed = Pattern.compile(String.join(".?", text.split("", -1)), Pattern.DOTALL);
         return asText(files).entrySet().stream()
                 .anyMatch(file -> file.getKey().startsWith("checkpoint")
-                        && file.getValue().contains(text));
+                        && packed.matcher(file.getValue()).find());
     }
 
     /** A sample keeps its own copy of the scripts, so that they can grow without it. */

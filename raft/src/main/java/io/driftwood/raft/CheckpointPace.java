@@ -28,12 +28,13 @@ final class CheckpointPace {
                 || minRate.allows();
     }
 
-    void spend(int bytes) {
+    /** @param storedBytes what those bytes took on the disk, where the log's are counted too */
+    void spend(int bytes, int storedBytes) {
         DiskBudget budget = storage.budget();
         double logPerByte = Math.clamp(budget.logRoomBytes() / (budget.stateBytes() + 1.0), 0, 2);
         // What was logged while no checkpoint was being written is no reason to rush now.
         paidBytes = Math.clamp(paidBytes, storage.writtenBytes() - (256 << 10), storage.writtenBytes())
-                + (long) (logPerByte * bytes);
+                + (long) (logPerByte * storedBytes);
         minRate.spend(bytes);
     }
 

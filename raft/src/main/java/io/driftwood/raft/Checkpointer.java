@@ -51,9 +51,16 @@ final class Checkpointer {
         return Math.max(context.settings().checkpointLogBytes(), machine == null ? 0 : 3 * machine.sizeBytes());
     }
 
+    /** Before packing, as all sizes here are: what is zero now may not be so at the next checkpoint. */
     long currentBytes() {
         StoredCheckpoint current = log.checkpoint();
-        return current == null ? 0 : current.bytes();
+        return current == null ? 0 : current.unpackedBytes();
+    }
+
+    /** What packing has saved of that, and the reserve must hold instead (S9). */
+    long savedBytes() {
+        StoredCheckpoint current = log.checkpoint();
+        return current == null ? 0 : current.unpackedBytes() - current.bytes();
     }
 
     /** What a checkpoint would take now, erring on the high side. */
@@ -171,8 +178,9 @@ final class Checkpointer {
         if (!context.checkpoints().allows()) return false;
         Writer chunk = context.chunk().truncate(0);
         boolean more = source.writeChunk(chunk, context.settings().chunkBytes());
-        writer.write(chunk.array(), 0, chunk.length());
-        context.checkpoints().spend(chunk.length() >> Math.min(30, source.backlogBytes() / HURRY_BYTES));
+        int storedBytes = writer.write(chunk.array(), 0, chunk.length());
+        long hurry = Math.min(30, source.backlogBytes() / HURRY_BYTES);
+        context.checkpoints().spend(chunk.length() >> hurry, storedBytes >> hurry);
         if (!more) {
             source = null;
             writer.finish(this::finished);
@@ -187,7 +195,7 @@ final class Checkpointer {
             retryAtNs = context.nowNs() + 3 * context.settings().electionNs();
             return;
         }
-        excessBytes = Math.max(0, checkpoint.bytes() - beganAtBytes);
+        excessBytes = Math.max(0, checkpoint.unpackedBytes() - beganAtBytes);
         log.adopt(checkpoint);
     }
 

@@ -228,7 +228,7 @@ public final class Replication {
             long nextBytes = checkpointer.nextBytes(member.applier().machine());
             stateBytes += nextBytes;
             largestBytes = Math.max(largestBytes, nextBytes);
-            growthBytes += Math.max(0, nextBytes - checkpointer.currentBytes());
+            growthBytes += Math.max(0, nextBytes - checkpointer.currentBytes()) + checkpointer.savedBytes();
             overlapBytes = Math.max(overlapBytes, Math.min(nextBytes, checkpointer.currentBytes()));
         }
         DiskBudget budget = context.storage().budget();

@@ -15,6 +15,7 @@ final class CheckpointStore {
     final DiskHealth health;
     final FilePool files;
     final int pageBytes;
+    final Packer packer = new Packer();
     private final ArrayDeque<ByteBuffer> pages = new ArrayDeque<>();
 
     CheckpointStore(DiskBudget budget, Loop loop, DiskHealth health, int pageBytes, Quarantine quarantine) {

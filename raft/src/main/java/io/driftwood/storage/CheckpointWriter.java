@@ -2,6 +2,7 @@ package io.driftwood.storage;
 
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Invariants;
+import io.driftwood.wire.Reader;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class CheckpointWriter {
     private ByteBuffer page;
     private long pageOffset;
     private int pageFilled = FileFormat.STAMP_BYTES;
+    private long savedBytes;
     private int chunks;
     private int pagesInFlight;
     private State state = State.OPEN;
@@ -62,15 +64,19 @@ public final class CheckpointWriter {
         return failure;
     }
 
-    /** Copies the next chunk. */
-    public void write(byte[] chunk, int offset, int length) {
+    /** Copies the next chunk, and returns how many bytes of the file that took. */
+    public int write(byte[] chunk, int offset, int length) {
         Invariants.check(
                 state == State.OPEN && length <= CheckpointFile.MAX_CHUNK_BYTES, "a chunk fits an open checkpoint");
-        if (failure != null) return;
-        Bytes.putI32(header, 0, length);
-        Bytes.putI32(header, 4, format.checksum(chunk, offset, length, salt + chunks++));
+        if (failure != null) return 0;
+        Reader stored = store.packer.pack(chunk, offset, length);
+        int bytes = stored.remaining();
+        Bytes.putI32(header, 0, bytes < length ? -bytes : bytes);
+        Bytes.putI32(header, 4, format.checksum(stored.array(), stored.position(), bytes, salt + chunks++));
         put(header, 0, header.length);
-        put(chunk, offset, length);
+        put(stored.array(), stored.position(), bytes);
+        savedBytes += length - bytes;
+        return header.length + bytes;
     }
 
     private void put(byte[] bytes, int offset, int length) {
@@ -139,7 +145,7 @@ public final class CheckpointWriter {
             long endBytes = pageOffset + store.pageBytes;
             store.disk.shrink(name, store.budget.isTight() ? endBytes : 2 * endBytes, _ -> {});
             store.disk.mark(name, MeteredDisk.Use.KEPT);
-            var file = new CheckpointFile(name, salt, bytes, chunks, index, term, metadata);
+            var file = new CheckpointFile(name, salt, bytes, bytes + savedBytes, chunks, index, term, metadata);
             whenFinished.accept(new StoredCheckpoint(store, group, file));
         }
     }

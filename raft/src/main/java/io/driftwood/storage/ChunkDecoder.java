@@ -12,6 +12,7 @@ final class ChunkDecoder {
     private final CheckpointFile file;
     private final FileFormat format = new FileFormat();
     private final Reader reader = new Reader();
+    private final Packer packer = new Packer();
     private final byte[] header = new byte[CHUNK_HEADER_BYTES];
     private byte[] chunk = {};
     private ByteBuffer page = ByteBuffer.allocate(0);
@@ -40,7 +41,8 @@ final class ChunkDecoder {
         if (isDone() || damage != null) return null;
         headerFilled += take(header, headerFilled, CHUNK_HEADER_BYTES);
         if (headerFilled < CHUNK_HEADER_BYTES) return null;
-        int length = Bytes.i32(header, 0);
+        boolean isPacked = Bytes.i32(header, 0) < 0;
+        int length = Math.abs(Bytes.i32(header, 0));
         if (length < 0 || length > Math.min(file.bytes(), CheckpointFile.MAX_CHUNK_BYTES)) return fail();
         if (chunk.length < length) chunk = new byte[length + length / 4];
         chunkFilled += take(chunk, chunkFilled, length);
@@ -49,7 +51,7 @@ final class ChunkDecoder {
         headerFilled = 0;
         chunkFilled = 0;
         chunksDone++;
-        return reader.wrap(chunk, 0, length);
+        return isPacked ? packer.unpack(chunk, length) : reader.wrap(chunk, 0, length);
     }
 
     private int take(byte[] into, int from, int to) {

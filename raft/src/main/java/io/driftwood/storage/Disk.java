@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * A flat directory of files that belongs to one node. Whatever it holds when it is handed over is durable.
  *
  * <p>Buffers come from {@link #allocate}. An operation covers a buffer from 0 to its limit, and owns it until it
- * completes. Offsets and limits are multiples of {@link #blockBytes}.
+ * completes, though the bytes that are being written may be read meanwhile, by their indexes.
+ * Offsets and limits are multiples of {@link #blockBytes}.
  */
 public interface Disk {
     /** Operations in one queue run in order. Queues don't wait for each other. */

@@ -8,10 +8,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * batch:  stamp | checksum i32 | sequence i64 | salt i64 | previous end i64 | oldest i64 | offset i32 | length i32 | records
- * record: checksum i32 | payload length i32 | type u8 | kind u8 | 0 u16 | group i32 | index i64 | term i64 | payload
+ * record: checksum i32 | payload length i32 | type u8 | kind u8 | packed u16 | group i32 | index i64 | term i64 | payload
  * </pre>
  *
- * A record's checksum is salted with its segment's salt and its position, so an entry can be checked alone.
+ * A record's checksum is salted with its segment's salt and its position, so an entry can be checked alone. An
+ * entry's payload may be packed: see {@link Packer}.
  */
 final class LogFormat {
     static final int BATCH_HEADER_BYTES = 56;
@@ -67,6 +68,14 @@ final class LogFormat {
         buffer.putLong(at + 16, index).putLong(at + 24, term);
     }
 
+    static void markPacked(ByteBuffer buffer, int at) {
+        buffer.putShort(at + 10, (short) 1);
+    }
+
+    static boolean isPacked(ByteBuffer buffer, int at) {
+        return buffer.getShort(at + 10) != 0;
+    }
+
     void sealRecord(ByteBuffer buffer, int at, int payloadBytes, long salt) {
         buffer.putInt(at + 4, payloadBytes);
         buffer.putInt(at, format.checksum(buffer, at + 4, RECORD_HEADER_BYTES - 4 + payloadBytes, salt));
@@ -98,7 +107,7 @@ final class LogFormat {
 
     static RecoveredEntry entry(ByteBuffer buffer, int at, long handle) {
         int kind = buffer.get(at + 9) & 0xFF;
-        return new RecoveredEntry(
-                buffer.getLong(at + 16), buffer.getLong(at + 24), kind, handle, payloadBytes(buffer, at));
+        int length = isPacked(buffer, at) ? buffer.getInt(at + RECORD_HEADER_BYTES) : payloadBytes(buffer, at);
+        return new RecoveredEntry(buffer.getLong(at + 16), buffer.getLong(at + 24), kind, handle, length);
     }
 }

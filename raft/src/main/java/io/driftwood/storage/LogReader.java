@@ -16,6 +16,7 @@ final class LogReader {
     private static final int MAX_RUN_PAGES = 8;
 
     private record Request(int group, long handle, int length, EntryCallback callback) {
+        /** At the latest: its record may be packed. */
         long end() {
             return handle + RECORD_HEADER_BYTES + length;
         }
@@ -29,10 +30,15 @@ final class LogReader {
     private final LogFormat format = new LogFormat();
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
     private final Reader reader = new Reader();
+    private final Packer packer = new Packer();
     private byte[] payload = {};
     private ByteBuffer window;
     private long windowStart;
     private long windowEnd;
+
+    /** What became durable after this, during the read, may or may not be in the window. */
+    private long windowDurable;
+
     private boolean busy;
 
     LogReader(Disk disk, Loop loop, SharedLog log, DiskHealth health, int pageBytes) {
@@ -80,7 +86,7 @@ final class LogReader {
     }
 
     private boolean isInWindow(Request request) {
-        return request.handle >= windowStart && request.end() <= windowEnd;
+        return request.handle >= windowStart && request.handle < windowDurable && request.end() <= windowEnd;
     }
 
     /**
@@ -109,9 +115,7 @@ final class LogReader {
         long start = request.handle & -disk.blockBytes();
         int bytes = FileFormat.roundUp(Math.max(pageBytes, (int) (endOfRun(request) - start)), disk.blockBytes());
         if (window.capacity() < bytes) window = disk.allocate(Math.max(bytes, 2 * window.capacity()));
-        // What becomes durable during the read may or may not be in the window.
-        long end = Math.min(start + bytes, log.durable());
-        Invariants.check(request.end() <= end, "an entry that begins in the durable log ends there");
+        long durable = log.durable();
         windowEnd = 0;
         disk.read(segment.file(), Segment.offsetOf(start), window.limit(bytes), (@Nullable String failure) -> {
             health.reportRead(this, failure);
@@ -120,7 +124,8 @@ final class LogReader {
                 return;
             }
             windowStart = start;
-            windowEnd = end;
+            windowEnd = start + bytes;
+            windowDurable = durable;
             serve();
         });
     }
@@ -155,6 +160,10 @@ final class LogReader {
         int length = LogFormat.payloadBytes(buffer, at);
         if (payload.length < length) payload = new byte[Math.max(length, 2 * payload.length)];
         buffer.get(at + RECORD_HEADER_BYTES, payload, 0, length);
-        requests.removeFirst().callback.read(reader.wrap(payload, 0, length));
+        Reader entry =
+                LogFormat.isPacked(buffer, at) ? packer.unpack(payload, length) : reader.wrap(payload, 0, length);
+        Request request = requests.removeFirst();
+        Invariants.check(entry.remaining() == request.length, "an entry is as long as when it was written");
+        request.callback.read(entry);
     }
 }

@@ -4,6 +4,7 @@ import static io.driftwood.storage.LogFormat.RECORD_HEADER_BYTES;
 
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.Invariants;
+import io.driftwood.wire.Reader;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -33,6 +34,8 @@ final class SharedLog {
     private final SegmentPreallocator next;
     private final DiskHealth health;
     private final LogFormat format = new LogFormat();
+    private final Packer packer = new Packer();
+    private final Reader plain = new Reader();
     private final TreeMap<Long, Segment> segments = new TreeMap<>();
     private final ArrayDeque<WriteBuffer> pending = new ArrayDeque<>();
     private final ArrayDeque<WriteBuffer> spareBatches = new ArrayDeque<>();
@@ -109,10 +112,15 @@ final class SharedLog {
     long add(int type, int kind, int group, long index, long term, byte[] payload, int offset, int length) {
         Invariants.check(length <= LogFormat.MAX_PAYLOAD_BYTES, "a record fits the log");
         WriteBuffer batch = open != null ? open : openBatch(head);
-        int at = batch.reserve(RECORD_HEADER_BYTES + length);
+        Reader stored =
+                type == LogFormat.ENTRY ? packer.pack(payload, offset, length) : plain.wrap(payload, offset, length);
+        int storedBytes = stored.remaining();
+        int at = batch.reserve(RECORD_HEADER_BYTES + storedBytes);
         LogFormat.putRecordHeader(batch.buffer, at, type, kind, group, index, term);
-        batch.buffer.put(at + RECORD_HEADER_BYTES, payload, offset, length);
-        format.sealRecord(batch.buffer, at, length, LogFormat.salt(head, batch.offset + at));
+        if (storedBytes < length) LogFormat.markPacked(batch.buffer, at);
+        batch.buffer.put(at + RECORD_HEADER_BYTES, stored.array(), stored.position(), storedBytes);
+        format.sealRecord(batch.buffer, at, storedBytes, LogFormat.salt(head, batch.offset + at));
+        batch.unpackedBytes += RECORD_HEADER_BYTES + length;
         pendingBytes += RECORD_HEADER_BYTES + length;
         position = batch.end();
         return head.position(batch.offset + at);
@@ -122,7 +130,7 @@ final class SharedLog {
         WriteBuffer batch = spareBatches.isEmpty() ? new WriteBuffer(disk, segment) : spareBatches.removeLast();
         batch.begin(segment, nextOffset);
         pending.addLast(batch);
-        pendingBytes += batch.length;
+        pendingBytes += batch.unpackedBytes;
         open = batch;
         return batch;
     }
@@ -157,7 +165,7 @@ final class SharedLog {
         WriteBuffer batch = pending.removeFirst();
         Invariants.check(batch.end() > durable, "S1: batches become durable in order");
         durable = batch.end();
-        pendingBytes -= batch.length;
+        pendingBytes -= batch.unpackedBytes;
         writtenBytes += batch.paddedLength();
         syncs++;
         if (spareBatches.size() < SPARE_BATCHES) spareBatches.addLast(batch);
@@ -209,6 +217,7 @@ final class SharedLog {
         return durable;
     }
 
+    /** What is not durable yet, as it was before packing. */
     long pendingBytes() {
         return pendingBytes;
     }

@@ -33,6 +33,11 @@ public final class StoredCheckpoint {
         return file.bytes();
     }
 
+    /** What it would take if none of it could be packed, as may be so of the next. */
+    public long unpackedBytes() {
+        return file.unpackedBytes();
+    }
+
     public int chunks() {
         return file.chunks();
     }

@@ -12,6 +12,7 @@ final class WriteBuffer {
     Segment segment;
     int offset;
     int length;
+    int unpackedBytes;
 
     WriteBuffer(Disk disk, Segment segment) {
         this.disk = disk;
@@ -23,6 +24,7 @@ final class WriteBuffer {
         segment = in;
         offset = at;
         length = LogFormat.BATCH_HEADER_BYTES;
+        unpackedBytes = length;
         buffer.clear();
     }
 

@@ -3,6 +3,7 @@ package io.driftwood.simulator.workload;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,7 @@ public final class LongLivedPlans {
     /** Allocates one object on the fullest shard. */
     public void allocate(int bytes) {
         SimulatedProgram program = Objects.requireNonNull(planner);
-        Draft draft = Draft.of().bytes(new byte[bytes]);
+        Draft draft = Draft.of().bytes(solid(bytes));
         program.process()
                 .run(() -> program.start(new WorkloadCall<>(
                         "allocate", scope -> scope.async().allocate(Place.onShard(FULLEST_SHARD), draft))));
@@ -66,7 +67,7 @@ public final class LongLivedPlans {
         Place place = Place.onShard(order % 3 == 2 ? FULLEST_SHARD + 1 : FULLEST_SHARD);
         program.start(new WorkloadCall<>(
                         "plan",
-                        scope -> scope.async().allocate(place, Draft.of().bytes(new byte[PLAN_BYTES])))
+                        scope -> scope.async().allocate(place, Draft.of().bytes(solid(PLAN_BYTES))))
                 .whenDone(plan -> program.start(new WorkloadCall<>(
                         "publish", scope -> scope.async().setRef(orders, order, scope.keep(plan)), orders, plan)))
                 .whenRefused(refusal -> {
@@ -86,5 +87,12 @@ public final class LongLivedPlans {
     /** How many allocations have been refused. */
     public int refusals() {
         return refusals;
+    }
+
+    /** Zeros would take next to no room on the disk. */
+    private static byte[] solid(int length) {
+        byte[] bytes = new byte[length];
+        Arrays.fill(bytes, (byte) 1);
+        return bytes;
     }
 }

@@ -264,6 +264,8 @@ final class StorageUser {
         var random = new SplittableRandom(serial);
         byte[] bytes = new byte[random.nextInt(500)];
         random.nextBytes(bytes);
+        // So that some are packed.
+        if (serial % 3 == 0) for (int i = 0; i < bytes.length; i++) bytes[i] = (byte) Math.max(0, bytes[i]);
         return bytes;
     }
 

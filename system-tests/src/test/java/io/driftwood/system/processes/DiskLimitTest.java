@@ -117,7 +117,7 @@ class DiskLimitTest extends ClusterCase {
         List<Integer> shards = shardsOf(heap);
         try (Scope scope = heap.scope(PATIENCE)) {
             Place place = Place.onShard(shards.get(number % shards.size()));
-            scope.setRoot(root, scope.allocate(place, Draft.of().bytes(new byte[PAGE_BYTES - 256])));
+            scope.setRoot(root, scope.allocate(place, Draft.of().bytes(solid(PAGE_BYTES - 256))));
         }
         File[] files = requireNonNull(cluster().data(number % 3 + 1).toFile().listFiles());
         mostBytes =
@@ -139,5 +139,12 @@ class DiskLimitTest extends ClusterCase {
         } catch (IOException noSuchCommand) {
             return false;
         }
+    }
+
+    /** Zeros would take next to no room on the disk. */
+    private static byte[] solid(int length) {
+        byte[] bytes = new byte[length];
+        Arrays.fill(bytes, (byte) 1);
+        return bytes;
     }
 }

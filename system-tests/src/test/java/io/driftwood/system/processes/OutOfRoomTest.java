@@ -19,6 +19,7 @@ import io.driftwood.wire.Shortage.Cause;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -32,7 +33,7 @@ class OutOfRoomTest extends ClusterCase {
     private static final int SHARD_BYTES = 16 << 20;
 
     /** A hundredth of a shard. */
-    private static final Draft BLOCK = Draft.of().bytes(new byte[SHARD_BYTES / 100]);
+    private static final Draft BLOCK = Draft.of().bytes(solid(SHARD_BYTES / 100));
 
     private @Nullable Driftwood heap;
 
@@ -132,5 +133,12 @@ class OutOfRoomTest extends ClusterCase {
         try (var in = page.toURL().openStream()) {
             return new String(in.readAllBytes(), UTF_8);
         }
+    }
+
+    /** Zeros would take next to no room on the disk. */
+    private static byte[] solid(int length) {
+        byte[] bytes = new byte[length];
+        Arrays.fill(bytes, (byte) 1);
+        return bytes;
     }
 }

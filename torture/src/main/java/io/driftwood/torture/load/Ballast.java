@@ -5,6 +5,7 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.torture.record.Recorder;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -45,7 +46,7 @@ public final class Ballast implements AutoCloseable {
     private void replaceOldest(Scope scope) {
         int field = replaced.getAndIncrement() % pieces;
         Ref piece =
-                session.insist(() -> session.allocate(scope, place, Draft.of().bytes(new byte[PIECE_BYTES])));
+                session.insist(() -> session.allocate(scope, place, Draft.of().bytes(solid(PIECE_BYTES))));
         session.insist(() -> {
             session.step("link", table, () -> scope.setRef(table, field, piece));
             return piece;
@@ -55,5 +56,12 @@ public final class Ballast implements AutoCloseable {
     @Override
     public void close() {
         session.close();
+    }
+
+    /** Zeros would take next to no room on the disk. */
+    private static byte[] solid(int length) {
+        byte[] bytes = new byte[length];
+        Arrays.fill(bytes, (byte) 1);
+        return bytes;
     }
 }
