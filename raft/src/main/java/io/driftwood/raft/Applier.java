@@ -9,6 +9,7 @@ import io.driftwood.raft.log.RaftLog;
 import io.driftwood.storage.CheckpointReader;
 import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.Reader;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +25,13 @@ final class Applier {
     private final RaftLog log;
     private final Supplier<StateMachine> machines;
     private final Checkpointer checkpointer;
+    private final Predicate<Reader> applyHere = this::applyEntry;
     private LogCursor cursor;
     private @Nullable StateMachine machine;
     private @Nullable CheckpointReader loading;
     private @Nullable AsyncApplier async;
     private long appliedIndex;
+    private long deadlineNs;
     private long offloadedNs;
     private boolean awaitsDisk;
     private boolean isMidEntry;
@@ -74,7 +77,7 @@ final class Applier {
         if (log.isEmpty() || isApplying()) return false;
         StateMachine target = machine == null ? open() : machine;
         if (loading != null) return load(target, loading);
-        if (leads || async == null) return apply(target);
+        if (leads || async == null) return apply();
         applyOffloaded(async, target);
         return false;
     }
@@ -133,15 +136,17 @@ final class Applier {
         return damage != null || loading == null;
     }
 
-    private boolean apply(StateMachine target) {
+    private boolean apply() {
         if (appliedIndex == log.commitIndex()) return false;
-        long deadlineNs = context.loop().nanoTime() + SLICE_NS;
+        deadlineNs = context.loop().nanoTime() + SLICE_NS;
         // A slice that finishes an entry ends there. Or under load none might end between two, and no checkpoint begin.
-        appliedIndex = takeSlice(isMidEntry ? 1 : SLICE_ENTRIES, entry -> {
-            isMidEntry = !target.applyUntil(entry, deadlineNs);
-            return !isMidEntry;
-        });
+        appliedIndex = takeSlice(isMidEntry ? 1 : SLICE_ENTRIES, applyHere);
         return appliedIndex < log.commitIndex() && !awaitsDisk;
+    }
+
+    private boolean applyEntry(Reader entry) {
+        isMidEntry = !Objects.requireNonNull(machine).applyUntil(entry, deadlineNs);
+        return !isMidEntry;
     }
 
     /** Waits for enough entries to be worth waking another thread for. */

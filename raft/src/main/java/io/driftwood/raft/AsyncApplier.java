@@ -32,6 +32,10 @@ final class AsyncApplier {
     private final StateMachine machine;
     private final Reader all = new Reader();
     private final Reader entry = new Reader();
+    private final Runnable giveSlice = this::giveSlice;
+    private final Runnable sliceEnded = this::sliceEnded;
+    private Taker taker = (_, _) -> true;
+    private Runnable applied = () -> {};
     private Writer entries = new Writer();
     private int takenBytes;
     private State state = State.IDLE;
@@ -61,25 +65,29 @@ final class AsyncApplier {
         check(state == State.IDLE, "a state machine is on one thread at a time");
         state = State.APPLYING;
         takenBytes = 0;
-        offloadSlice(taker, applied);
+        this.taker = taker;
+        this.applied = applied;
+        offloadSlice();
     }
 
-    private void offloadSlice(Taker taker, Runnable applied) {
+    private void offloadSlice() {
         isSliceOver = false;
-        loop.offload(() -> giveSlice(taker), () -> {
-            if (state == State.CLOSING) {
-                machine.close();
-            } else if (state == State.APPLYING && takenBytes < entries.length()) {
-                offloadSlice(taker, applied);
-            } else if (state == State.APPLYING) {
-                state = State.IDLE;
-                entries = entries.length() > 1 << 20 ? new Writer() : entries.truncate(0);
-                applied.run();
-            }
-        });
+        loop.offload(giveSlice, sliceEnded);
     }
 
-    private void giveSlice(Taker taker) {
+    private void sliceEnded() {
+        if (state == State.CLOSING) {
+            machine.close();
+        } else if (state == State.APPLYING && takenBytes < entries.length()) {
+            offloadSlice();
+        } else if (state == State.APPLYING) {
+            state = State.IDLE;
+            entries = entries.length() > 1 << 20 ? new Writer() : entries.truncate(0);
+            applied.run();
+        }
+    }
+
+    private void giveSlice() {
         long deadlineNs = loop.nanoTime() + SLICE_NS;
         all.wrap(entries.array(), takenBytes, entries.length() - takenBytes);
         while (all.hasMore() && taker.take(entry.slice(all, all.i32()), deadlineNs)) takenBytes = all.position();

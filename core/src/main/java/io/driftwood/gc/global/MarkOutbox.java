@@ -34,7 +34,8 @@ final class MarkOutbox {
     /** A slow shard hears every leader's repeats, which slow it further. So the more there are, the longer each waits. */
     private static final int DESTINATIONS_PER_PATIENCE = 64;
 
-    private static final int SPARE_FRAMES = 32;
+    private static final int SHORT_FRAME_BYTES = 272;
+    private static final int SPARE_FRAMES = 256;
 
     /** Scanning pauses while so many marks are unacknowledged. Receiving never does, so there is no deadlock. */
     private static final int MAX_REFS = 1 << 20;
@@ -59,7 +60,8 @@ final class MarkOutbox {
     /** Those with marks to send, oldest first. */
     private final ArrayDeque<Destination> waiting = new ArrayDeque<>();
 
-    private final ArrayDeque<Writer> spareFrames = new ArrayDeque<>();
+    private final ArrayDeque<Writer> spareFrames;
+
     /** Those with a full batch that only the window holds back. */
     private final ArrayDeque<Destination> filled = new ArrayDeque<>();
 
@@ -95,7 +97,15 @@ final class MarkOutbox {
         }
     }
 
-    MarkOutbox(int source, long cycle, GcContext context, GcCounters counters, long nowNs) {
+    /** @param spareFrames outlasts the cycle, so that the next makes no garbage */
+    MarkOutbox(
+            int source,
+            long cycle,
+            GcContext context,
+            GcCounters counters,
+            ArrayDeque<Writer> spareFrames,
+            long nowNs) {
+        this.spareFrames = spareFrames;
         this.source = source;
         this.cycle = cycle;
         // Random, so that an acknowledgement meant for another outbox matches nothing.
@@ -137,7 +147,9 @@ final class MarkOutbox {
 
     private MarkBatch addBatch(Destination to, int hops) {
         long token = nextToken++;
-        Writer frame = spareFrames.isEmpty() ? new Writer(256) : spareFrames.removeLast();
+        // One that follows a full batch will probably be full too.
+        int bytes = to.unsent.isEmpty() ? SHORT_FRAME_BYTES : SHORT_FRAME_BYTES + BATCH_REFS * Long.BYTES;
+        Writer frame = spareFrames.isEmpty() ? new Writer(bytes) : spareFrames.removeLast();
         MarkBatch batch = new MarkBatch(token, ShardMarkMessage.begin(frame, to.shard, source, cycle, token, hops));
         to.unsent.add(batch);
         enqueue(to);

@@ -19,6 +19,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ShortcutMessage;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ public final class Marker implements Tracer.Policy {
     private final GcLog log;
     private final GcContext context;
     private final GcCounters counters;
+    private final ArrayDeque<Writer> spareFrames = new ArrayDeque<>();
     private final Tracer tracer;
     private final MarkFilter filter;
     private final SatbDrainer drainer;
@@ -77,7 +79,12 @@ public final class Marker implements Tracer.Policy {
         endShortcuts();
         hops = 0;
         outbox = new MarkOutbox(
-                heap.shard(), state.cycle(), context, counters, context.loop().nanoTime());
+                heap.shard(),
+                state.cycle(),
+                context,
+                counters,
+                spareFrames,
+                context.loop().nanoTime());
         filter.clear();
         tracer.setScansGarbage(!state.boundary().isNone());
         tracer.begin(state.isOpening() ? null : roots.walkPins());

@@ -7,6 +7,7 @@ import io.driftwood.gc.GcLog;
 import io.driftwood.gc.GcLogRecord;
 import io.driftwood.platform.Alarm;
 import io.driftwood.wire.Writer;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class SatbDrainer {
     private final GcLog log;
     private final GcContext context;
     private final GcCounters counters;
+    private final ArrayDeque<Writer> spareFrames = new ArrayDeque<>();
     private final MarkFilter filter;
 
     /** Null until the remote SATB queue first fills in a cycle. */
@@ -72,7 +74,7 @@ final class SatbDrainer {
 
     private void beginBatch(long nowNs) {
         if (outbox == null) {
-            outbox = new MarkOutbox(shard, state.cycle(), context, counters, nowNs);
+            outbox = new MarkOutbox(shard, state.cycle(), context, counters, spareFrames, nowNs);
             filter.clear();
         }
         queued = state.remoteSatb().start();

@@ -44,6 +44,8 @@ public final class ClientRootSet {
     /** What the program's latest update said that it still held. */
     private long[] held = NONE;
 
+    private int heldCount;
+
     private long latestUpdate = Long.MIN_VALUE;
 
     /** How many of them, counting {@link #held} first, a local collection has yet to take as roots. */
@@ -85,47 +87,66 @@ public final class ClientRootSet {
         handedOut = capacity == 0 ? NONE : Arrays.copyOf(handedOut, capacity);
     }
 
-    private void hold(long[] refs) {
-        account.take((long) Long.BYTES * (refs.length - held.length));
-        held = refs;
+    private void resizeHeld(int capacity) {
+        account.take((long) Long.BYTES * (capacity - held.length));
+        held = capacity == 0 ? NONE : new long[capacity];
+    }
+
+    /** Keeps the last array if it will do, since there is an update for every few hundred requests. */
+    private void hold(RootUpdateMessage update) {
+        heldCount = update.heldCount();
+        if (heldCount > held.length || (heldCount < held.length && account.isScarce())) resizeHeld(heldCount);
+        for (int i = 0; i < heldCount; i++) held[i] = update.held(i);
     }
 
     /** Returns whether it exported anything, and so wants an acknowledgement. */
     public boolean update(RootUpdateMessage update) {
-        if (update.held().length > MessageType.MAX_REFS) throw new MalformedException("a root update holds too much");
+        if (update.heldCount() > MessageType.MAX_REFS) throw new MalformedException("a root update holds too much");
         // Exports first. Once it has left this set, nothing else here knows that another shard points to the object.
         if (update.exportAll()) exportAll();
-        for (long ref : update.sent()) export(ref);
+        for (int i = 0; i < update.sentCount(); i++) export(update.sent(i));
         if (update.sequence() > latestUpdate) {
             // The program may have stored an object in a new one, which is never scanned, and then let go of it.
             shade(unshaded);
             latestUpdate = update.sequence();
-            boolean fits = update.held().length <= held.length
-                    || admits(update.held().length - held.length, update.held().length);
-            hold(update.held());
+            boolean fits =
+                    update.heldCount() <= held.length || admits(update.heldCount() - held.length, update.heldCount());
+            hold(update);
             // A later reply may have handed the object out again, after the program wrote this update.
             int kept = 0;
             // By the difference, since only the low bits of the number are kept, and a busy program outgrows them.
             for (int i = 0; i < count; i++)
                 if (handedOut[i] - (update.resolved() << SLOT_BITS) >> SLOT_BITS > 0) handedOut[kept++] = handedOut[i];
             count = kept;
-            if (!fits) exportAll();
+            if (!fits) clear();
             else if (account.isScarce() && count < handedOut.length / 4) resize(2 * count);
         }
-        return update.exportAll() || update.sent().length > 0;
+        return update.exportAll() || update.sentCount() > 0;
     }
 
     private void export(long ref) {
         if (heap.contains(ref)) unexported.clear(Refs.slot(ref));
     }
 
-    void exportAll() {
+    private void exportAll() {
         for (int i = 0; i < count; i++) unexported.clear(handedOutSlot(i));
-        for (long ref : held) export(ref);
+        for (int i = 0; i < heldCount; i++) export(held[i]);
         count = 0;
-        resize(0);
-        hold(NONE);
+        heldCount = 0;
         unshaded = 0;
+        // A program that overflows them once will soon do so again.
+        if (account.isScarce()) release();
+    }
+
+    /** Exports all, and gives back its memory. */
+    void clear() {
+        exportAll();
+        release();
+    }
+
+    private void release() {
+        resize(0);
+        resizeHeld(0);
     }
 
     private int handedOutSlot(int index) {
@@ -134,7 +155,7 @@ public final class ClientRootSet {
 
     /** A local collection begins. Returns whether there is anything here for it. */
     boolean beginShading() {
-        unshaded = held.length + count;
+        unshaded = heldCount + count;
         return unshaded > 0;
     }
 
@@ -142,7 +163,7 @@ public final class ClientRootSet {
     int shade(int budget) {
         for (; budget > 0 && unshaded > 0; budget--) {
             unshaded--;
-            if (unshaded >= held.length) tracer.shade(handedOutSlot(unshaded - held.length));
+            if (unshaded >= heldCount) tracer.shade(handedOutSlot(unshaded - heldCount));
             else if (heap.contains(held[unshaded])) tracer.shade(Refs.slot(held[unshaded]));
         }
         return budget;

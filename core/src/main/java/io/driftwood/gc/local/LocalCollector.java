@@ -99,7 +99,7 @@ public final class LocalCollector implements Tracer.Policy {
     /** L2. An expired program will never say what it sent to other shards. */
     public void fenced(ExpiredPrograms fence) {
         clients.forEach((program, client) -> {
-            if (fence.excludes(program)) client.exportAll();
+            if (fence.excludes(program)) client.clear();
         });
         clients.keySet().removeIf(fence::excludes);
     }

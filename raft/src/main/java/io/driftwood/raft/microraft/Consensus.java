@@ -17,7 +17,6 @@ import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.handler.AppendEntriesRequestHandler;
-import io.microraft.impl.handler.AppendEntriesSuccessResponseHandler;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
@@ -72,11 +71,9 @@ public final class Consensus {
     private RaftNodeImpl raft;
     private RaftState state;
     private @Nullable Configuration configuration;
+    private List<RaftEndpoint> members = List.of();
     private long configurationVersion;
     private long droppedMessages;
-
-    /** No follower is known to have more than this, in any term that this member has led. */
-    private long highestAccepted;
 
     /** Starts as a follower that has not voted, from the log as it stands. */
     public Consensus(int group, Identity self, RaftLog log, Output output) {
@@ -139,7 +136,7 @@ public final class Consensus {
 
     private RestoredRaftState restored(@Nullable Identity vote) {
         List<RaftEndpoint> both = List.of(self, NOBODY);
-        var members = MODELS.createRaftGroupMembersViewBuilder()
+        var view = MODELS.createRaftGroupMembersViewBuilder()
                 .setLogIndex(0)
                 .setMembers(both)
                 .setVotingMembers(both)
@@ -149,7 +146,7 @@ public final class Consensus {
                 .setIndex(commit)
                 .setTerm(log.termAt(commit))
                 .setSnapshotChunks(List.of())
-                .setGroupMembersView(members)
+                .setGroupMembersView(view)
                 .build();
         List<LogEntry> uncommitted = new ArrayList<>();
         for (long index = commit + 1; index <= log.lastIndex(); index++)
@@ -159,7 +156,7 @@ public final class Consensus {
                         .setLocalEndpoint(self)
                         .setVoting(true)
                         .build(),
-                members,
+                view,
                 MODELS.createRaftTermPersistentStateBuilder()
                         .setTerm(Terms.raftTerm(log.term()))
                         .setVotedFor(vote == null ? null : new MicroRaftEndpoint(vote))
@@ -180,7 +177,7 @@ public final class Consensus {
     private void adopt(Configuration next) {
         configuration = next;
         if (next.voters().isEmpty()) return;
-        List<RaftEndpoint> members = endpoints(next.members());
+        members = endpoints(next.members());
         List<RaftEndpoint> voters = endpoints(next.voters());
         // Set twice, so that MicroRaft has it both as committed and as pending. While a change is pending it commits on
         // a full majority (R1); otherwise two of four would do.
@@ -247,7 +244,9 @@ public final class Consensus {
     /** Appends an entry of this leader's term, and copies its bytes. */
     public void propose(int tag, byte[] bytes, int length) {
         check(isLeader(), "only a leader proposes");
-        state.log().appendEntry(new MicroRaftEntry(log.lastIndex() + 1, state.term(), tag, bytes, 0, length));
+        entries.clear();
+        collect(log.lastIndex() + 1, state.term(), tag, bytes, 0, length);
+        state.log().appendEntries(entries);
         settle();
     }
 
@@ -256,9 +255,7 @@ public final class Consensus {
         LeaderState leader = Objects.requireNonNull(state.leaderState());
         if (index <= leader.flushedLogIndex()) return;
         leader.flushedLogIndex(index);
-        // The leader's copy alone commits nothing (R1), and each count that MicroRaft takes makes garbage.
-        if (highestAccepted > state.commitIndex()) raft.tryAdvanceCommitIndex();
-        settle();
+        advanceCommitIndex();
     }
 
     /** Takes an append, whose entries are the rest of the frame. */
@@ -274,7 +271,7 @@ public final class Consensus {
     }
 
     private void collect(long index, int term, int tag, byte[] array, int offset, int length) {
-        entries.add(new MicroRaftEntry(index, term, tag, array, offset, length));
+        entries.add(runtime.spareEntry(state.log()).set(index, term, tag, array, offset, length));
     }
 
     /**
@@ -293,7 +290,7 @@ public final class Consensus {
                 && window.checkAvailableCapacity(entries.size());
         if (!carriesOn) return false;
         raft.leaderHeartbeatReceived();
-        for (int i = 0; i < entries.size(); i++) window.appendEntry(entries.get(i));
+        window.appendEntries(entries);
         long committed = Math.min(append.commitIndex(), append.previousIndex() + entries.size());
         if (committed > state.commitIndex()) {
             state.commitIndex(committed);
@@ -323,23 +320,38 @@ public final class Consensus {
         settle();
     }
 
-    /** The slower follower's word mostly comes after the commit. It can decide nothing then, so MicroRaft is not told. */
+    /**
+     * Takes a follower's word, of this leader's term, that it has the log up to here. This is what MicroRaft's handler
+     * would do, without the messages that it makes.
+     */
     public void accepted(RaftHeader header, long index) {
-        if (index <= state.commitIndex()) return;
-        highestAccepted = Math.max(highestAccepted, index);
-        AppendEntriesSuccessResponse response = MODELS.createAppendEntriesSuccessResponseBuilder()
-                .setGroupId(group)
-                .setSender(new MicroRaftEndpoint(header.from()))
-                .setTerm(header.raftTerm())
-                .setLastLogIndex(index)
-                // Answers no request of MicroRaft's, so it goes on waiting and builds no appends for us to drop.
-                .setFlowControlSequenceNumber(-1)
-                .build();
-        new AppendEntriesSuccessResponseHandler(raft, response) {
-            void runOrThrow() {
-                doRun();
-            }
-        }.runOrThrow();
+        FollowerState follower = follower(header.from());
+        if (follower == null || header.raftTerm() != state.term() || index <= follower.matchIndex()) return;
+        // It answers no request of MicroRaft's, which so goes on waiting, and builds no appends for us to drop.
+        follower.responseReceived(-1, runtime.clockMs());
+        follower.matchIndex(index);
+        follower.nextIndex(index + 1);
+        advanceCommitIndex();
+    }
+
+    private @Nullable FollowerState follower(Identity identity) {
+        LeaderState leader = state.leaderState();
+        for (int i = 0; leader != null && i < members.size(); i++) {
+            if (members.get(i) instanceof MicroRaftEndpoint member
+                    && member.identity().equals(identity)) return leader.getFollowerStateOrNull(member);
+        }
+        return null;
+    }
+
+    /** Each count that MicroRaft takes makes garbage, so it is asked only when enough members have something new. */
+    private void advanceCommitIndex() {
+        LeaderState leader = Objects.requireNonNull(state.leaderState());
+        int ahead = leader.flushedLogIndex() > state.commitIndex() ? 1 : 0;
+        for (int i = 0; i < members.size(); i++) {
+            FollowerState follower = leader.getFollowerStateOrNull(members.get(i));
+            if (follower != null && follower.matchIndex() > state.commitIndex()) ahead++;
+        }
+        if (ahead >= state.logReplicationQuorumSize()) raft.tryAdvanceCommitIndex();
         settle();
     }
 

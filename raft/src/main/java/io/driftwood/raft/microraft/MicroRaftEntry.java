@@ -10,24 +10,25 @@ import io.microraft.model.log.LogEntry;
 final class MicroRaftEntry implements LogEntry {
     private static final byte[] STORED = {};
 
-    private final long index;
-    private final int term;
-    private final int tag;
-    private byte[] array;
-    private final int offset;
-    private final int length;
+    private long index;
+    private int term;
+    private int tag;
+    private byte[] array = STORED;
+    private int offset;
+    private int length;
 
-    MicroRaftEntry(long index, int term, int tag, byte[] array, int offset, int length) {
+    MicroRaftEntry set(long index, int term, int tag, byte[] array, int offset, int length) {
         this.index = index;
         this.term = term;
         this.tag = tag;
         this.array = array;
         this.offset = offset;
         this.length = length;
+        return this;
     }
 
     static MicroRaftEntry stored(long index, int term) {
-        return new MicroRaftEntry(index, term, 0, STORED, 0, 0);
+        return new MicroRaftEntry().set(index, term, 0, STORED, 0, 0);
     }
 
     void storeIn(RaftLog log) {

@@ -18,6 +18,7 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -28,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 final class MicroRaftRuntime implements RaftNodeExecutor, Transport, RaftStore, StateMachine {
     private static final long AGES_MS = TimeUnit.HOURS.toMillis(1);
 
+    private static final int MAX_REUSED = 4096;
+
     private final RaftLog log;
+    private final ArrayDeque<MicroRaftEntry> stored = new ArrayDeque<>();
     private BiConsumer<Identity, RaftMessage> out = (to, message) -> {};
     private long clockMs = AGES_MS;
     private @Nullable Throwable failure;
@@ -47,6 +51,10 @@ final class MicroRaftRuntime implements RaftNodeExecutor, Transport, RaftStore, 
 
     void outwaitLeader() {
         clockMs += AGES_MS;
+    }
+
+    long clockMs() {
+        return clockMs;
     }
 
     Clock clock() {
@@ -112,7 +120,20 @@ final class MicroRaftRuntime implements RaftNodeExecutor, Transport, RaftStore, 
 
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
-        for (int i = 0; i < entries.size(); i++) ((MicroRaftEntry) entries.get(i)).storeIn(log);
+        for (int i = 0; i < entries.size(); i++) {
+            var entry = (MicroRaftEntry) entries.get(i);
+            entry.storeIn(log);
+            if (stored.size() < MAX_REUSED) stored.addLast(entry);
+        }
+    }
+
+    /** An entry to fill in: one that MicroRaft has forgotten, if there is any. */
+    MicroRaftEntry spareEntry(io.microraft.impl.log.RaftLog window) {
+        MicroRaftEntry oldest = stored.peekFirst();
+        boolean isForgotten = oldest != null
+                && oldest.getIndex() < window.snapshotIndex()
+                && !window.containsLogEntry(oldest.getIndex());
+        return isForgotten ? stored.removeFirst() : new MicroRaftEntry();
     }
 
     /** It truncates only to append, and an append replaces whatever is in its way. */

@@ -176,7 +176,7 @@ final class BorrowedRefs implements SessionListener {
         carried[(int) (sequence % REMEMBERED)] = exports();
         if (acknowledged < exports()) unacknowledgedUpdates++;
         long[] held = exportAll ? new long[0] : statement.held.toArray();
-        var update = new RootUpdateMessage(sequence, statement.resolved, exportAll, held, sent.toArray());
+        var update = RootUpdateMessage.of(sequence, statement.resolved, exportAll, held, sent.toArray());
         leader.send(encoder.frame(session.shard, update));
     }
 }
