@@ -86,6 +86,8 @@ record BenchReport(
                 "collector_slice_ms_max collector_slice_cpu_ms_max",
                 "remote_share bytes_per_object_copy packets_per_replan",
                 "server_cores_busy replans_per_server_cpu_s client_cores_busy replans_per_client_cpu_s",
+                "disk_bytes_per_replan syncs_per_s sync_ms_mean java_garbage_mb_per_s",
+                "disk_stalled_percent seconds_with_disk_stalls p999_ms_without_disk_stalls",
                 "round_trip_ms p50_round_trips",
                 "p50_ms p99_ms p999_ms max_ms missed wrong",
                 "replans_per_s won_per_s qualifies");

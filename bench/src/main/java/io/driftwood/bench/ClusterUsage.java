@@ -3,6 +3,7 @@ package io.driftwood.bench;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.Member;
 import io.driftwood.wire.ClusterStatus.Node;
+import io.driftwood.wire.DiskWrites;
 import io.driftwood.wire.ProcessStats;
 import io.driftwood.wire.ShardStats;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /** What the cluster did and used between one sample of its status and some later ones. */
@@ -36,6 +38,11 @@ final class ClusterUsage {
         Node last;
         long cpuNs;
         long packets;
+        long javaAllocatedBytes;
+        long diskBytes;
+        long syncs;
+        long syncNs;
+        long stalledNs;
         long elapsedMs;
 
         NodeUsage(Node first) {
@@ -46,9 +53,19 @@ final class ClusterUsage {
             if (next.incarnation() == last.incarnation()) {
                 cpuNs += next.process().cpuNs() - last.process().cpuNs();
                 packets += next.process().packetsSent() - last.process().packetsSent();
+                javaAllocatedBytes +=
+                        next.process().javaAllocatedBytes() - last.process().javaAllocatedBytes();
+                add(last.process().diskWrites(), next.process().diskWrites());
                 elapsedMs += next.uptimeMs() - last.uptimeMs();
             }
             last = next;
+        }
+
+        private void add(DiskWrites before, DiskWrites after) {
+            diskBytes += after.bytes() - before.bytes();
+            syncs += after.syncs() - before.syncs();
+            syncNs += after.syncNs() - before.syncNs();
+            stalledNs += after.stalledNs() - before.stalledNs();
         }
 
         double perSecond(double amount) {
@@ -121,15 +138,36 @@ final class ClusterUsage {
     }
 
     double coresBusy() {
-        return nodes.values().stream()
-                .mapToDouble(node -> node.perSecond(node.cpuNs / 1e9))
-                .sum();
+        return perSecond(node -> node.cpuNs).sum() / 1e9;
     }
 
     double packetsPerS() {
-        return nodes.values().stream()
-                .mapToDouble(node -> node.perSecond((double) node.packets))
-                .sum();
+        return perSecond(node -> node.packets).sum();
+    }
+
+    double javaGarbageBytesPerS() {
+        return perSecond(node -> node.javaAllocatedBytes).sum();
+    }
+
+    double diskBytesPerS() {
+        return perSecond(node -> node.diskBytes).sum();
+    }
+
+    double syncsPerS() {
+        return perSecond(node -> node.syncs).sum();
+    }
+
+    double syncingMsPerS() {
+        return perSecond(node -> node.syncNs).sum() / 1e6;
+    }
+
+    /** The share of the time that the worst node's log spent in syncs of over {@link DiskWrites#STALL_NS}. */
+    double stalledShare() {
+        return perSecond(node -> node.stalledNs).max().orElse(0) / 1e9;
+    }
+
+    private DoubleStream perSecond(ToLongFunction<NodeUsage> counter) {
+        return nodes.values().stream().mapToDouble(node -> node.perSecond((double) counter.applyAsLong(node)));
     }
 
     /** This and the next three reach back a few seconds before the first sample. */

@@ -211,17 +211,20 @@ final class Job implements LoadDriver.Observer {
         int warmUpS = task.warmUpS();
         List<SecondStats> timeline = new ArrayList<>();
         List<ClusterUsage> ended = new ArrayList<>();
+        var calm = new CalmSeconds();
         if (warmUpS == 0) monitor.begin();
         LoadDriver.Totals totals = driver.work(options.blocking ? task.blocking() : task, (second, tally) -> {
             if (second == warmUpS) monitor.begin();
-            timeline.add(SecondStats.of(
-                    second, second <= warmUpS, tally, live, monitor.cycles(), monitor.latest(), control.take()));
+            HostStallMonitor.Stalls stalls = control.take();
+            timeline.add(
+                    SecondStats.of(second, second <= warmUpS, tally, live, monitor.cycles(), monitor.latest(), stalls));
+            if (second > warmUpS) calm.add(tally, stalls.syncMs());
             waiting();
             if (goOn.test(timeline.getLast()) || second <= warmUpS) return true;
             ended.add(monitor.end());
             return false;
         });
-        return new Trial(task.ratePerS(), warmUpS, totals, ended.getFirst(), live, book.hubShard(), timeline);
+        return new Trial(task.ratePerS(), warmUpS, totals, ended.getFirst(), live, book.hubShard(), timeline, calm);
     }
 
     /** Lets the collector catch up after an overload, so that one trial is not blamed for another's garbage. */

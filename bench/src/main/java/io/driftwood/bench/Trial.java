@@ -19,7 +19,8 @@ record Trial(
         ClusterUsage cluster,
         long live,
         int hubShard,
-        List<SecondStats> timeline) {
+        List<SecondStats> timeline,
+        CalmSeconds calm) {
     static final double P99_LIMIT_MS = 10;
     static final double MAX_STORED_OVER_LIVE = 1.5;
     static final int MIN_CYCLES = 10;

@@ -39,6 +39,8 @@ record TrialFigures(Trial trial, int nodes) {
                 .put("p50_round_trips", ratio(tally.percentileMs(50), tally.roundTripMs()))
                 .put("p99_ms", tally.percentileMs(99))
                 .put("p999_ms", tally.percentileMs(99.9))
+                .put("p999_ms_without_disk_stalls", trial.calm().tally().percentileMs(99.9))
+                .put("seconds_with_disk_stalls", trial.calm().stalledSeconds())
                 .put("max_ms", tally.percentileMs(100))
                 .put("max_acknowledged_ms", tally.slowestAcknowledgedMs())
                 .put("acknowledged", tally.acknowledged())
@@ -78,6 +80,11 @@ record TrialFigures(Trial trial, int nodes) {
                 .put(
                         "packets_per_replan",
                         ratio(usage.packetsPerS() + trial.planners().packetsPerS(), trial.replansPerS()))
+                .put("disk_bytes_per_replan", ratio(usage.diskBytesPerS(), trial.replansPerS()))
+                .put("syncs_per_s", round(usage.syncsPerS()))
+                .put("sync_ms_mean", ratio(usage.syncingMsPerS(), usage.syncsPerS()))
+                .put("disk_stalled_percent", round(100 * usage.stalledShare()))
+                .put("java_garbage_mb_per_s", round(usage.javaGarbageBytesPerS() / 1e6))
                 .put("marks_received_by_hub_shard", usage.marksReceived(trial.hubShard()))
                 .put("marks_received_median", usage.marksReceivedAt(0.5))
                 .put("marks_received_max", usage.marksReceivedAt(1));

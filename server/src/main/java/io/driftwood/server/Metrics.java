@@ -7,6 +7,7 @@ import io.driftwood.transport.Traffic;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
 import io.driftwood.wire.DiskStats;
+import io.driftwood.wire.DiskWrites;
 import io.driftwood.wire.ProcessStats;
 import io.driftwood.wire.ShardStats;
 import io.driftwood.wire.Shortage;
@@ -77,6 +78,12 @@ final class Metrics {
 
     private void process(ProcessStats process, long memoryLimitBytes) {
         counter("cpu.seconds", process.cpuNs() / 1e9, "Processor time");
+        counter("java.allocated.bytes", process.javaAllocatedBytes(), "All that it has allocated on the Java heap");
+        DiskWrites writes = process.diskWrites();
+        counter("disk.written.bytes", writes.bytes(), "Written to all its files");
+        counter("disk.syncs", writes.syncs(), "Syncs of its log");
+        counter("disk.sync.seconds", writes.syncNs() / 1e9, "The time that those took");
+        counter("disk.stalled.seconds", writes.stalledNs() / 1e9, "The time that went on syncs of over 10 ms");
         gauge("resident.bytes", process.residentBytes(), "Resident memory");
         gauge("memory.limit.bytes", memoryLimitBytes, "The node's --memory, or what its disk can hold if that is less");
         if (process.longestJvmPauseNs() != ProcessStats.UNKNOWN)

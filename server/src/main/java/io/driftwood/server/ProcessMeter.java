@@ -1,8 +1,10 @@
 package io.driftwood.server;
 
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.ThreadMXBean;
 import io.driftwood.node.HostProcess;
 import io.driftwood.platform.MemoryBudget;
+import io.driftwood.server.disk.FileDisk;
 import io.driftwood.server.jvm.Safepoints;
 import io.driftwood.transport.EventLoop;
 import io.driftwood.transport.Traffic;
@@ -19,14 +21,17 @@ final class ProcessMeter implements HostProcess {
     private static final long RESIDENT_EVERY_NS = 1_000_000_000;
 
     private final EventLoop loop;
+    private final FileDisk disk;
     private final MemoryBudget budget;
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private final Safepoints safepoints = new Safepoints();
     private volatile long residentBytes = readResidentBytes();
     private long residentAtNs = System.nanoTime();
     private boolean isReading;
 
-    ProcessMeter(EventLoop loop, MemoryBudget budget) {
+    ProcessMeter(EventLoop loop, FileDisk disk, MemoryBudget budget) {
+        this.disk = disk;
         this.budget = budget;
         this.loop = loop;
         loop.afterEachTurn(safepoints::look).cpuClock(new CpuClock()::at);
@@ -67,7 +72,9 @@ final class ProcessMeter implements HostProcess {
                 traffic.recentTurnNs(),
                 bufferBytes,
                 bufferLimitBytes,
-                bufferRefusals);
+                bufferRefusals,
+                Math.max(0, threads.getTotalThreadAllocatedBytes()),
+                disk.writes());
     }
 
     private static long readResidentBytes() {

@@ -54,7 +54,7 @@ public final class Server implements AutoCloseable {
     private void serve(ServerSettings settings) {
         warnOfSmallJavaHeap(settings.maxJavaHeapBytes());
         Preloader.start();
-        var meter = new ProcessMeter(loop, budget);
+        var meter = new ProcessMeter(loop, disk, budget);
         priorities = new ThreadPriorities(settings.loopCore());
         loop.start(() -> {
             var made = new ServerNode(settings.node(), loop, loop, disk, meter, ShardObserver.NONE);

@@ -20,9 +20,12 @@ public record ProcessStats(
         long recentTurnNs,
         long bufferBytes,
         long bufferLimitBytes,
-        long bufferRefusals) {
+        long bufferRefusals,
+        long javaAllocatedBytes,
+        DiskWrites diskWrites) {
     public static final long UNKNOWN = -1;
-    public static final ProcessStats NONE = new ProcessStats(0, 0, 0, 0, 0, 0, UNKNOWN, 0, UNKNOWN, 0, 0, 0, 0);
+    public static final ProcessStats NONE =
+            new ProcessStats(0, 0, 0, 0, 0, 0, UNKNOWN, 0, UNKNOWN, 0, 0, 0, 0, 0, DiskWrites.NONE);
 
     public void write(Writer out) {
         out.i64(cpuNs).i64(residentBytes).i64(packetsSent).i64(packetsReceived);
@@ -32,12 +35,26 @@ public record ProcessStats(
                 .i64(longestTurnNs)
                 .i64(recentJvmPauseNs)
                 .i64(recentTurnNs);
-        out.i64(bufferBytes).i64(bufferLimitBytes).i64(bufferRefusals);
+        out.i64(bufferBytes).i64(bufferLimitBytes).i64(bufferRefusals).i64(javaAllocatedBytes);
+        diskWrites.write(out);
     }
 
     public static ProcessStats read(Reader in) {
         return new ProcessStats(
-                in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(),
-                in.i64(), in.i64(), in.i64());
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                in.i64(),
+                DiskWrites.read(in));
     }
 }

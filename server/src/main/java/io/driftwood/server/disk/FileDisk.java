@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.driftwood.storage.Disk;
 import io.driftwood.storage.StorageException;
+import io.driftwood.wire.DiskWrites;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -200,8 +201,6 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    // Reads and writes go through duplicates, because the loop may be reading the same buffer meanwhile.
-
     @Override
     public void read(String file, long offset, ByteBuffer into, Completion completion) {
         ByteBuffer view = into.duplicate();
@@ -210,8 +209,14 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void write(IoQueue queue, String file, long offset, ByteBuffer from, boolean sync, Completion completion) {
-        ByteBuffer view = from.duplicate();
-        threads.get(queue.ordinal()).submit(file, files -> files.write(file, offset, view, sync), completion);
+        threads.get(queue.ordinal()).write(file, offset, from, sync, completion);
+    }
+
+    /** On the loop. */
+    public DiskWrites writes() {
+        DiskWrites log = threads.get(IoQueue.LOG.ordinal()).writes();
+        long bulkBytes = threads.get(IoQueue.BULK.ordinal()).writes().bytes();
+        return new DiskWrites(log.bytes() + bulkBytes, log.syncs(), log.syncNs(), log.stalledNs());
     }
 
     @Override
