@@ -11,6 +11,7 @@ import io.driftwood.torture.fault.DeadProgramScenario;
 import io.driftwood.torture.fault.MaintenanceScenario;
 import io.driftwood.torture.fault.MeasuredScenarios;
 import io.driftwood.torture.fault.MidCommitScenario;
+import io.driftwood.torture.fault.OverloadScenario;
 import io.driftwood.torture.fault.ProgramLinkCut;
 import io.driftwood.torture.fault.TicketAndRestoreScenarios;
 import io.driftwood.torture.load.Assignment;
@@ -152,6 +153,7 @@ final class Round {
             new ProgramLinkCut(context.testbed(), poller, recorder, context.random())
                     .fromCoordinator(context.workers().getFirst());
         if (scenario == Scenario.MID_COMMIT) new MidCommitScenario(recorder, directory).perform(context.workers());
+        if (scenario == Scenario.OVERLOAD) new OverloadScenario(poller, recorder, context.access()).perform();
         if (scenario == Scenario.TICKETS) ticketsAndRestore().tickets();
         if (scenario == Scenario.RESTORE) ticketsAndRestore().restore();
         if (scenario == Scenario.NEW_CREDENTIALS)

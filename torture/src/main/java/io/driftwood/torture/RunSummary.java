@@ -3,6 +3,7 @@ package io.driftwood.torture;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.driftwood.torture.check.Checker;
 import io.driftwood.torture.check.GarbageCheck;
+import io.driftwood.torture.check.OverloadCheck;
 import io.driftwood.torture.check.Verdict;
 import io.driftwood.torture.check.Violation;
 import io.driftwood.torture.record.Call;
@@ -31,6 +32,7 @@ public final class RunSummary {
     private final Map<String, String> skipped = new TreeMap<>();
     private final List<String> examples = new ArrayList<>();
     private final List<String> operatorCommands = new ArrayList<>();
+    private final List<String> overloads = new ArrayList<>();
     private long violations;
     private long operations;
     private long faults;
@@ -76,6 +78,7 @@ public final class RunSummary {
                 note(call);
             }
         }
+        overloads.addAll(OverloadCheck.describe(history));
         List<Violation> found = checker.check(history);
         violations += found.size();
         found.stream()
@@ -128,6 +131,7 @@ public final class RunSummary {
         all.put("outages", outages);
         all.put("outage_stored_over_live_max", outages == 0 ? null : Math.round(storedOverLive * 100) / 100.0);
         all.put("half_cut_cycle_gap_max_ms", halfCutGapUs == 0 ? null : halfCutGapUs / 1000);
+        all.put("overloads", overloads);
         all.put("member_counts_checked", counts);
         all.put("longest_recovery_s", Math.round(longestRecoveryUs / 1e5) / 10.0);
         all.putAll(figures);

@@ -22,6 +22,8 @@ enum Scenario {
     COORDINATOR_LINK_CUT,
     /** Programs are paused and killed while they commit. */
     MID_COMMIT,
+    /** A program offers twice what the nodes can do. */
+    OVERLOAD,
     COORDINATOR_CUT,
     TICKETS,
     RESTORE,
@@ -44,6 +46,7 @@ enum Scenario {
             case ONE_NODE_PAUSED, ALONE -> 1;
             case OVERLAPPING -> 3;
             case SHARD_OUTAGE, PROGRAM_OUTAGE, MAINTENANCE, PROGRAM_HALF_CUT, DIRECTORY_OUTAGE, OUTSIDE_FAULTS -> 0;
+            case OVERLOAD -> 0;
             case MID_COMMIT, DEAD_PROGRAM, COORDINATOR_LINK_CUT, COORDINATOR_CUT, TICKETS, RESTORE, NEW_CREDENTIALS ->
                 0;
         };

@@ -65,6 +65,7 @@ public record TortureOptions(
                                         Scenario.DEAD_PROGRAM,
                                         Scenario.COORDINATOR_LINK_CUT,
                                         Scenario.MID_COMMIT,
+                                        Scenario.OVERLOAD,
                                         Scenario.COORDINATOR_CUT,
                                         Scenario.TICKETS,
                                         Scenario.RESTORE,
@@ -110,7 +111,8 @@ public record TortureOptions(
                 Scenario.PROGRAM_HALF_CUT,
                 Scenario.DIRECTORY_OUTAGE,
                 Scenario.DEAD_PROGRAM,
-                Scenario.COORDINATOR_LINK_CUT));
+                Scenario.COORDINATOR_LINK_CUT,
+                Scenario.OVERLOAD));
         scenarios.removeIf(scenario -> scenario.lanes() > 0 && scenario != Scenario.ONE_NODE_PAUSED
                 ? faults().isEmpty()
                 : !wants(scenario.word()));

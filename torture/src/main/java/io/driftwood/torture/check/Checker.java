@@ -24,6 +24,7 @@ public final class Checker {
         violations.addAll(GarbageCheck.check(history));
         violations.addAll(TicketCheck.check(history));
         violations.addAll(ScenarioCheck.check(history));
+        violations.addAll(OverloadCheck.check(history));
         violations.addAll(timing.check(history));
         for (Call door : history.of(LoadNames.WATCH, "door")) {
             String what = door.key() + (door.result() == 0 ? " was kept out" : " was let in");

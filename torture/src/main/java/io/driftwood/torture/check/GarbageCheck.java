@@ -12,7 +12,7 @@ public final class GarbageCheck {
     public static final double MAX_STORED_OVER_LIVE = 2.5;
 
     /** A cycle that is asked for takes under a second, and one that waits for a cut to heal takes 25. */
-    private static final long MAX_GAP_US = 10_000_000;
+    static final long MAX_GAP_US = 10_000_000;
 
     private GarbageCheck() {}
 

@@ -20,7 +20,8 @@ public enum Promise {
     STATUS("the status advises no recovery of a group that is serving"),
     TRANSACTIONS("transactions are strictly serializable"),
     IMMUTABLE("an immutable object never changes"),
-    MID_COMMIT("a program that stops in mid-commit holds nobody up");
+    MID_COMMIT("a program that stops in mid-commit holds nobody up"),
+    OVERLOAD("an overload is refused at once, and passes");
 
     private final String words;
 
