@@ -1,14 +1,11 @@
 package io.driftwood.server;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.driftwood.node.NodeHealth;
+import io.driftwood.server.PageServer.Page;
 import io.driftwood.transport.Address;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -17,11 +14,9 @@ import java.util.function.Supplier;
 final class Endpoints implements AutoCloseable {
     private static final int LOOP_SECONDS = 2;
 
-    private final HttpServer http;
+    private final PageServer http;
     private final Supplier<CompletableFuture<NodeHealth>> health;
     private final Supplier<CompletableFuture<Metrics.Observation>> observation;
-
-    private record Page(int code, String text) {}
 
     Endpoints(
             Address address,
@@ -29,30 +24,10 @@ final class Endpoints implements AutoCloseable {
             Supplier<CompletableFuture<Metrics.Observation>> observation) {
         this.health = health;
         this.observation = observation;
-        // M1: 64 connections, each with one small request and one page, for a bounded time.
-        System.getProperties().putIfAbsent("sun.net.httpserver.maxReqHeaderSize", "16384");
-        System.getProperties().putIfAbsent("sun.net.httpserver.maxRspTime", "10");
-        System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "64");
-        System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "10");
         try {
-            http = HttpServer.create(address.resolve(), 64);
+            http = new PageServer(address.resolve(), this::page);
         } catch (IOException e) {
             throw new IllegalArgumentException("cannot serve HTTP on " + address + ": " + e.getMessage(), e);
-        }
-        http.setExecutor(Executors.newCachedThreadPool(
-                Thread.ofPlatform().name("driftwood-http").daemon().factory()));
-        http.createContext("/", this::serve);
-        http.start();
-    }
-
-    private void serve(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            Page page = page(exchange.getRequestURI().getPath());
-            byte[] body = page.text().getBytes(StandardCharsets.UTF_8);
-            boolean head = exchange.getRequestMethod().equals("HEAD");
-            exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
-            exchange.sendResponseHeaders(page.code(), head ? -1 : body.length);
-            if (!head) exchange.getResponseBody().write(body);
         }
     }
 
@@ -88,6 +63,6 @@ final class Endpoints implements AutoCloseable {
 
     @Override
     public void close() {
-        http.stop(0);
+        http.close();
     }
 }
