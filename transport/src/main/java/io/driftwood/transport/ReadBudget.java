@@ -15,6 +15,7 @@ import java.util.function.Supplier;
  *
  * <p>M4. Bytes are no bound on time, since a small frame can ask for much. So the clients' frames are timed too, and once
  * they have had their share of a turn, a client whose frames are slow loses the rest of its read, and must send it again.
+ * Its renewals and reports are taken even then (A4).
  */
 final class ReadBudget {
     /** An array of this size, with its header, still fits in one of ZGC's small pages. */

@@ -5,6 +5,7 @@ import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.transport.ReadBudget.Source;
 import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import io.netty.buffer.ByteBuf;
@@ -138,7 +139,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     }
 
     private void fromClient(SocketLink client, Reader frame) {
-        if (!context.reads.hasTimeForClientFrame()) {
+        if (!context.reads.hasTimeForClientFrame() && !MessageType.goesFirst(frame.array()[frame.position()])) {
             context.counters.framesDropped++;
             context.complain("dropped a frame from " + client + ": its frames are taking too long");
             return;

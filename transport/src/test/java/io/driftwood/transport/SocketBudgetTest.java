@@ -9,6 +9,7 @@ import io.driftwood.platform.Link.Role;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.MemoryBudget.Usage;
 import io.driftwood.platform.MemoryBudget.Use;
+import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.io.IOException;
@@ -144,6 +145,18 @@ class SocketBudgetTest {
         assertEquals(SLOW_ANSWER_BYTES, read(greedy).length);
         assertEquals(1, ask(greeted(Role.PROGRAM), 1, 4));
         assertTrue(node.traffic().framesDropped() > 800);
+    }
+
+    @Test
+    void aRenewalBehindSuchFramesIsNotDropped() throws Exception {
+        start(1, 1000);
+        int renewal = MessageType.RENEW.code();
+        Writer burst = new Writer();
+        for (int i = 0; i < 1000; i++) burst.raw(frame(SLOW_ANSWER_BYTES, 4), 0, 8);
+        Socket greedy = greeted(Role.PROGRAM);
+        greedy.getOutputStream().write(burst.raw(frame(renewal, 4), 0, 8).toArray());
+        for (int length = 0; length != renewal; ) length = read(greedy).length;
+        assertTrue(node.traffic().framesDropped() > 0);
     }
 
     private Socket connect() throws IOException {

@@ -100,6 +100,11 @@ public enum MessageType implements Coded {
         return CODES.get(first & 0xFF);
     }
 
+    /** A4: whether a program's frame that begins with this byte keeps its lease or lets a cycle go on. It may be any byte. */
+    public static boolean goesFirst(byte first) {
+        return first == RENEW.code || first == REPORTED.code || first == MARK.code;
+    }
+
     public static MessageType read(Reader in) {
         return CODES.read(in);
     }

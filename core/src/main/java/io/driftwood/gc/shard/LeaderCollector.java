@@ -37,6 +37,11 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
 
     private static final long SLICE_NS = 300_000;
 
+    /** A4: a turn gets another slice's worth for each time this long, or an overload's long turns would starve collection. */
+    private static final long TURN_NS_PER_SLICE = 3_000_000;
+
+    private static final int MAX_SLICES_IN_ONE = 6;
+
     private final Heap heap;
     private final CycleState state;
     private final GcLog log;
@@ -48,6 +53,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     final Marker marker;
     final LocalCollector local;
     private long sliceEndNs;
+    private boolean wasWorking;
     private long allocatedAtSlice;
 
     LeaderCollector(
@@ -171,11 +177,15 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         long startCpuNs = loop.cpuTime(startNs);
         long due = Math.max(
                 WORK_PER_ALLOCATION * (heap.allocated() - allocatedAtSlice), (startNs - sliceEndNs) / NS_PER_MIN_WORK);
-        int budget = Math.clamp(due, Math.ceilDiv(sliceWork, 32), sliceWork);
+        // A loop that had work did not sleep, so all the time since was its turn.
+        int slices = wasWorking ? Math.clamp((startNs - sliceEndNs) / TURN_NS_PER_SLICE, 1, MAX_SLICES_IN_ONE) : 1;
+        int budget = Math.clamp(due, Math.ceilDiv(sliceWork, 32), slices * sliceWork);
         allocatedAtSlice = heap.allocated();
         boolean worked = step(budget, startNs);
-        for (int left = budget - STEP_WORK; left > 0 && worked && goesOn(startNs); left -= STEP_WORK)
-            step(left, startNs);
+        for (int left = budget - STEP_WORK;
+                left > 0 && worked && goesOn(startNs + slices * SLICE_NS);
+                left -= STEP_WORK) step(left, startNs);
+        wasWorking = worked;
         sliceEndNs = worked ? loop.nanoTime() : startNs;
         if (worked) counters.slice(startNs, sliceEndNs, loop.cpuTime(sliceEndNs) - startCpuNs);
         return worked;
@@ -187,7 +197,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
                 || local.slice(Math.min(budget, STEP_WORK), nowNs, alarm);
     }
 
-    private boolean goesOn(long startNs) {
-        return (marker.hasWork() || local.isTracing()) && loop.nanoTime() - startNs < SLICE_NS;
+    private boolean goesOn(long untilNs) {
+        return (marker.hasWork() || local.isTracing()) && loop.nanoTime() - untilNs < 0;
     }
 }
