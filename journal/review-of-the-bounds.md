@@ -42,11 +42,17 @@ Only the last was built.
 Torture's new check of promise 5 is at least as strict as the old on every point. `--busy-machine` excuses a slow probe only in a spell whose control was unsteady, where
 the old `TortureTest` excused every spell if any was. No other fault test had been weakened.
 
+## Mended later
+
+- **A program that renewed its lease and never reported stopped every cycle.** Owing a report now counts as silence, from 30 s on, so the lease's usual rules end it. Taking it for absent
+  instead was not built: each of its contacts with a shard would break the outage boundary (Q4). The first draft would have expired honest programs, whose reports wait for a shard
+  with a stuck log that still answers polls. So the time counts only while every shard logs a command within 2 s (`OverdueReports`).
+- **64 idle connections made `/health` fail.** The JDK's server turns away the newest connection, and has no way to close the oldest. `PageServer` does that.
+
 ## What is left
 
 - A shard runs frames in order, so costly ones delay its other programs, and a restart replays them at the same cost. There is no fair queue.
-- A program that renews its lease and never reports stops every cycle until it is evicted.
 - Programs that take large replies slowly, and then die, can fill a shard. Large results are then refused until they expire: 30 s by default, and never with "never".
+  This stays: a reply can't be dropped while its program may live (R5, R6), and the same program could fill the shard with objects for as long.
 - A new coordinator counts a token's programs only as it hears from them. So across a failover one token can take all 10,000 places.
-- 64 idle connections to the HTTP port make `/health` fail for as long as they are renewed.
 - The simulator never interrupts an entry or a round of reads. Scripted tests and real processes do.

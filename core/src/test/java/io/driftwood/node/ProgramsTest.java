@@ -94,6 +94,21 @@ class ProgramsTest {
         }
     }
 
+    @Test
+    void aProgramThatRenewsAndNeverReportsExpires() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            Joined neverReports = join(cluster, 1, 3000);
+            for (int second = 0; second < 29; second++) renewForASecond(cluster, neverReports);
+            long cycles = cluster.status().fullCycles();
+            for (int second = 0; second < 15; second++) {
+                cluster.send(cluster.coordinator(), Role.PROGRAM, neverReports.frame(MessageType.RENEW));
+                cluster.run(1000 * MS);
+            }
+            expect(cluster, neverReports.frame(MessageType.RENEW), MessageType.EXPIRED);
+            assertTrue(cluster.status().fullCycles() > cycles);
+        }
+    }
+
     private static void renewForASecond(TestCluster cluster, Joined... programs) {
         for (Joined program : programs) expect(cluster, program.frame(MessageType.RENEW), MessageType.RENEWED);
         cluster.run(1000 * MS);

@@ -73,7 +73,7 @@ public final class Coordinator {
         liveness = new NodeLiveness(state.map(), clock, settings);
         editor = new MapEditor(
                 state, proposals, liveness, settings, host.loop(), clock, () -> host.announce(group.term()));
-        leases = new LeaseManager(state, proposals, host, clock);
+        leases = new LeaseManager(state, proposals, host, clock, program -> gc().overdueNs(program));
         earlyExpiry = new EarlyExpiry(state, liveness, leases, settings, () -> gc().hurry());
         room = new RoomMonitor(state, liveness, leases, settings.shardCapBytes());
         commands = new AdminCommandHandler(state, editor, liveness, leases);

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,10 +38,14 @@ final class LeaseManager {
     private static final Logger LOG = LoggerFactory.getLogger(LeaseManager.class);
     private static final int MAX_JOINING = 1024;
 
+    /** However short its lease, a program has this long to report: it may hold millions of handles, or wait for a failover. */
+    private static final long MIN_REPORT_MS = 30_000;
+
     private final DirectoryState state;
     private final ProposalQueue proposals;
     private final DirectoryHost host;
     private final LongSupplier clockNs;
+    private final IntToLongFunction overdueNs;
     private final Map<Integer, LeaseState> leases = new HashMap<>();
     private final Set<Long> joining = new HashSet<>();
     private final JoinThrottle throttle = new JoinThrottle();
@@ -68,8 +73,17 @@ final class LeaseManager {
         String token;
     }
 
-    /** @param clockNs 0 when the term began */
-    LeaseManager(DirectoryState state, ProposalQueue proposals, DirectoryHost host, LongSupplier clockNs) {
+    /**
+     * @param clockNs 0 when the term began
+     * @param overdueNs how long a cycle has waited for a program's report
+     */
+    LeaseManager(
+            DirectoryState state,
+            ProposalQueue proposals,
+            DirectoryHost host,
+            LongSupplier clockNs,
+            IntToLongFunction overdueNs) {
+        this.overdueNs = overdueNs;
         this.state = state;
         this.proposals = proposals;
         this.host = host;
@@ -208,8 +222,12 @@ final class LeaseManager {
     void expireSilent() {
         for (ProgramTable.ProgramEntry program : state.programs.all()) {
             if (lease(program.id()).ending) continue;
-            if (!program.lease().mustEndAfter(silenceMs(program.id()))) continue;
-            LOG.warn("Program {} ({}) has been silent past its lease, and is expired", program.id(), program.name());
+            if (!program.lease().mustEndAfter(lapseMs(program.id()))) continue;
+            LOG.warn(
+                    "Program {} ({}) has {} past its lease, and is expired",
+                    program.id(),
+                    program.name(),
+                    lapse(program.id()));
             end(program.id(), 0);
         }
     }
@@ -218,7 +236,7 @@ final class LeaseManager {
     Set<Integer> pastMinimum() {
         Set<Integer> found = new TreeSet<>();
         for (ProgramTable.ProgramEntry program : state.programs.all()) {
-            if (!lease(program.id()).ending && program.lease().mayEndAfter(silenceMs(program.id())))
+            if (!lease(program.id()).ending && program.lease().mayEndAfter(lapseMs(program.id())))
                 found.add(program.id());
         }
         return found;
@@ -226,13 +244,24 @@ final class LeaseManager {
 
     void expireEarly(int id, Runnable done) {
         ProgramTable.ProgramEntry program = Objects.requireNonNull(state.programs.live(id));
-        Invariants.check(program.lease().mayEndAfter(silenceMs(id)), "no program expires within its minimum lease");
+        Invariants.check(program.lease().mayEndAfter(lapseMs(id)), "no program expires within its minimum lease");
         LOG.warn(
-                "Program {} ({}) has been silent for {} ms, and is expired to make room",
+                "Program {} ({}) has {} for {} ms, and is expired to make room",
                 id,
                 program.name(),
-                silenceMs(id));
+                lapse(id),
+                lapseMs(id));
         evict(id, done);
+    }
+
+    /** T3: renewals do not keep a program that keeps a cycle waiting, since it stops all collection. */
+    private long lapseMs(int program) {
+        long overdueMs = NANOSECONDS.toMillis(overdueNs.applyAsLong(program));
+        return Math.max(silenceMs(program), overdueMs > MIN_REPORT_MS ? overdueMs : 0);
+    }
+
+    private String lapse(int program) {
+        return lapseMs(program) > silenceMs(program) ? "owed a report" : "been silent";
     }
 
     private long silenceMs(int program) {

@@ -224,6 +224,11 @@ public final class GcCoordinator {
         if (cycle != null) cycle.reported(program, report.cycle(), report.boundary());
     }
 
+    /** For how long the cycle has waited for this program's report. */
+    public long overdueNs(int program) {
+        return cycle == null ? 0 : cycle.overdueNs(program);
+    }
+
     /** Starts a cycle soon, after any that is under way. */
     public void hurry() {
         pacer.hurry();

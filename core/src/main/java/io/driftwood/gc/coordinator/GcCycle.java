@@ -65,6 +65,7 @@ final class GcCycle {
     /** The programs that have been asked for their roots and have not answered; null until the list has been read. */
     private @Nullable TreeSet<Integer> unreported;
 
+    private @Nullable OverdueReports overdue;
     private long programsAskedAtNs;
     private final TerminationDetector termination = new TerminationDetector();
     private final Map<Integer, ShardGcStatus> swept = new TreeMap<>();
@@ -110,6 +111,7 @@ final class GcCycle {
                     .filter(program -> !boundary.lacksProgram(program))
                     .boxed()
                     .collect(Collectors.toCollection(TreeSet::new));
+            overdue = new OverdueReports(directory, tracker, shards, resendNs, loop.nanoTime());
             askPrograms(unreported);
             traceIfAllReported();
         });
@@ -238,7 +240,15 @@ final class GcCycle {
         long nowNs = loop.nanoTime();
         if (round != null) round.repeatIfOlder(resendNs, nowNs);
         if (unreported != null && nowNs - programsAskedAtNs >= resendNs) askPrograms(unreported);
+        if (overdue != null && stage == Stage.ROOTS) overdue.tick(nowNs);
         traceIfAllReported();
+    }
+
+    /** For how long the program has kept this cycle waiting, through no fault of the shards. */
+    long overdueNs(int program) {
+        return overdue != null && unreported != null && unreported.contains(program)
+                ? overdue.overdueNs(loop.nanoTime())
+                : 0;
     }
 
     int[] waitingForShards() {
@@ -266,5 +276,6 @@ final class GcCycle {
     void abandon() {
         isOver = true;
         if (round != null) round.cancel();
+        if (overdue != null) overdue.cancel();
     }
 }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A cluster with production's settings and a cost for all its work, loaded with orders, and its planners. */
@@ -30,6 +31,16 @@ final class TimedCluster implements AutoCloseable {
     private ReplanTimes times = new ReplanTimes();
 
     TimedCluster(int nodes, int plannerCount, int ordersPerNode, CostModel costs, long seed) {
+        this(nodes, plannerCount, ordersPerNode, costs, seed, UnaryOperator.identity());
+    }
+
+    TimedCluster(
+            int nodes,
+            int plannerCount,
+            int ordersPerNode,
+            CostModel costs,
+            long seed,
+            UnaryOperator<Options> options) {
         SeededRandom random = new SeededRandom(seed);
         SimulatedNetwork net = new SimulatedNetwork(world, random.split(), costs);
         Tuning tuning = Tuning.PRODUCTION.withSync(costs.syncNs());
@@ -45,7 +56,7 @@ final class TimedCluster implements AutoCloseable {
             planners.add(new TimedPlanner(
                     host.start(random),
                     random.split(),
-                    Options.seeds(cluster.seeds()).name(host.toString()),
+                    options.apply(Options.seeds(cluster.seeds()).name(host.toString())),
                     costs,
                     shards,
                     i * shards.length / plannerCount,
