@@ -1,0 +1,413 @@
+package io.driftwood.shard;
+
+import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.gc.GcCommand;
+import io.driftwood.gc.Phase;
+import io.driftwood.gc.ShardGcStatus;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.platform.MemoryBudget;
+import io.driftwood.raft.Group;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.MessageType;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.OutageBoundary;
+import io.driftwood.wire.PathLayout;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Routes;
+import io.driftwood.wire.Writer;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * What a replan costs the shards alone, with no network, log or client: four shards of two members take turns on one
+ * thread, under the benchmark's requests and cycles. It is a measurement, not a test: journal/shard-cost.md says how to
+ * run it.
+ */
+final class ReplanCost implements Loop {
+    private static final int SHARDS = 4;
+    private static final int PAGES = 256;
+    private static final int PAGE_ORDERS = 4096;
+    private static final int ORDERS = PAGES * PAGE_ORDERS;
+    private static final long NS_PER_REPLAN = 5_000;
+
+    /** The order, its shipment, the route, three legs and the hold, depth first. */
+    private static final int[] PARENT = {-1, 0, 1, 2, 2, 2, 1};
+
+    private static final int[] FIELD_IN_PARENT = {-1, 0, 1, 1, 2, 3, 2};
+    private static final int[] BELOW = {6, 5, 3, 0, 0, 0, 0};
+    private static final int[] REFS = {1, 3, 4, 2, 2, 2, 1};
+    private static final int PARTS = PARENT.length;
+
+    private enum Work {
+        READ,
+        LEADER_APPLY,
+        FOLLOWER_APPLY,
+        MARK,
+        OTHER
+    }
+
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<Node> nodes = new ArrayList<>();
+    private final Routes routes = new Routes(address -> node(Integer.parseInt(address)));
+    private final long[] spentNs = new long[Work.values().length];
+    private final long[] pages = new long[PAGES];
+    private final long[] terminals = new long[1000];
+
+    /** For each part of each plan, its shard, and its reference if another shard knows it. */
+    private final byte[] shards = new byte[ORDERS * PARTS];
+
+    private final long[] refs = new long[ORDERS * PARTS];
+    private final Reader in = new Reader();
+    private long chargedToNs;
+    private long replans;
+    private long cycle;
+
+    private ReplanCost() {
+        for (int id = 1; id <= SHARDS; id++) nodes.add(new Node(id));
+        routes.update(new ClusterMap(
+                1,
+                1,
+                nodes.stream()
+                        .map(node -> new ClusterMap.NodeEntry(node.id, "" + node.id, "a"))
+                        .toList(),
+                new int[] {1},
+                nodes.stream()
+                        .map(node -> new ClusterMap.ShardEntry(node.id, new int[] {node.id}, true, 1L << 32))
+                        .toList(),
+                1));
+        for (Node node : nodes) node.leader.startLeading();
+    }
+
+    /** The argument is how many replans a shard gets in a turn. */
+    public static void main(String[] arguments) {
+        int batch = SHARDS * Integer.parseInt(arguments[0]);
+        ReplanCost cost = new ReplanCost();
+        cost.load();
+        System.out.println("ns for each replan: " + Arrays.toString(Work.values()));
+        cost.print("load", ORDERS);
+        for (int round = 0; round < 3; round++) {
+            long before = cost.replans;
+            for (int i = 0; i < 2; i++) cost.runCycle(batch);
+            cost.print("2 cycles", cost.replans - before);
+        }
+    }
+
+    private void print(String what, long count) {
+        System.out.println(what + " "
+                + Arrays.stream(spentNs).map(ns -> ns / count).boxed().toList());
+        Arrays.fill(spentNs, 0);
+    }
+
+    private void load() {
+        turn();
+        for (int i = 0; i < terminals.length; i++) terminals[i] = table(1 + i % SHARDS, new long[0]);
+        for (int page = 0; page < PAGES; page++) {
+            long[] orders = new long[PAGE_ORDERS];
+            for (int i = 0; i < PAGE_ORDERS; i++) {
+                int at = PARTS * (page * PAGE_ORDERS + i);
+                shards[at] = (byte) (1 + page % SHARDS);
+                orders[i] = node(shards[at]).blanks.popLong();
+                refs[at] = orders[i];
+                Writer out = node(shards[at]).writes.i32(81);
+                out.code(Op.FILL).i64(orders[i]).i64(ObjectLayout.header(0, 1, 7, 0));
+                for (int field = 0; field < 8; field++) out.i64(0);
+                write(at);
+                if (i % 32 == 0) turn();
+            }
+            pages[page] = table(1 + page % SHARDS, orders);
+        }
+    }
+
+    private long table(int shard, long[] fields) {
+        long ref = node(shard).blanks.popLong();
+        Writer out = node(shard).writes.i32(17 + 8 * fields.length);
+        out.code(Op.FILL).i64(ref).i64(ObjectLayout.header(0, fields.length, 0, 0));
+        for (long field : fields) out.i64(field);
+        turn();
+        return ref;
+    }
+
+    private void runCycle(int batch) {
+        long endAt = replans + ORDERS * 36L / 100;
+        int[] all = IntStream.rangeClosed(1, SHARDS).toArray();
+        command(new GcCommand.BarrierOn(++cycle, OutageBoundary.NONE, all));
+        for (Node node : nodes) {
+            node.report(pages);
+            node.report(terminals);
+            node.report(node.blanks.toLongArray());
+        }
+        command(new GcCommand.Trace(cycle, ExpiredPrograms.NONE));
+        for (int waves = 0; waves < 2; replan(batch, 20))
+            waves = command(new GcCommand.Poll()).stream().allMatch(ShardGcStatus::passive) ? waves + 1 : 0;
+        command(new GcCommand.Sweep(cycle));
+        while (replans < endAt || command(new GcCommand.Poll()).stream().anyMatch(s -> s.phase() != Phase.SWEPT))
+            replan(batch, 20);
+    }
+
+    private List<ShardGcStatus> command(GcCommand command) {
+        List<ShardGcStatus> answers = new ArrayList<>();
+        for (Node node : nodes) node.leader.gcCommandHandler().command(command, 1, answers::add);
+        while (answers.size() < SHARDS) turn();
+        return answers;
+    }
+
+    private void replan(int batch, int turns) {
+        for (int turn = 0; turn < turns; turn++) {
+            for (int i = 0; i < batch; i++) {
+                int order = (int) (zipf(ORDERS) * 2654435761L % ORDERS);
+                read(order);
+                write(PARTS * order);
+                replans++;
+            }
+            turn();
+        }
+    }
+
+    private int zipf(int count) {
+        return (int) Math.pow(count, random.nextDouble()) - 1;
+    }
+
+    /** One request for each stretch of the plan. */
+    private void read(int order) {
+        int at = PARTS * order;
+        for (int part = 0; part < PARTS; part++) {
+            if (part > 0 && shards[at + part] == shards[at + PARENT[part]]) continue;
+            Writer out = node(shards[at + part]).reads;
+            int lengthAt = out.beginLength();
+            out.code(Op.FOLLOW);
+            if (part > 0) out.i64(refs[at + part]).u8(PathLayout.SHOW_TARGET).u16(BELOW[part]);
+            else PathLayout.writeEdge(out.i64(pages[order / PAGE_ORDERS]).u8(0).u16(PARTS), order % PAGE_ORDERS, 1, 6);
+            for (int below = part + 1; below <= part + BELOW[part]; below++)
+                PathLayout.writeEdge(out, FIELD_IN_PARENT[below], 1, BELOW[below]);
+            out.endLength(lengthAt);
+        }
+    }
+
+    /** One request for each shard of a new plan. */
+    private void write(int at) {
+        boolean[] takesBlank = new boolean[PARTS];
+        for (int part = 1; part < PARTS; part++) {
+            int near = shards[at + PARENT[part]];
+            boolean isRemote = random.nextInt(10) < 3;
+            shards[at + part] = (byte) (isRemote ? 1 + (near + random.nextInt(SHARDS - 1)) % SHARDS : near);
+            takesBlank[part] = isRemote;
+            takesBlank[PARENT[part]] |= isRemote;
+        }
+        int[] allocated = new int[SHARDS + 1];
+        for (int part = 1; part < PARTS; part++) {
+            int shard = shards[at + part];
+            refs[at + part] = takesBlank[part] ? node(shard).blanks.popLong() : Refs.name(allocated[shard]++);
+        }
+        for (Node node : nodes) {
+            Writer out = node.writes;
+            int lengthAt = out.beginLength();
+            boolean isHome = node.id == shards[at];
+            if (isHome) out.code(Op.EXPECT_LONG).i64(refs[at]).i32(0).i64(0);
+            for (int part = 1; part < PARTS; part++) if (shards[at + part] == node.id) create(at, part, out);
+            if (isHome) out.code(Op.SET_REF).i64(refs[at]).i32(0).i64(refs[at + 1]);
+            if (out.length() == lengthAt + 4) out.truncate(lengthAt);
+            else out.endLength(lengthAt);
+        }
+    }
+
+    private void create(int at, int part, Writer out) {
+        if (Refs.isName(refs[at + part])) out.code(Op.ALLOCATE);
+        else out.code(Op.FILL).i64(refs[at + part]);
+        out.i64(ObjectLayout.header(0, REFS[part], 8 - REFS[part], 0) | ObjectLayout.IMMUTABLE);
+        out.i64(refs[at + PARENT[part]]);
+        for (int child = 1; child < PARTS; child++) if (PARENT[child] == part) out.i64(refs[at + child]);
+        if (REFS[part] == 2) out.i64(terminals[zipf(terminals.length)]);
+        for (int field = REFS[part]; field < 8; field++) out.i64(0);
+    }
+
+    private void turn() {
+        for (Node node : nodes) node.turn();
+    }
+
+    private void charge(Work work) {
+        long nowNs = threads.getCurrentThreadCpuTime();
+        spentNs[work.ordinal()] += nowNs - chargedToNs;
+        chargedToNs = nowNs;
+    }
+
+    private Node node(int shard) {
+        return nodes.get(shard - 1);
+    }
+
+    @Override
+    public long nanoTime() {
+        return replans * NS_PER_REPLAN + nodes.getFirst().turns * 1000;
+    }
+
+    @Override
+    public void schedule(long delayNs, Runnable task) {}
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    /** A shard's log, and the link that reaches its leader. Its replies to the program come by that link too. */
+    private final class Node implements Group, Link {
+        final int id;
+        final Shard leader;
+        final Shard follower;
+        final Writer reads = new Writer();
+        final Writer writes = new Writer();
+        final LongArrayList blanks = new LongArrayList();
+        final Writer frame = new Writer();
+        final Writer entries = new Writer();
+        final ArrayDeque<byte[]> inbox = new ArrayDeque<>();
+        final ArrayDeque<Runnable> confirmed = new ArrayDeque<>();
+        long turns;
+        long number;
+        long lastWrite;
+        long reserving;
+
+        Node(int id) {
+            this.id = id;
+            var context = new ShardContext(
+                    ReplanCost.this, routes, CollectorSettings.DEFAULT, ShardObserver.NONE, new MemoryBudget());
+            leader = new Shard(this, context);
+            follower = new Shard(this, context);
+        }
+
+        void report(long[] held) {
+            long[] here =
+                    Arrays.stream(held).filter(ref -> Refs.shard(ref) == id).toArray();
+            hand(MessageType.MARK, frame.truncate(0).i64(cycle).i64(0).longs(here));
+        }
+
+        void turn() {
+            turns++;
+            charge(Work.OTHER);
+            submit(MessageType.READ, reads);
+            submit(MessageType.WRITE, writes);
+            if (blanks.size() < 512) {
+                submit(MessageType.WRITE, writes.i32(3).code(Op.RESERVE).u16(256));
+                reserving = number;
+            }
+            leader.endTurn();
+            while (!confirmed.isEmpty()) confirmed.remove().run();
+            charge(Work.READ);
+            applyTo(leader);
+            charge(Work.LEADER_APPLY);
+            applyTo(follower);
+            entries.truncate(0);
+            charge(Work.FOLLOWER_APPLY);
+            while (!inbox.isEmpty()) {
+                Reader body = Reader.of(inbox.remove());
+                MessageType type = MessageType.read(body);
+                body.u16();
+                leader.fromNode(type, this, body);
+            }
+            leader.slice();
+            charge(Work.MARK);
+        }
+
+        private void submit(MessageType type, Writer requests) {
+            if (requests.length() == 0) return;
+            frame.truncate(0).i64(++number).i64(number - 3);
+            if (type == MessageType.WRITE) {
+                frame.i64(lastWrite);
+                lastWrite = number;
+            }
+            hand(type, frame.raw(requests.array(), 0, requests.length()));
+            requests.truncate(0);
+        }
+
+        private void hand(MessageType type, Writer body) {
+            leader.fromProgram(type, 1, this, in.wrap(body.array(), 0, body.length()));
+        }
+
+        private void applyTo(Shard member) {
+            for (Reader all = new Reader().wrap(entries.array(), 0, entries.length()); all.hasMore(); )
+                member.apply(in.slice(all, all.i32()));
+        }
+
+        @Override
+        public boolean send(byte[] bytes, int offset, int length) {
+            Reader sent = new Reader().wrap(bytes, offset, length);
+            MessageType type = MessageType.read(sent);
+            int group = sent.u16();
+            if (type.sender() == MessageType.Sender.NODE && type != MessageType.REPLY && type != MessageType.MARK_ACK)
+                node(group).inbox.add(Arrays.copyOfRange(bytes, offset, offset + length));
+            if (type == MessageType.REPLY && sent.i64() == reserving)
+                for (sent.skip(5); sent.hasMore(); ) blanks.addLong(sent.i64());
+            return true;
+        }
+
+        @Override
+        public void propose(byte[] entry, int length) {
+            entries.i32(length).raw(entry, 0, length);
+        }
+
+        @Override
+        public void confirm(Runnable task) {
+            confirmed.add(task);
+        }
+
+        @Override
+        public int id() {
+            return id;
+        }
+
+        @Override
+        public boolean isLeading() {
+            return true;
+        }
+
+        @Override
+        public long term() {
+            return 1;
+        }
+
+        @Override
+        public int leaderNode() {
+            return id;
+        }
+
+        @Override
+        public int epoch() {
+            return 0;
+        }
+
+        @Override
+        public boolean canPropose() {
+            return true;
+        }
+
+        @Override
+        public long[] quorumPeers() {
+            return new long[0];
+        }
+
+        @Override
+        public Role role() {
+            return Role.NODE;
+        }
+
+        @Override
+        public boolean isConnected() {
+            return true;
+        }
+
+        @Override
+        public int queuedBytes() {
+            return 0;
+        }
+    }
+}
