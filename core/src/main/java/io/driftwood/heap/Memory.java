@@ -2,19 +2,21 @@ package io.driftwood.heap;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
-import java.nio.ByteOrder;
+import java.util.Objects;
+import org.agrona.BufferUtil;
+import org.agrona.UnsafeApi;
 
 /**
  * Raw memory from the C allocator. Nothing here checks bounds, so no address leaves this package, and {@link Heap} checks
  * all that comes in (H3).
+ *
+ * <p>A {@code MemorySegment} over all of memory would check nothing either, and is a dozen calls deep until the JIT's last
+ * tier has compiled it, which on a busy node takes tens of seconds (journal/shard-cost.md).
  */
 final class Memory {
-    private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final boolean BIG_ENDIAN = false;
     private static final MethodHandle MALLOC =
             link("malloc", FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
     private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG));
@@ -44,7 +46,7 @@ final class Memory {
 
     static long allocateZeroed(int bytes) {
         long address = allocate(bytes);
-        ALL.asSlice(address, bytes).fill((byte) 0);
+        UnsafeApi.setMemory(address, bytes, (byte) 0);
         return address;
     }
 
@@ -57,26 +59,30 @@ final class Memory {
     }
 
     static long getLong(long address) {
-        return ALL.get(LONG, address);
+        return UnsafeApi.getLongUnaligned(null, address, BIG_ENDIAN);
     }
 
     static int getInt(long address) {
-        return ALL.get(INT, address);
+        return UnsafeApi.getIntUnaligned(null, address, BIG_ENDIAN);
     }
 
     static void putLong(long address, long value) {
-        ALL.set(LONG, address, value);
+        UnsafeApi.putLongUnaligned(null, address, value, BIG_ENDIAN);
     }
 
     static void copyIn(byte[] from, int at, long address, int bytes) {
-        MemorySegment.copy(from, at, ALL, ValueLayout.JAVA_BYTE, address, bytes);
+        UnsafeApi.copyMemory(from, offset(from, at, bytes), null, address, bytes);
     }
 
     static void copyOut(long address, byte[] to, int at, int bytes) {
-        MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, to, at, bytes);
+        UnsafeApi.copyMemory(null, address, to, offset(to, at, bytes), bytes);
+    }
+
+    private static long offset(byte[] array, int at, int bytes) {
+        return BufferUtil.ARRAY_BASE_OFFSET + (long) Objects.checkFromIndexSize(at, bytes, array.length);
     }
 
     static void copy(long from, long to, int bytes) {
-        MemorySegment.copy(ALL, from, ALL, to, bytes);
+        UnsafeApi.copyMemory(from, to, bytes);
     }
 }
