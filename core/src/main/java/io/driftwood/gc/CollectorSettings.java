@@ -10,7 +10,7 @@ package io.driftwood.gc;
  * @param garbagePercent how much garbage, as a share of the live objects, the pace of cycles aims to stay under
  * @param minGarbage allocations that are always allowed between cycles, and between local collections
  * @param maxRemoteSatb the bound on a shard's remote SATB queue (G7); a sixteenth of it is sent early (G9)
- * @param filterSize entries in each half of a leader's filter of marks; a power of two
+ * @param filterSize pairs of entries in a leader's filter of marks; a power of two
  * @param directShards the most shards that the coordinator asks itself, without a tree
  * @param deepHops a mark that has gone from shard to shard so many times in a row looks for shortcuts (S1); at most 255
  */

@@ -38,7 +38,8 @@ public final class Tracer {
         /** The slots that are taken as live without a scan. */
         long black(int word);
 
-        void remote(long ref);
+        /** Takes edges that leave the shard, and perhaps nulls. It may overwrite the array. */
+        void remote(long[] refs, int count);
     }
 
     private final Heap heap;
@@ -60,8 +61,13 @@ public final class Tracer {
     private int[] stack = new int[BATCH];
     private int depth;
     private final int[] batch = new int[BATCH];
-    private final long[] pinned = new long[BATCH];
     private final ScanBatch fetched;
+
+    /** The references of a batch. Between two batches there are none, so all that is grey is where it can be seen. */
+    private final long[] edges = new long[2 * PIECE];
+
+    private final long[] remoteEdges = new long[edges.length];
+    private int edgeCount;
 
     /** Q2: pre-outage garbage is a root of every partial cycle, and its stale edges must not keep the slots' new objects. */
     private boolean scansGarbage;
@@ -151,13 +157,10 @@ public final class Tracer {
 
     /** Like the fields of a wide object: a pin that has gone since the start has been through the barrier. */
     private int takePins(RootProvider.PinWalk walk, int most) {
-        int count = walk.next(pinned, most);
+        int count = walk.next(edges, most);
         if (count < most) pins = null;
-        for (int i = 0; i < count; i++) {
-            long ref = pinned[i];
-            if (!heap.isLocal(ref)) policy.remote(ref);
-            else if (Refs.slot(ref) < heap.slotCount()) shade(Refs.slot(ref));
-        }
+        for (int i = 0, locals = handOnRemote(count); i < locals; i++)
+            if (Refs.slot(edges[i]) < heap.slotCount()) shade(Refs.slot(edges[i]));
         return count;
     }
 
@@ -180,7 +183,7 @@ public final class Tracer {
         for (int i = 0; i < count; i++) {
             int refs = fetched.refCount(i);
             if (refs <= PIECE) {
-                scanFields(i, 0, refs);
+                gather(i, 0, refs);
                 work += refs;
             } else if (wideSlot < 0) {
                 wideSlot = batch[i];
@@ -189,6 +192,7 @@ public final class Tracer {
                 postpone(batch[i]);
             }
         }
+        followEdges();
         return work;
     }
 
@@ -218,21 +222,48 @@ public final class Tracer {
         fetched.fetch(batch, 1);
         int refs = fetched.refCount(0);
         wideField = Math.min(refs, from + Math.min(PIECE, budget));
-        scanFields(0, from, wideField);
+        gather(0, from, wideField);
+        followEdges();
         if (wideField == refs) wideSlot = -1;
         return Math.max(1, wideField - from);
     }
 
-    private void scanFields(int index, int from, int to) {
-        for (int field = from; field < to; field++) {
-            long ref = fetched.ref(index, field);
-            if (!heap.isLocal(ref)) {
-                if (ref != Refs.NULL) policy.remote(ref);
-            } else if (Refs.slot(ref) < heap.slotCount()) {
-                // Its generation costs a cache miss. Only garbage has stale local edges, and keeping is safe.
-                if (!scansGarbage || !marked.get(Refs.slot(ref)) && heap.contains(ref)) reach(Refs.slot(ref));
-            }
+    private void gather(int index, int from, int to) {
+        if (edgeCount + to - from > edges.length) followEdges();
+        for (int field = from; field < to; field++) edges[edgeCount++] = fetched.ref(index, field);
+    }
+
+    /**
+     * Where an edge leads, and whether that is marked, is a toss-up. A branch on either would stop the processor at each
+     * cache miss, so the edges are sifted by counting.
+     */
+    private void followEdges() {
+        int locals = handOnRemote(edgeCount);
+        edgeCount = 0;
+        int whites = 0;
+        for (int i = 0; i < locals; i++) {
+            long ref = edges[i];
+            edges[whites] = ref;
+            whites += 1 - marked.bit(Refs.slot(ref));
         }
+        for (int i = 0; i < whites; i++) {
+            int slot = Refs.slot(edges[i]);
+            // Its generation costs a cache miss. Only garbage has stale local edges, and keeping is safe.
+            if (slot < heap.slotCount() && (!scansGarbage || heap.contains(edges[i]))) reach(slot);
+        }
+    }
+
+    /** Of so many edges, leaves only the local ones, and returns how many those are. */
+    private int handOnRemote(int count) {
+        int locals = 0;
+        for (int i = 0; i < count; i++) {
+            long ref = edges[i];
+            edges[locals] = ref;
+            remoteEdges[i - locals] = ref;
+            locals += 1 - Integer.signum(Refs.shard(ref) ^ heap.shard());
+        }
+        policy.remote(remoteEdges, count - locals);
+        return locals;
     }
 
     public long residentBytes() {

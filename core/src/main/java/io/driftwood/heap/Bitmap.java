@@ -28,6 +28,11 @@ public final class Bitmap {
         return (word(bit >>> 6) & 1L << bit) != 0;
     }
 
+    /** 1 or 0, for callers that must not branch on it. */
+    public int bit(int bit) {
+        return (int) (word(bit >>> 6) >>> bit) & 1;
+    }
+
     public void set(int bit) {
         toChange(bit >>> 6)[bit >>> 6 & IN_CHUNK] |= 1L << bit;
     }

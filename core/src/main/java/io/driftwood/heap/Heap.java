@@ -121,6 +121,13 @@ public final class Heap {
         fetched += sum;
     }
 
+    /** Brings in only what {@link #contains} needs. */
+    public void fetchEntries(long[] refs, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) if (Refs.slot(refs[i]) < slots.end()) sum += slots.get(Refs.slot(refs[i]));
+        fetched = sum;
+    }
+
     /** As {@link #fetch}, given slots. */
     void fetchSlots(long[] each, int count) {
         locate(each, count);

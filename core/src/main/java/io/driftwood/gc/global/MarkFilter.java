@@ -5,31 +5,41 @@ import java.util.Arrays;
 
 /**
  * G4: drops repeats, so that a hub hears about once from each shard. It is exact: it may forget a mark, but never
- * claims one that it has not seen. A reference seen twice moves to a second table, where the stream of references that
- * are seen only once cannot evict it.
+ * claims one that it has not seen. A reference hashes to a pair of places. Seen twice, it moves to the first, where the
+ * stream of references that are seen only once cannot evict it.
  */
 final class MarkFilter {
-    private final long[] seenOnce;
-    private final long[] hubs;
+    private final long[] pairs;
+
+    /** Only so that the compiler cannot drop the loads that {@link #fetch} makes. */
+    long fetched;
 
     MarkFilter(int size) {
-        seenOnce = new long[size];
-        hubs = new long[size];
+        pairs = new long[2 * size];
+    }
+
+    /** Brings their pairs into the cache, all at once. */
+    void fetch(long[] refs, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) sum += pairs[pair(refs[i])];
+        fetched = sum;
     }
 
     boolean isRepeat(long ref) {
-        long hash = ref * 0x9E3779B97F4A7C15L;
-        int hub = (int) (hash >>> 44) & hubs.length - 1;
-        if (hubs[hub] == ref) return true;
-        int once = (int) (hash >>> 28) & seenOnce.length - 1;
-        boolean repeat = seenOnce[once] == ref;
-        if (repeat) hubs[hub] = ref;
-        else seenOnce[once] = ref;
+        int at = pair(ref);
+        long hub = pairs[at];
+        if (hub == ref) return true;
+        boolean repeat = pairs[at + 1] == ref;
+        if (repeat) pairs[at] = ref;
+        pairs[at + 1] = repeat ? hub : ref;
         return repeat;
     }
 
+    private int pair(long ref) {
+        return (int) (ref * 0x9E3779B97F4A7C15L >>> 40) & pairs.length - 2;
+    }
+
     void clear() {
-        Arrays.fill(seenOnce, Refs.NULL);
-        Arrays.fill(hubs, Refs.NULL);
+        Arrays.fill(pairs, Refs.NULL);
     }
 }

@@ -157,9 +157,14 @@ public final class Marker implements Tracer.Policy {
         return outbox != null && isTracing() && !tracer.hasGrey() && satbQueued == satbDue && outbox.isEmpty();
     }
 
-    /** The filter and the outbox are this leader's alone, so a repeat that is dropped still waits for the first (G4). */
     @Override
-    public void remote(long ref) {
+    public void remote(long[] refs, int count) {
+        filter.fetch(refs, count);
+        for (int i = 0; i < count; i++) remote(refs[i]);
+    }
+
+    /** The filter and the outbox are this leader's alone, so a repeat that is dropped still waits for the first (G4). */
+    private void remote(long ref) {
         if (outbox != null && state.takesPart(Refs.shard(ref)) && !filter.isRepeat(ref)) outbox.add(ref, hops);
     }
 
@@ -214,12 +219,11 @@ public final class Marker implements Tracer.Policy {
             int news = 0;
             for (; left > 0 && news < arrivals.length; left--) {
                 arrivals[news] = refs[count - left];
-                if (!known.get(Refs.slot(arrivals[news]))) news++;
+                news += 1 - known.bit(Refs.slot(arrivals[news]));
             }
-            // A loop of its own, so that the cache misses overlap.
-            for (int i = 0; i < news; i++) if (!heap.contains(arrivals[i])) arrivals[i] = Refs.NULL;
+            heap.fetchEntries(arrivals, news);
             for (int i = 0; i < news; i++) {
-                if (arrivals[i] == Refs.NULL) continue;
+                if (!heap.contains(arrivals[i])) continue;
                 record.i32(Refs.slot(arrivals[i]));
                 if (tracing) tracer.shade(Refs.slot(arrivals[i]));
             }

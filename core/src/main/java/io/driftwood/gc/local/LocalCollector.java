@@ -15,9 +15,8 @@ import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * A leader collects its shard alone, with no message to anyone (L1 to L5). Like the global mark it traces a snapshot,
@@ -49,7 +48,7 @@ public final class LocalCollector implements Tracer.Policy {
     /** L1. No other shard can point to these. They were all allocated under this leader, which is L4. */
     private final Bitmap unexported = new Bitmap();
 
-    private final Map<Integer, ClientRootSet> clients = new TreeMap<>();
+    private final Int2ObjectHashMap<ClientRootSet> clients = new Int2ObjectHashMap<>();
 
     /** Those that this pass has yet to take as roots. */
     private final ArrayDeque<ClientRootSet> unshaded = new ArrayDeque<>();
@@ -93,7 +92,7 @@ public final class LocalCollector implements Tracer.Policy {
         ClientRootSet client = clients.get(program);
         return client != null
                 ? client
-                : clients.computeIfAbsent(program, _ -> new ClientRootSet(heap, unexported, tracer, account));
+                : clients.computeIfAbsent(program, (int _) -> new ClientRootSet(heap, unexported, tracer, account));
     }
 
     /** L2. An expired program will never say what it sent to other shards. */
@@ -101,7 +100,7 @@ public final class LocalCollector implements Tracer.Policy {
         clients.forEach((program, client) -> {
             if (fence.excludes(program)) client.clear();
         });
-        clients.keySet().removeIf(fence::excludes);
+        clients.keySet().removeIfInt(fence::excludes);
     }
 
     public void export(long ref) {
@@ -195,7 +194,7 @@ public final class LocalCollector implements Tracer.Policy {
     }
 
     @Override
-    public void remote(long ref) {}
+    public void remote(long[] refs, int count) {}
 
     private boolean proposeFrees(int budget, long nowNs) {
         if (!batcher.seek()) {
