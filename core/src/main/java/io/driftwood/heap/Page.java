@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A block of memory cut into cells of one size. Which are taken is kept here, so freeing never touches the cell. */
 final class Page {
+    private static final int CELLS_FETCHED = 64;
+
     final int number;
     final long address;
     final int cellBytes;
@@ -13,8 +15,8 @@ final class Page {
     private final long[] taken;
     private int firstWordWithRoom;
 
-    /** The word of {@link #taken} whose free cells have been fetched. */
-    private int fetchedWord = -1;
+    /** The free cells of {@link #taken}'s words below this one have been fetched. */
+    private int fetchedWords;
 
     /** Until a cell is given back they are taken in a row, which the processor foresees by itself. */
     private boolean hasHoles;
@@ -51,7 +53,7 @@ final class Page {
     /** The lowest free cell, so that objects made together lie together. */
     int take() {
         while (taken[firstWordWithRoom] == -1) firstWordWithRoom++;
-        if (hasHoles && fetchedWord != firstWordWithRoom) fetchFreeCells(firstWordWithRoom);
+        if (hasHoles && firstWordWithRoom >= fetchedWords) fetchFreeCells();
         int cell = firstWordWithRoom * 64 + Long.numberOfTrailingZeros(~taken[firstWordWithRoom]);
         check(cell < capacity, "a listed page has room");
         taken[firstWordWithRoom] |= 1L << cell;
@@ -60,15 +62,18 @@ final class Page {
     }
 
     /** The holes that a sweep leaves are scattered and cold. Filled one by one, each would be a wait for memory of its own. */
-    private void fetchFreeCells(int word) {
-        fetchedWord = word;
+    private void fetchFreeCells() {
         long sum = 0;
-        for (long free = ~taken[word]; free != 0; free &= free - 1) {
-            int cell = word * 64 + Long.numberOfTrailingZeros(free);
-            if (cell >= capacity) break;
-            long start = address + (long) cellBytes * cell;
-            sum += Memory.getLong(start) + Memory.getLong(start + cellBytes - Long.BYTES);
+        int word = firstWordWithRoom;
+        for (int cells = 0; cells < CELLS_FETCHED && word < taken.length; word++) {
+            for (long free = ~taken[word]; free != 0; free &= free - 1, cells++) {
+                int cell = word * 64 + Long.numberOfTrailingZeros(free);
+                if (cell >= capacity) break;
+                long start = address + (long) cellBytes * cell;
+                sum += Memory.getLong(start) + Memory.getLong(start + cellBytes - Long.BYTES);
+            }
         }
+        fetchedWords = word;
         fetched = sum;
     }
 
@@ -80,6 +85,7 @@ final class Page {
         check((taken[cell >>> 6] & 1L << cell) != 0, "a cell is freed once");
         taken[cell >>> 6] &= ~(1L << cell);
         firstWordWithRoom = Math.min(firstWordWithRoom, cell >>> 6);
+        fetchedWords = 0;
         hasHoles = true;
         used--;
     }

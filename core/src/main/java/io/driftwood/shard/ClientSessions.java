@@ -10,8 +10,8 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ReplyMessage;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Arrays;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,7 @@ final class ClientSessions {
 
     final ReplyQuota quota;
     private final Heap heap;
-    private final Map<Integer, ClientSession> byProgram = new TreeMap<>();
+    private final Int2ObjectHashMap<ClientSession> byProgram = new Int2ObjectHashMap<>();
     private final Writer reply = new Writer();
     private final ReplyMessage replyHead = new ReplyMessage();
     private @Nullable ReplySnapshot snapshot;
@@ -51,7 +51,7 @@ final class ClientSessions {
     }
 
     ClientSession open(int program) {
-        return byProgram.computeIfAbsent(program, _ -> new ClientSession());
+        return byProgram.computeIfAbsent(program, (int _) -> new ClientSession());
     }
 
     Writer beginReply(long number) {
@@ -90,20 +90,23 @@ final class ClientSessions {
     }
 
     void fenced(ExpiredPrograms fence) {
-        for (var all = byProgram.entrySet().iterator(); all.hasNext(); ) {
-            Map.Entry<Integer, ClientSession> session = all.next();
-            if (!fence.excludes(session.getKey())) continue;
-            forget(session.getValue(), Long.MAX_VALUE);
-            all.remove();
-        }
+        for (int program : programs()) if (fence.excludes(program)) forget(byProgram.remove(program), Long.MAX_VALUE);
+    }
+
+    /** In order, since the table's own differs between members. */
+    private int[] programs() {
+        int[] programs = new int[byProgram.size()];
+        var each = byProgram.keySet().iterator();
+        for (int i = 0; i < programs.length; i++) programs[i] = each.nextInt();
+        Arrays.sort(programs);
+        return programs;
     }
 
     /** All but the replies, which go into a checkpoint through a {@link ReplySnapshot}. */
     void write(ChunkedBuffer out) {
         quota.write(out.next());
         out.next().i32(byProgram.size());
-        for (var session : byProgram.entrySet())
-            out.next().i32(session.getKey()).i64(session.getValue().lastWrite);
+        for (int program : programs()) out.next().i32(program).i64(open(program).lastWrite);
     }
 
     void read(Reader in) {
@@ -121,9 +124,9 @@ final class ClientSessions {
     /** The caller must write all of it, or abandon it. */
     ReplySnapshot shareReplies() {
         ReplySnapshot all = new ReplySnapshot();
-        for (var session : byProgram.entrySet()) {
-            NativeQueue replies = session.getValue().replies;
-            if (!replies.isEmpty()) all.add(session.getKey(), replies.share());
+        for (int program : programs()) {
+            NativeQueue replies = open(program).replies;
+            if (!replies.isEmpty()) all.add(program, replies.share());
         }
         return all;
     }

@@ -126,9 +126,16 @@ final class Mutator {
     void setRef(int slot, int field, long ref) {
         long old = heap.getRef(slot, field);
         if (old == ref) return;
-        // A name, in an image that has just come in, stands for nothing that the barrier could keep.
-        if (!Refs.isName(old)) collector.barrier().onDelete(slot, old);
+        collector.barrier().onDelete(slot, old);
         undo.setRef(slot, field, ref);
+    }
+
+    /**
+     * Puts a reference in place of a name, in an image that this request has just put in. The name stands for nothing
+     * that the barrier could keep, and to undo the image is to undo this (H4).
+     */
+    void bind(int slot, int field, long ref) {
+        heap.setRef(slot, field, ref);
     }
 
     void setBlob(int slot, int blob, byte[] bytes, int at, int length) {

@@ -124,7 +124,7 @@ final class Operands {
         for (int field = 0; field < ObjectLayout.refs(header); field++) {
             long given = Bytes.i64(image, at + ObjectLayout.refOffset(field));
             long ref = resolve(given);
-            if (ref != given) mutator.setRef(slot, field, ref);
+            if (ref != given) mutator.bind(slot, field, ref);
         }
     }
 

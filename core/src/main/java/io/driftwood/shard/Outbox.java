@@ -226,7 +226,8 @@ final class Outbox {
      * in what they find, so no logged request may depend on it.
      */
     boolean find(long ref, Reader image) {
-        Queue queue = index[hash(ref)] == ref ? byDestination.get(Refs.shard(ref)) : null;
+        if (bytes == 0 || index[hash(ref)] != ref) return false;
+        Queue queue = byDestination.get(Refs.shard(ref));
         long position = index[hash(ref) + 1];
         if (queue == null || position < queue.start) return false;
         queue.from(position, image).skip(1 + Long.BYTES);

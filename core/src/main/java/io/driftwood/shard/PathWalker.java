@@ -13,8 +13,8 @@ import org.agrona.collections.LongHashSet;
 /**
  * Runs {@link Op#FOLLOW}: writes out all that a path leads to without leaving the shard.
  *
- * <p>An object that has been found is known by a <i>place</i>: its slot, or, if it came from the outbox, the complement of
- * its image's offset in the reply.
+ * <p>An object is known by a <i>place</i>: the slot of the one that the path begins at, and for any that it finds the
+ * complement of its image's offset in the reply, which is quicker to read than the heap.
  */
 final class PathWalker {
     private static final int ABSENT = Integer.MIN_VALUE;
@@ -46,7 +46,7 @@ final class PathWalker {
         objects = 0;
         path = in.array();
         try {
-            followEdges(slot, first, in.position());
+            followEdges(heap.refAt(slot), slot, first, in.position());
         } finally {
             path = NO_PATH;
         }
@@ -58,43 +58,45 @@ final class PathWalker {
         results.ref(ref);
         int place = isShown && heap.contains(ref) ? show(ref) : absent();
         if (place == ABSENT) PathLayout.skip(in);
-        else walk(place, in, frame, false);
+        else walk(Refs.slot(ref), in, frame, false);
     }
 
-    private void followEdges(int from, int first, int end) {
+    private void followEdges(long object, int from, int first, int end) {
         for (int edge = first; edge < end; edge = PathLayout.end(path, edge)) {
             int field = PathLayout.field(path, edge);
             if (field == PathLayout.EACH) followEach(from, edge);
-            else if (PathLayout.times(path, edge) == 1) step(ref(from, field), edge);
-            else followChain(from, field, edge);
+            else if (PathLayout.times(path, edge) == 1) step(writeRef(from, field), edge);
+            else followChain(object, from, field, edge);
         }
     }
 
     private void followEach(int from, int edge) {
         int count = Math.min(refCount(from), PathLayout.times(path, edge));
         results.plain().u16(count);
-        for (int field = 0; field < count; field++) step(ref(from, field), edge);
+        for (int field = 0; field < count; field++) step(writeRef(from, field), edge);
     }
 
-    private void followChain(int start, int field, int edge) {
+    private void followChain(long object, int start, int field, int edge) {
         LongHashSet links = new LongHashSet();
-        if (start >= 0) links.add(heap.refAt(start));
+        links.add(object);
         int link = start;
         for (int left = PathLayout.times(path, edge); left > 0 && link != ABSENT; left--) {
-            long next = ref(link, field);
-            if (links.add(next)) {
-                link = step(next, edge);
-            } else {
-                results.ref(next);
-                link = absent();
-            }
+            long next = writeRef(link, field);
+            link = links.add(next) ? step(next, edge) : absent();
         }
+    }
+
+    /** Writes out a field. If its holder's image is in the reply, it is lent or exported already (L2, L1). */
+    private long writeRef(int holder, int field) {
+        long ref = ref(holder, field);
+        results.checkSize();
+        if (holder >= 0) results.ref(ref);
+        else results.plain().i64(ref);
+        return ref;
     }
 
     /** Writes out one object and what the edge's subtree leads to from it. Returns its place. */
     private int step(long ref, int edge) {
-        results.checkSize();
-        results.ref(ref);
         int place = heap.contains(ref) ? show(ref) : showFromOutbox(ref);
         if (place == ABSENT) {
             if (passesOn && ref != Refs.NULL && !heap.isLocal(ref) && PathLayout.isImmutable(path, edge))
@@ -102,7 +104,7 @@ final class PathWalker {
             return ABSENT;
         }
         if (++objects > MAX_OBJECTS) throw new RequestFailure(Limit.PATH_OBJECTS.reached());
-        followEdges(place, edge + PathLayout.EDGE_BYTES, PathLayout.end(path, edge));
+        followEdges(ref, place, edge + PathLayout.EDGE_BYTES, PathLayout.end(path, edge));
         return place;
     }
 
@@ -114,9 +116,9 @@ final class PathWalker {
         // The whole request waits. Were this object left out, it would be read at another instant than the rest.
         state.mutator.checkSettled(ref, ObjectLayout.type(header));
         if (!Mutator.isReadable(ObjectLayout.type(header))) return absent();
-        results.plain().bool(true);
+        int replyAt = results.plain().bool(true).length();
         image(slot);
-        return slot;
+        return ~replyAt;
     }
 
     /** What a program may see of an object. */

@@ -32,6 +32,7 @@ public final class ShardCollector {
     private final CycleState state;
     private final GcCounters counters = new GcCounters();
     private final SatbBarrier barrier;
+    private final Reader ahead = new Reader();
     private @Nullable LeaderCollector leader;
 
     public ShardCollector(Heap heap, RootProvider roots, GcContext context) {
@@ -174,14 +175,18 @@ public final class ShardCollector {
     private void sweep(Reader record) {
         if (record.i64() != state.cycle() || state.phase().isOver()) return;
         state.beginSweeping();
-        for (int index = record.i32(); record.hasMore(); index++) {
-            long garbage = record.i64()
-                    & heap.live().word(index)
-                    & ~state.allocatedInCycle().word(index);
+        int first = record.i32();
+        ahead.wrap(record.array(), record.position(), record.remaining());
+        for (int word = first; ahead.hasMore(); word++) heap.prepareToFree(word, garbage(word, ahead.i64()));
+        for (int word = first; record.hasMore(); word++) {
+            long garbage = garbage(word, record.i64());
             counters.freedBySweeps += Long.bitCount(garbage);
-            heap.prepareToFree(index, garbage);
-            for (; garbage != 0; garbage &= garbage - 1) free(64 * index + Long.numberOfTrailingZeros(garbage), false);
+            for (; garbage != 0; garbage &= garbage - 1) free(64 * word + Long.numberOfTrailingZeros(garbage), false);
         }
+    }
+
+    private long garbage(int word, long unmarked) {
+        return unmarked & heap.live().word(word) & ~state.allocatedInCycle().word(word);
     }
 
     private void freeLocally(Reader record) {
