@@ -5,6 +5,7 @@ import io.driftwood.heap.Heap;
 import io.driftwood.heap.ScanBatch;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.TableLayout;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * in batches, as in Cher, Hosking and Vijaykumar's buffered prefetch.
  */
 public final class Tracer {
+    private static final int MAX_STACK = 1 << 14;
+
     /** Objects are fetched this many at a time, so that their cache misses overlap. */
     private static final int BATCH = 64;
 
@@ -24,12 +27,6 @@ public final class Tracer {
 
     /** The search for a batch in the backlog passes over so many slots at most, and counts as a batch's work. */
     private static final int SEARCH_SLOTS = 1 << 14;
-
-    /** With so many grey objects waiting, in the stack or the backlog, it pays to scan them in the order of their slots. */
-    private static final int MANY = 512;
-
-    /** Slots so close share their part of the table and of the bitmaps, and their objects were often made together. */
-    private static final int NEAR_SLOTS = 1 << 11;
 
     private static final int ALL_TAKEN = Integer.MAX_VALUE;
 
@@ -49,11 +46,10 @@ public final class Tracer {
     private final Policy policy;
     private final Bitmap marked = new Bitmap();
 
-    /** Grey objects that are not on the stack: the roots at first, and whatever overflows. The cursor goes round. */
+    /** Grey objects that are not on the stack: the roots at first, and whatever overflows. None is below the cursor. */
     private final Bitmap backlog = new Bitmap();
 
-    private int backlogCursor;
-    private int backlogCount;
+    private int backlogCursor = -1;
 
     /** The words whose roots have been taken, and how many there were to take. Any later one has only new objects. */
     private int takenWords = ALL_TAKEN;
@@ -62,7 +58,7 @@ public final class Tracer {
     private RootProvider.@Nullable PinWalk pins;
     private boolean sawWhite;
 
-    private final int[] stack = new int[2 * MANY];
+    private int[] stack = new int[BATCH];
     private int depth;
     private final int[] batch = new int[BATCH];
     private final ScanBatch fetched;
@@ -94,7 +90,6 @@ public final class Tracer {
         wordsAtStart = heap.words();
         sawWhite = false;
         backlogCursor = 0;
-        backlogCount = 0;
         depth = 0;
         wideSlot = -1;
     }
@@ -114,7 +109,7 @@ public final class Tracer {
     }
 
     public boolean hasGrey() {
-        return depth > 0 || wideSlot >= 0 || backlogCount > 0 || takenWords != ALL_TAKEN;
+        return depth > 0 || wideSlot >= 0 || backlogCursor >= 0;
     }
 
     /** Whether it has turned out that every object is a root. */
@@ -136,14 +131,19 @@ public final class Tracer {
     }
 
     private void push(int slot) {
-        boolean isInTurn = depth + backlogCount < MANY || Math.abs(slot - backlogCursor) < NEAR_SLOTS;
-        if (isInTurn && depth < stack.length) stack[depth++] = slot;
-        else postpone(slot);
+        if (depth == stack.length) {
+            if (depth == MAX_STACK) {
+                postpone(slot);
+                return;
+            }
+            stack = Arrays.copyOf(stack, 2 * depth);
+        }
+        stack[depth++] = slot;
     }
 
     private void postpone(int slot) {
         backlog.set(slot);
-        backlogCount++;
+        if (backlogCursor < 0 || slot < backlogCursor) backlogCursor = slot;
     }
 
     /** Scans until about so many objects and references have been visited, or nothing is grey. */
@@ -170,16 +170,16 @@ public final class Tracer {
         long grey = (backlog.word(word) | policy.grey(word)) & ~black;
         marked.setWord(word, black | grey);
         backlog.setWord(word, grey);
-        backlogCount += Long.bitCount(grey);
         sawWhite |= (black | grey) != -1;
     }
 
     private int scanBatch(int budget) {
         int most = Math.min(BATCH, budget);
-        int count = fillFromStack(most);
-        int work = count < most && backlogCount > 0 ? most : count;
-        if (work > count) count = fillFromBacklog(count, most);
+        // The backlog waits for an empty stack, or a wide object that was put back would be fetched again and again.
+        boolean searches = depth == 0;
+        int count = searches ? fillFromBacklog(most) : fillFromStack(most);
         fetched.fetch(batch, count);
+        int work = searches ? most : count;
         for (int i = 0; i < count; i++) {
             int refs = fetched.refCount(i);
             if (refs <= PIECE) {
@@ -202,16 +202,16 @@ public final class Tracer {
         return count;
     }
 
-    private int fillFromBacklog(int count, int most) {
+    private int fillFromBacklog(int most) {
+        int count = 0;
         int limit = Math.min(heap.slotCount(), backlogCursor + SEARCH_SLOTS);
         while (count < most) {
             backlogCursor = backlog.next(backlogCursor, limit);
             if (backlogCursor == limit) break;
             backlog.clear(backlogCursor);
-            backlogCount--;
             batch[count++] = backlogCursor;
         }
-        if (backlogCursor == heap.slotCount()) backlogCursor = 0;
+        if (backlogCursor == heap.slotCount()) backlogCursor = -1;
         return count;
     }
 
