@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * in its own queues, and the program repeats the claim with the highest of them.
  */
 final class ClaimTable {
-    private static final RequestFailure CLAIMED = new RequestFailure(Outcome.CLAIMED);
+    private final RequestFailure claimed = new RequestFailure(Outcome.CLAIMED);
 
     /** @param objects for each, whether it is to be written */
     record Claim(TransactionId id, long timestamp, long endMs, SortedMap<Long, Boolean> objects) {
@@ -45,7 +45,7 @@ final class ClaimTable {
 
     /** Reads are never held up: only a write can make a claimant lose. */
     void checkUnclaimed(long object) {
-        if (count > 0 && queues.containsKey(object)) throw CLAIMED;
+        if (count > 0 && queues.containsKey(object)) throw claimed;
     }
 
     /** A timestamp that comes after every claim on these objects. */
