@@ -124,7 +124,10 @@ final class ShardModel {
             case COMMIT -> commit(in.i64(), peer(in.u16()));
             case ABORT -> abort(first, in.i64());
             case CLAIM -> claim(in.i64(), in.i64(), in.u16());
-            case IGNORE_CLAIMS -> ignoresClaims = true;
+            case IGNORE_CLAIMS -> {
+                ignoresClaims = true;
+                yield true;
+            }
         };
     }
 
