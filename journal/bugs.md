@@ -585,6 +585,10 @@ also emptied it again, so no test asked the node to get out by itself ([the disk
 The log's slack was sized by the file system, not by what the node had left of it. `DiskLimitTest` found it on a machine whose load outran the reserve;
 `FullDisksTest` now does so on any. See [the disk's limit](disk-limit.md#a-disk-that-was-filled-too-soon).
 
+## Room was given to one shard that another had used
+
+Nodes held more than their memory, and a test's bound had been raised to hide it. See [handing memory over](elasticity.md#handing-memory-over).
+
 ## Two costs of wait-die
 
 Both were found by an independent reading, before the rule had been released.

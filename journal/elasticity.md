@@ -22,8 +22,7 @@ So new nodes got new, empty shards, while the old ones stayed full and refused w
 
 In a second run, all at once on a crowded machine, the map's buckets were refused at **78%**, and the rest at 94 to 100%. See [bugs.md](bugs.md).
 
-The 102% is real. Limits add up to no more than a node has, but a shard can grow past one that has just been lowered, until its leader has the
-new map. Waiting for each lowering to be confirmed before raising another limit would end that, and double the time that a growing shard waits.
+The 102% was real, and has been [mended](#handing-memory-over).
 
 ## Options
 
@@ -60,6 +59,34 @@ The wrong guess was that simple rules would keep those moves from undoing each o
 The planner is a pure function, so it can be run ahead. With the rehearsal those clusters were refused at 95% of the ideal at the median, 91% at the first percentile, and
 85.7% at worst. Doubling 500 nodes that are 82% full takes 1,002 copies, and leaves them 27 to 55% full, with six partners in place of two.
 
+## Handing memory over
+
+Limits added up to no more than a node had, but sizes are a heartbeat old. A shard could have used room that the same map gave to its neighbour. `ElasticityTest` failed at its bound of 105% of a
+node's memory, and the bound was raised to 115%, which was wrong. It is 105% again.
+
+| option | |
+|---|---|
+| Let each member refuse growth, as it does for its disk | A leader goes by a majority, so a small node among large ones would have no say. Not built. |
+| Wait until every node has seen the latest map | In a large cluster there is nearly always a newer one. Not built. |
+| **Each leader reports the limit that it is working to** (M5, `MemoryHandover`) | Chosen. A higher limit, or a move that can wait, is held back while its node's room is still promised to another. A leader reports a new limit at once. |
+
+At first only the moves that lacked room were held back. The next plan then began from another placement, and in `CapacityTest` the planner never rested. Now all wait, or none.
+
+## A node that returns smaller
+
+It used to load everything, and shed afterwards. A log does not say how large its state is, so `RestoreLimit` loads members until they no longer fit, and then drops the state of the largest from memory. Its files
+stay, and it takes part in a recovery. Such a member is never promoted, so the planner had to be allowed to move a member of a shard that lacks only that one. To leave it unloaded for good was
+turned down: the shard would have two voters, and the member's log would keep the node's from ever being trimmed. So after 30 s with nowhere to go it is loaded.
+
+## Spreading requests
+
+Old shards that are small and busy gave the planner no reason to move anything, so added nodes stood idle. `LoadBalancer` exchanges a busy member for a quiet one of the same role. A single move
+would have been undone by the counts. An exchange must also even the data, or leave it too even to be spread, so neither of the other balancers has anything to undo: in `LoadBalancerTest` the planner comes to rest in
+1,000 random clusters. That a follower costs half of a leader is a guess.
+
+With real processes, three nodes took 18,000 writes a second on 300 old objects, and three were added. Within 10 s the new ones led the three old shards, and the old ones only followed. No call failed meanwhile,
+and the counters' sum was right. That is one run, on a crowded machine, so latency was not compared.
+
 ## What a move costs the programs
 
 `./driftwood run tools/MeasureGrowth.java` doubles three nodes of 160 MiB that are 82% full, under 2,000 writes a second. The data had spread 5 s after the
@@ -75,7 +102,7 @@ the cluster's limit, were not measured.
 
 ## Limits
 
-- Nothing is balanced by its rate of requests. A leader follows its data only where a node leads several large shards.
+- A shard has one leader, however busy it is. Requests are counted, not weighed, and nodes are taken to have equal processors.
 - One shard can take nearly all of its nodes' memory, if programs insist on it, and may then fit on no other node. `shard-cap` bounds that. The tests of
   a dead program set it, since they need a shard that is tight.
 - The rehearsal assumes that sizes stand still, and that moves end in the order in which they began.

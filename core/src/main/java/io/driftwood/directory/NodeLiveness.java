@@ -27,6 +27,7 @@ public final class NodeLiveness implements NodeObservations {
     private final DirectorySettings settings;
     private final Map<Integer, LastHeartbeat> nodes = new HashMap<>();
     private final Map<Integer, List<MemberReport>> groups = new HashMap<>();
+    private final Map<Integer, RequestRate> rates = new HashMap<>();
     private long silentAfterNs;
     private boolean massSilence;
 
@@ -68,6 +69,7 @@ public final class NodeLiveness implements NodeObservations {
         for (var node : live.nodes.entrySet())
             nodes.put(node.getKey(), node.getValue().copy());
         for (var group : live.groups.entrySet()) groups.put(group.getKey(), List.copyOf(group.getValue()));
+        rates.putAll(live.rates);
     }
 
     /** A copy in which time stands still, for another thread to read. */
@@ -101,9 +103,12 @@ public final class NodeLiveness implements NodeObservations {
         heard.report = report;
         heard.atNs = clockNs.getAsLong();
         if (report.diskProblem().isEmpty()) heard.writableAtNs = heard.atNs;
-        for (MemberReport member : report.members())
-            groups.computeIfAbsent(member.status().group(), group -> new ArrayList<>())
-                    .add(member);
+        for (MemberReport member : report.members()) {
+            int group = member.status().group();
+            groups.computeIfAbsent(group, _ -> new ArrayList<>()).add(member);
+            if (member.status().role() == Role.LEADER)
+                rates.put(group, rates.getOrDefault(group, RequestRate.UNKNOWN).after(report, member));
+        }
     }
 
     private void unlist(LastHeartbeat heard) {
@@ -259,6 +264,17 @@ public final class NodeLiveness implements NodeObservations {
         if (one.status().epoch() != other.status().epoch())
             return one.status().epoch() > other.status().epoch();
         return one.status().appliedIndex() > other.status().appliedIndex();
+    }
+
+    @Override
+    public long requestsPerSecond(int shard) {
+        return rates.getOrDefault(shard, RequestRate.UNKNOWN).perSecond();
+    }
+
+    @Override
+    public long limitBytes(ShardEntry shard) {
+        MemberReport leader = leader(shard);
+        return leader == null ? shard.limitBytes() : leader.limitBytes();
     }
 
     @Override

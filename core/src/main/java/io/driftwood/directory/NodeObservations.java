@@ -21,4 +21,14 @@ public interface NodeObservations {
 
     /** What the shard's objects take on one member. */
     long bytes(int shard);
+
+    /** What the shard's leader has kept up for some time, or 0 if that is not known. */
+    default long requestsPerSecond(int shard) {
+        return 0;
+    }
+
+    /** The limit that the shard's leader was working to when it last gave its size. */
+    default long limitBytes(ShardEntry shard) {
+        return shard.limitBytes();
+    }
 }

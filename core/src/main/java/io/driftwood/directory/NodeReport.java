@@ -29,7 +29,8 @@ public record NodeReport(
         List<MemberReport> members,
         List<Detour> detours) {
 
-    public record MemberReport(int node, MemberStatus status, ShardStats stats) {
+    /** @param limitBytes the limit that a shard's leader is working to, which lags behind the map's; otherwise 0 */
+    public record MemberReport(int node, MemberStatus status, ShardStats stats, long limitBytes) {
         void write(Writer out) {
             out.i32(node).u16(status.group()).code(status.role()).i64(status.term());
             out.u8(status.epoch()).i32(status.leader());
@@ -40,6 +41,7 @@ public record NodeReport(
             writeNodes(status.waitingFor(), out);
             out.string(status.problem()).string(status.loss());
             stats.write(out);
+            out.i64(limitBytes);
         }
 
         private static void writeNodes(List<Integer> nodes, Writer out) {
@@ -63,7 +65,7 @@ public record NodeReport(
                     in.list(Reader::i32),
                     in.string(),
                     in.string());
-            return new MemberReport(node, status, ShardStats.read(in));
+            return new MemberReport(node, status, ShardStats.read(in), in.i64());
         }
     }
 

@@ -21,6 +21,7 @@ import io.driftwood.shard.Shard;
 import io.driftwood.shard.ShardContext;
 import io.driftwood.shard.ShardObserver;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;
@@ -28,9 +29,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The members that a node holds, and the placing of them as the map says. It exists once the node has an id. */
 final class HostedGroups {
+    private static final Logger LOG = LoggerFactory.getLogger(HostedGroups.class);
+
+    /** How long a node that has returned with less memory waits for its surplus members to be placed elsewhere. */
+    private static final long SHED_WAIT_NS = 30_000_000_000L;
+
     final Replication replication;
     final BroadcastTree broadcastTree;
     private final NodeContext self;
@@ -53,6 +61,11 @@ final class HostedGroups {
                 self.storage,
                 group -> group.id() == Refs.DIRECTORY ? new DirectoryMember(group, host) : new Shard(group, context),
                 settings.replication());
+        NodeEntry listed = self.map().nodeAt(settings.address());
+        if (listed != null && listed.memoryLimitBytes() > settings.memoryLimitBytes()) {
+            LOG.info("This node has less memory than before, so it loads only the members that fit");
+            replication.restoreWithin(settings.memoryLimitBytes(), SHED_WAIT_NS);
+        }
     }
 
     @Nullable
@@ -120,9 +133,17 @@ final class HostedGroups {
         for (MemberStatus status : replication.status()) {
             Shard shard = shard(status.group());
             members.add(new NodeReport.MemberReport(
-                    self.id(), status, shard == null ? ClusterStatus.Member.NO_STATS : shard.stats()));
+                    self.id(),
+                    status,
+                    shard == null ? ClusterStatus.Member.NO_STATS : shard.stats(),
+                    limitBytes(status.group())));
         }
         return members;
+    }
+
+    private long limitBytes(int group) {
+        Shard shard = ledShard(group);
+        return shard == null ? 0 : shard.limitBytes();
     }
 
     /** Changes when something has that the coordinator should hear of without waiting for the next heartbeat. */
@@ -133,6 +154,7 @@ final class HostedGroups {
             print = 31 * print + status.term();
             print = 31 * print + 2L * status.role().code() + (status.settled() ? 1 : 0);
             print = 31 * print + status.voters().hashCode();
+            if (status.role() == MemberStatus.Role.LEADER) print = 31 * print + self.routes.limitBytes(status.group());
         }
         return print;
     }

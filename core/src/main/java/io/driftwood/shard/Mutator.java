@@ -46,6 +46,10 @@ final class Mutator {
         limitBytes = bytes;
     }
 
+    long limitBytes() {
+        return limitBytes;
+    }
+
     /** The slot of an object that a program may read. T2: references can be guessed, so a channel's parts are refused. */
     int readable(long ref) {
         int slot = existing(ref);

@@ -131,6 +131,10 @@ final class ProposalBatcher implements GcLog {
         return frameBytes <= MAX_SMALL_BYTES ? Priority.SMALL : Priority.BULK;
     }
 
+    boolean isAllApplied() {
+        return applied == proposed;
+    }
+
     boolean isEmpty() {
         return entry.length() == HEADER_BYTES;
     }

@@ -206,6 +206,12 @@ public final class Shard implements StateMachine {
         state.collector.stopLeading();
     }
 
+    /** M5. How large it may yet grow. Entries that are on their way may have been proposed under an earlier limit. */
+    public long limitBytes() {
+        long mapped = context.routes().limitBytes(group.id());
+        return leader == null || leader.log.isAllApplied() ? mapped : Math.max(mapped, state.mutator.limitBytes());
+    }
+
     private long requests() {
         return requestsOfEarlierTerms + (leader == null ? 0 : leader.handler.requests);
     }

@@ -35,6 +35,7 @@ final class Applier {
     private long offloadedNs;
     private boolean awaitsDisk;
     private boolean isMidEntry;
+    private boolean isUnloaded;
 
     Applier(RaftContext context, RaftLog log, Supplier<StateMachine> machines) {
         this.context = context;
@@ -64,7 +65,17 @@ final class Applier {
     }
 
     boolean isLoading() {
-        return loading != null;
+        return loading != null || isUnloaded;
+    }
+
+    boolean isUnloaded() {
+        return isUnloaded;
+    }
+
+    /** Meanwhile it has no state machine, and applies nothing. See {@link RestoreLimit}. */
+    void setUnloaded(boolean unloaded) {
+        if (unloaded) close();
+        isUnloaded = unloaded;
     }
 
     /** Whether it could lead without a noticeable wait. */
@@ -74,7 +85,7 @@ final class Applier {
 
     /** Does a slice of work, and says whether there is more to do at once. */
     boolean advance(boolean leads) {
-        if (log.isEmpty() || isApplying()) return false;
+        if (log.isEmpty() || isUnloaded || isApplying()) return false;
         StateMachine target = machine == null ? open() : machine;
         if (loading != null) return load(target, loading);
         if (leads || async == null) return apply();

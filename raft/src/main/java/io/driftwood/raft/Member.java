@@ -348,6 +348,8 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     private String problem() {
         String trouble = context.storage().writeTrouble();
         if (trouble != null) return trouble;
+        if (applier.isUnloaded() && recovery == null)
+            return "it stays on the disk, since the node has too little memory";
         String problem = recovery == null ? "" : recovery.problem();
         String why = log.whySetAside();
         return problem.isEmpty() || why == null

@@ -49,6 +49,7 @@ public final class Replication {
     private final Writer termCheckFrame = new Writer();
     private final TermCheckReplyMessage termCheckReply = new TermCheckReplyMessage();
     private List<StateMachine> machines = List.of();
+    private @Nullable RestoreLimit restoreLimit;
     private int worker;
     private long reviewedNs;
     private boolean avoidsLeading;
@@ -81,6 +82,12 @@ public final class Replication {
                 new Writer());
         newMachine = machines;
         for (GroupLog stored : storage.groups()) add(stored.id());
+    }
+
+    /** Call it before the first turn, if the node has less memory than when it wrote its disk. See {@link RestoreLimit}. */
+    public void restoreWithin(long memoryBytes, long waitNs) {
+        context.clock().look();
+        restoreLimit = new RestoreLimit(context, memoryBytes, waitNs);
     }
 
     private Member add(int group) {
@@ -191,6 +198,7 @@ public final class Replication {
         for (int i = 0; i < members.size(); i++) more |= members.get(i).sendMessages();
         context.storage().flush(); // Followers apply while the disk works.
         if (context.clock().isTick() || isDiskWaitedFor()) reviewLogs();
+        if (restoreLimit != null && !restoreLimit.review(members)) restoreLimit = null;
         more |= work();
         context.clock().endTurn();
         return more;

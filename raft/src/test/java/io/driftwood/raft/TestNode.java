@@ -202,6 +202,13 @@ final class TestNode {
         place(cluster.placement);
     }
 
+    void restartWithin(long memoryBytes, long waitMs) {
+        kill();
+        process = new Boot();
+        process.replication.restoreWithin(memoryBytes, waitMs * 1_000_000);
+        place(cluster.placement);
+    }
+
     MemoryDisk disk() {
         return disk;
     }

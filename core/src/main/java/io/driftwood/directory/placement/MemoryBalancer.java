@@ -159,18 +159,12 @@ final class MemoryBalancer {
             if (!rehearsal.isStill()) continue;
             long capacity =
                     MemoryShares.foresee(rehearsal, settings.shardCapBytes()).capacityBytes();
-            if (unevenness(rehearsal) >= unevenness(model) - minGain(moves) || !gauge.isNoLoss(capacity)) return false;
+            if (rehearsal.unevenness() >= model.unevenness() - minGain(moves) || !gauge.isNoLoss(capacity))
+                return false;
             for (MemberMove move : moves) make(move, model);
             return true;
         }
         return false;
-    }
-
-    /** The least that it is for a given heap is when every node is as full as the others. */
-    private static double unevenness(PlacementModel model) {
-        return model.usable.stream()
-                .mapToDouble(node -> node.fill(0) * node.fill(0) * node.memoryBytes())
-                .sum();
     }
 
     private static double minGain(List<MemberMove> moves) {

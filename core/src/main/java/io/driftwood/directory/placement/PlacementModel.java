@@ -137,7 +137,12 @@ final class PlacementModel {
         Fullness fullness = Fullness.ROOMY;
         int epoch;
         long bytes;
+        long requestsPerSecond;
         long limitBytes;
+
+        /** M5. The most that it can come to hold unless its limit is raised, whatever it has gained since it was last heard. */
+        long reachBytes;
+
         long[] founders = {};
 
         private GroupModel(int id) {
@@ -173,6 +178,12 @@ final class PlacementModel {
                 if (!member.isUsable() || !votes(member)) return false;
             }
             return true;
+        }
+
+        /** The same, but for the member on a node that has not rejoined, as when it has no memory to load it. */
+        boolean lacksOnly(NodeModel absent) {
+            if (!open || moved || votes(absent) || voters.length != members.size() - 1) return false;
+            return members.stream().allMatch(member -> member == absent || (member.isUsable() && votes(member)));
         }
 
         /** How many members share a host with the node, not counting the one that it would replace. */
@@ -227,7 +238,9 @@ final class PlacementModel {
         group.open = entry.open();
         group.epoch = entry.epoch();
         group.bytes = seen.bytes(entry.id());
+        group.requestsPerSecond = seen.requestsPerSecond(entry.id());
         group.limitBytes = entry.limitBytes();
+        group.reachBytes = Math.max(group.bytes, Math.max(entry.limitBytes(), seen.limitBytes(entry)));
         group.fullness = entry.fullness();
         // R4: founders that stayed named once the group is in use could take a lost disk for a new one.
         if (!group.open || !group.isLed()) group.founders = entry.founders();
@@ -289,6 +302,13 @@ final class PlacementModel {
         public long bytes(int shard) {
             return seen.bytes(shard);
         }
+    }
+
+    /** The least that it is for a given heap is when every node is as full as the others. */
+    double unevenness() {
+        return usable.stream()
+                .mapToDouble(node -> node.fill(0) * node.fill(0) * node.memoryBytes())
+                .sum();
     }
 
     NodeModel node(int id) {

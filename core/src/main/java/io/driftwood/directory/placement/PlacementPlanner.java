@@ -24,7 +24,7 @@ public final class PlacementPlanner {
     /** Each step looks at every node. This bounds the looks in one plan, and so the length of that turn. */
     private static final int MAX_NODE_VISITS = 32_000;
 
-    /** Of a node's memory. A shard may pass a limit that has just been lowered, until its leader hears of that. */
+    /** Of a node's memory. A repair does not wait for limits to be lowered (M5), so a node can be a little too full. */
     public static final double MAX_FILL = 1.03;
 
     private static final int MAX_NEW_SHARDS = 192;
@@ -48,6 +48,7 @@ public final class PlacementPlanner {
         planner.repairDirectory();
         for (GroupModel shard : model.shards) planner.repair(shard);
         for (NodeModel node : model.usable) planner.shed(node);
+        MemoryHandover handover = new MemoryHandover(model);
         if (calm) {
             model.setSparesAside();
             planner.growDirectory();
@@ -57,9 +58,11 @@ public final class PlacementPlanner {
             if (allPlaced) {
                 new Balancer(model, settings, planner.steps).balance();
                 new MemoryBalancer(model, settings).balance();
+                new LoadBalancer(model, settings).balance();
             }
         }
         MemoryShares.assign(model, settings.shardCapBytes());
+        handover.holdBack();
         return model.toMap();
     }
 
@@ -142,7 +145,8 @@ public final class PlacementPlanner {
         largestFirst.sort(Comparator.comparingLong(shard -> -shard.bytes));
         for (GroupModel shard : largestFirst) {
             if (steps == 0 || node.fill(0) <= 1) return;
-            NodeModel target = shard.isAtRest() && shard.bytes > 0 ? bestTarget(model, shard, node) : null;
+            boolean canMove = shard.isAtRest() || shard.lacksOnly(node);
+            NodeModel target = canMove && shard.bytes > 0 ? bestTarget(model, shard, node) : null;
             if (target == null || shard.sharingHost(target, node) > shard.sharingHost(node, node)) continue;
             model.replace(shard, node, target);
             steps--;

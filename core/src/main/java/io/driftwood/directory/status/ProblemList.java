@@ -145,7 +145,7 @@ final class ProblemList {
         String when = disk.leftMs() > 0 ? ", in about " + StatusFormat.duration(disk.leftMs()) + " at this rate" : "";
         return when + ". Its " + StatusFormat.bytes(disk.limitBytes()) + " hold about "
                 + StatusFormat.bytes(disk.stateLimitBytes()) + " of objects, and it has "
-                + StatusFormat.bytes(disk.stateBytes()) + ". Give it more disk, drop references, or add nodes.";
+                + StatusFormat.bytes(disk.stateBytes()) + ". Give it more disk.";
     }
 
     /** N6. Each of two nodes may report the same link. */
@@ -239,7 +239,7 @@ final class ProblemList {
         if (bytes > PlacementPlanner.MAX_FILL * node.memoryLimitBytes())
             add("Node " + node.id() + " holds " + 100 * bytes / Math.max(1, node.memoryLimitBytes())
                     + "% of its memory, so its shards take no new objects. It gives up members to any node that has room"
-                    + " for them. If this lasts, give it more memory, or add a node.");
+                    + " for them. If this lasts, give it more memory.");
     }
 
     private void ofHosts(List<ClusterStatus.Group> groups, List<ClusterStatus.Node> nodes) {

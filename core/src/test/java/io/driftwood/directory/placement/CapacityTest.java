@@ -9,6 +9,7 @@ import io.driftwood.wire.ClusterMap.ShardEntry;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,34 @@ class CapacityTest {
             least = Math.min(least, grown(first, random.nextDouble(1.2), added, random.nextBoolean()));
         }
         assertTrue(least >= 0.85, "only " + least);
+    }
+
+    @Test
+    void roomIsGivenAwayOnlyOnceItsShardIsKnownNotToHaveUsedIt() {
+        ObedientCluster cluster = of(90, 90, 90);
+        cluster.lagging.putAll(Map.of(2, 30 * MB, 3, 30 * MB));
+        cluster.bytes.put(1, 30 * MB);
+        List<ShardEntry> shards = cluster.settle().map.shards();
+        assertTrue(shards.get(1).limitBytes() < 30 * MB);
+        assertEquals(30 * MB, shards.get(0).limitBytes());
+
+        cluster.lagging.clear();
+        cluster.bytes.put(2, 30 * MB);
+        shards = cluster.settle().map.shards();
+        assertTrue(shards.get(0).limitBytes() > 30 * MB && shards.get(1).limitBytes() >= 30 * MB);
+        assertWithinMemory(cluster);
+    }
+
+    @Test
+    void noMemberMovesIntoRoomThatAnotherShardMayStillUse() {
+        ObedientCluster cluster = of(160, 160, 160, 160, 160, 160);
+        for (ShardEntry shard : cluster.map.shards()) {
+            cluster.lagging.put(shard.id(), 53 * MB);
+            if (shard.isOn(1)) cluster.bytes.put(shard.id(), 40 * MB);
+        }
+        assertEquals(0, cluster.settle().copies);
+        cluster.lagging.clear();
+        assertTrue(cluster.settle().copies > 0);
     }
 
     @Test

@@ -28,6 +28,11 @@ final class ObedientCluster implements NodeObservations {
     final Map<Integer, Liveness> down = new HashMap<>();
     final Set<Integer> restarted = new HashSet<>();
     final Map<Integer, Long> bytes = new HashMap<>();
+    final Map<Integer, Long> rates = new HashMap<>();
+
+    /** The limits of leaders that have yet to hear of the latest map. */
+    final Map<Integer, Long> lagging = new HashMap<>();
+
     DirectorySettings settings = DirectorySettings.DEFAULT;
     ClusterMap map = new ClusterMap(1, 1, List.of(), new int[] {1, 2, 3}, List.of(), 0);
     IntFunction<String> hosts = node -> "h" + node;
@@ -138,6 +143,16 @@ final class ObedientCluster implements NodeObservations {
                 .filter(node -> !down.containsKey(node))
                 .count();
         return group.open() && up > group.nodes().length / 2 ? group.nodes() : new int[0];
+    }
+
+    @Override
+    public long requestsPerSecond(int shard) {
+        return rates.getOrDefault(shard, 0L);
+    }
+
+    @Override
+    public long limitBytes(ShardEntry shard) {
+        return lagging.getOrDefault(shard.id(), shard.limitBytes());
     }
 
     @Override

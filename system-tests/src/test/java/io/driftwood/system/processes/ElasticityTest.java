@@ -16,6 +16,7 @@ import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -146,9 +147,8 @@ class ElasticityTest extends ClusterCase {
                 .sum();
     }
 
-    /** A shard may pass a limit that has just been lowered, until it hears of that, and these fill in seconds. */
     private static boolean isWithinMemory(ClusterStatus status, ClusterStatus.Node node) {
-        return heldBytes(status, node.id()) <= 1.15 * node.memoryLimitBytes();
+        return heldBytes(status, node.id()) <= 1.05 * node.memoryLimitBytes();
     }
 
     private Loader startWith(int nodes) {
@@ -211,7 +211,7 @@ class ElasticityTest extends ClusterCase {
     }
 
     @Test
-    void aNodeThatReturnsWithLessMemoryShedsMembers() {
+    void aNodeThatReturnsWithLessMemoryShedsMembers() throws IOException {
         Loader loader = startWith(4);
         loader.fillTo(MIX, 0.7 * MEMORY);
         long small = MEMORY / 6;
@@ -224,6 +224,7 @@ class ElasticityTest extends ClusterCase {
                         status -> status.settled()
                                 && status.nodes().stream().anyMatch(node -> node.memoryLimitBytes() == small)
                                 && status.nodes().stream().allMatch(node -> isWithinMemory(status, node)));
+        assertTrue(logOf(4).contains("loads only the members that fit"), logOf(4));
         loader.assertFills(MIX, MEMORY + small / 3);
     }
 

@@ -13,6 +13,7 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Shortage;
 import io.driftwood.wire.Shortage.Cause;
@@ -84,6 +85,38 @@ class OutOfRoomTest extends ClusterCase {
         String refusal = fill(Cause.SILENT_PROGRAM, replace);
         assertTrue(refusal.matches(".*The cause is a silent program.* live data was 6\\d% .*evict.*"), refusal);
         assertFalse(cluster().status().problems().toString().contains("add nodes"));
+    }
+
+    /** Even with shortcuts, a chain that alternates between two shards takes hundreds of hops, and here each takes 50 ms. */
+    @Test
+    void aSlowCycle() throws IOException {
+        start(plan(3).memory(3L * SHARD_BYTES).delayMs(50).nodeOptions("--shard-cap=" + SHARD_BYTES));
+        heap = connect();
+        Scope holder = closing(heap.scope(PATIENCE));
+        Ref book = holder.allocate(Place.onShard(1), Draft.of(0, 1, 0, 0));
+        Draft large = Draft.of().bytes(new byte[SHARD_BYTES / 20]);
+        for (int i = 0; i < 11; i++) holder.allocate(Place.onShard(2), large);
+        step(
+                scope -> scope.transact(tx -> {
+                    Ref link = null;
+                    for (int i = 0; i < 4000; i++)
+                        link = tx.create(
+                                Place.onShard(1 + i % 2 * 2), Draft.of().refs(link));
+                    tx.setRoot("chain", link);
+                    return link;
+                }),
+                PATIENCE);
+        cluster().operator().ask(AdminCommand.COLLECT, "");
+        cluster()
+                .await(
+                        "get deep into a mark",
+                        PATIENCE,
+                        status -> status.cycle().phase().equals("MARK")
+                                && status.cycle().phaseMs() > 2000);
+
+        String refusal =
+                fill(Cause.SLOW_CYCLE, scope -> scope.setRef(book, 0, scope.allocate(Place.onShard(2), large)));
+        assertTrue(refusal.contains("The cause is a slow cycle"), refusal);
     }
 
     private Driftwood startAndConnect(long shardCapBytes) {

@@ -1,0 +1,50 @@
+package io.driftwood.raft;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nodes return with less memory. Each state machine says that it takes 4,000 bytes. */
+class RestoreLimitTest {
+    private final Cluster cluster = new Cluster(1, 4, 3, ReplicationSettings.SMALL);
+
+    @BeforeEach
+    void work() {
+        cluster.run(2000);
+    }
+
+    @Test
+    void aMemberThatFitsIsLoaded() {
+        cluster.node(3).restartWithin(1 << 20, 1_000_000);
+        cluster.settle();
+    }
+
+    @Test
+    void aMemberThatDoesNotFitMovesWithoutBeingLoaded() {
+        TestNode small = cluster.node(3);
+        small.restartWithin(100, 5000);
+        assertEquals(-1, cluster.runUntil(2000, () -> small.machine() != null));
+        cluster.awaitWrite();
+        cluster.place(0, 1, 2, 4);
+        assertEquals(-1, cluster.runUntil(10_000, () -> small.machine() != null));
+        cluster.settle();
+    }
+
+    @Test
+    void itIsLoadedAfterAllIfItHasNowhereToGo() {
+        cluster.node(3).restartWithin(100, 5000);
+        cluster.run(4000);
+        assertNull(cluster.node(3).machine());
+        cluster.settle();
+        assertNotNull(cluster.node(3).machine());
+    }
+
+    @Test
+    void aGroupGoesOnAtOnceThoughNoneOfItsNodesHasRoom() {
+        for (int node = 1; node <= 3; node++) cluster.node(node).restartWithin(100, 1_000_000);
+        cluster.awaitWrite();
+    }
+}
