@@ -181,7 +181,7 @@ public final class Contention {
                 // A queue that is too long would bring each of its members to the front with no time left. One round is
                 // too
                 // few to judge that by: it may have met an election.
-                long queueNs = isFirst ? 0 : turnsToWait * ROUNDS_PER_TURN * quickestRoundNs;
+                long queueNs = isFirst ? 0 : quickestRoundNs * ROUNDS_PER_TURN * turnsToWait;
                 if (turnsToWait == 0) stopWaiting(null);
                 else if (!hasTimeAfter(queueNs)) stopWaiting(outOfTime());
                 else loop.after(pauseNs(), this::askAgain);
