@@ -36,20 +36,20 @@ final class PathRead implements Runnable {
     /** The one that the start's own fields came in. */
     byte[] firstReply = ClientCall.NO_BYTES;
 
-    PathRead(HandleOwner owner, Ref start, int field, Path path, long timeoutNs) {
+    PathRead(HandleOwner owner, Ref start, int field, Path path, long deadlineNs) {
         this.owner = owner;
         this.program = owner.engine.program;
         this.start = start;
-        this.deadlineNs = owner.engine.deadline(timeoutNs);
+        this.deadlineNs = deadlineNs;
         first = field == ITSELF ? new FromObject(start.id(), path, this::setRoot) : new FromField(field, path);
     }
 
     /** Looks up a key. The read is of its value, unless the path is null. */
-    PathRead(HandleOwner owner, Ref table, byte[] key, @Nullable Path path, long timeoutNs) {
+    PathRead(HandleOwner owner, Ref table, byte[] key, @Nullable Path path, long deadlineNs) {
         this.owner = owner;
         this.program = owner.engine.program;
         this.start = table;
-        this.deadlineNs = owner.engine.deadline(timeoutNs);
+        this.deadlineNs = deadlineNs;
         first = new FromEntry(key, path);
     }
 

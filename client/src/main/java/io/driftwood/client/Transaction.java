@@ -78,7 +78,7 @@ public final class Transaction {
 
     private CompletableFuture<View> readCommitted(Ref object, Path path) {
         engine.checkOwns(object);
-        PathRead read = new PathRead(owner, object, PathRead.ITSELF, path, timeLeftNs());
+        PathRead read = new PathRead(owner, object, PathRead.ITSELF, path, deadlineNs);
         engine.start(read, read.promise);
         return read.promise.thenQuietly(this::noteReadings);
     }
@@ -92,7 +92,7 @@ public final class Transaction {
         if (isNew(object) || !writesTo(id).isEmpty())
             return readAsync(object, Path.NONE).thenCompose(view -> readUnlessNull(view.getRef(field), path));
         boolean isUnchanged = writes.isEmpty();
-        PathRead read = new PathRead(owner, object, field, isUnchanged ? path : Path.NONE, timeLeftNs());
+        PathRead read = new PathRead(owner, object, field, isUnchanged ? path : Path.NONE, deadlineNs);
         engine.start(read, read.promise);
         CompletableFuture<@Nullable View> found = read.promise.thenQuietly(tree -> noteField(id, field, read, tree));
         return isUnchanged ? found : found.thenCompose(view -> readUnlessNull(view == null ? null : view.ref(), path));
@@ -120,7 +120,7 @@ public final class Transaction {
             engine.checkOwns(table);
             byte[] copy = key.clone();
             boolean isUnchanged = writes.isEmpty();
-            PathRead read = new PathRead(owner, table, copy, isUnchanged ? path : null, timeLeftNs());
+            PathRead read = new PathRead(owner, table, copy, isUnchanged ? path : null, deadlineNs);
             engine.start(read, read.promise);
             found = read.promise.thenQuietly(tree -> noteEntry(copy, read, read.lookup(tree)));
             if (isUnchanged) return found;

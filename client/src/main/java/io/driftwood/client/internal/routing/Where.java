@@ -1,5 +1,7 @@
 package io.driftwood.client.internal.routing;
 
+import java.util.stream.IntStream;
+
 /**
  * Which shard a request goes to if it has no targets.
  *
@@ -8,6 +10,11 @@ package io.driftwood.client.internal.routing;
 public record Where(Kind kind, long value) {
     public static final Where ANYWHERE = new Where(Kind.ANYWHERE, 0);
     public static final Where ROOTS = new Where(Kind.ROOTS, 0);
+
+    /** Shared, since a commit wants one for each request and each blank. */
+    private static final Where[] SHARDS = IntStream.range(0, 256)
+            .mapToObj(shard -> new Where(Kind.SHARD, shard))
+            .toArray(Where[]::new);
 
     public enum Kind {
         ANYWHERE,
@@ -23,6 +30,6 @@ public record Where(Kind kind, long value) {
     }
 
     public static Where shard(int shard) {
-        return new Where(Kind.SHARD, shard);
+        return shard >= 0 && shard < SHARDS.length ? SHARDS[shard] : new Where(Kind.SHARD, shard);
     }
 }

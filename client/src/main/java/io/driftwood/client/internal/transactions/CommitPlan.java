@@ -12,14 +12,13 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class CommitPlan implements LongUnaryOperator {
     /** More than this would crowd others out of the outbox. */
     private static final int MAX_POSTED_BYTES = 32 << 10;
+
+    private static final int[] NO_SHARDS = {};
 
     private final ChangeSet changes;
     private final ShardSelector selector;
@@ -72,6 +73,7 @@ final class CommitPlan implements LongUnaryOperator {
         posts = participants.isEmpty() && mayPostAt.test(home) && fitsInBlanks();
         if (posts) for (int name = 0; name < shards.length; name++) takesBlank[name] = shards[name] != home;
         else blankWhatOtherShardsName();
+        if (!takesLocks()) return null;
         for (List<Access> accesses : participants.values()) {
             int count = locks(accesses).size();
             if (count > Limit.TRANSACTION_LOCKS.max())
@@ -82,16 +84,20 @@ final class CommitPlan implements LongUnaryOperator {
 
     /** The home takes no locks, so it had best be a shard that is written. False if there can be none. */
     private boolean chooseHome() {
-        int first = ShardSelector.NONE;
-        for (List<Access> accesses : List.of(changes.writes(), changes.reads())) {
-            for (Access access : accesses) {
-                if (first == ShardSelector.NONE) first = shardOf(access);
-                if (!access.needsHome()) continue;
-                if (home != ShardSelector.NONE && home != shardOf(access)) return false;
-                home = shardOf(access);
-            }
+        List<Access> writes = changes.writes();
+        if (!homeAsNeededBy(writes) || !homeAsNeededBy(changes.reads())) return false;
+        List<Access> best = writes.isEmpty() ? changes.reads() : writes;
+        if (home == ShardSelector.NONE && !best.isEmpty()) home = shardOf(best.get(0));
+        return true;
+    }
+
+    private boolean homeAsNeededBy(List<Access> accesses) {
+        for (int i = 0; i < accesses.size(); i++) {
+            if (!accesses.get(i).needsHome()) continue;
+            int shard = shardOf(accesses.get(i));
+            if (home != ShardSelector.NONE && home != shard) return false;
+            home = shard;
         }
-        if (home == ShardSelector.NONE) home = first;
         return true;
     }
 
@@ -251,11 +257,15 @@ final class CommitPlan implements LongUnaryOperator {
     }
 
     /** The shards that must be written before the home is. */
-    Set<Integer> firstRound() {
-        if (posts) return Set.of();
-        Set<Integer> all = new TreeSet<>(participants.keySet());
-        for (int shard : shards) if (shard != home) all.add(shard);
-        return all;
+    int[] firstRound() {
+        if (posts) return NO_SHARDS;
+        int[] all = Arrays.copyOf(shards, shards.length + participants.size());
+        int count = shards.length;
+        if (takesLocks()) for (int participant : participants.keySet()) all[count++] = participant;
+        Arrays.sort(all);
+        count = 0;
+        for (int shard : all) if (shard != home && (count == 0 || shard != all[count - 1])) all[count++] = shard;
+        return Arrays.copyOf(all, count);
     }
 
     /** X5. Nobody can reach the new objects before the commit, so they need neither locks nor undoing. */

@@ -154,8 +154,9 @@ public final class Committer {
         public boolean done(long @Nullable [] blanks) {
             if (blanks != null) plan.useBlanks(blanks);
             if (trace != null && loop.now() != startNs) trace.waitedForBlanks(startNs, loop.now());
-            List<FirstRound> requests = new ArrayList<>();
-            for (int shard : plan.firstRound()) requests.add(new FirstRound(shard));
+            int[] shards = plan.firstRound();
+            List<FirstRound> requests = new ArrayList<>(shards.length);
+            for (int shard : shards) requests.add(new FirstRound(shard));
             unanswered = requests.size();
             decision = new Decision();
             int longest = decision.ops.length();
