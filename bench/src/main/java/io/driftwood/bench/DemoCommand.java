@@ -42,7 +42,9 @@ public final class DemoCommand implements Callable<Integer> {
         options.planners = 2;
         options.ordersPerNode = smallMachine ? 1_000 : 10_000;
         // Six JVMs warming up at once would spend a small machine's first minute in the optimizing compiler.
-        if (smallMachine) options.nodeJvm = options.plannerJvm = List.of("-XX:TieredStopAtLevel=1");
+        if (smallMachine) options.nodeJvm = List.of("-XX:TieredStopAtLevel=1");
+        options.plannerJvm.addAll(options.nodeJvm);
+        options.plannerJvm.add(PlannerProcesses.LITTLE_MEMORY);
         out.println("""
                 Planners replan freight orders. Each replan leaves its old plan behind: six objects that point to each
                 other, usually across nodes. Nothing is ever deleted, so watch the collector keep "stored" near "live".

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** This machine's planner processes. */
 public final class PlannerProcesses implements AutoCloseable {
+    /** For a process that will do little, and need not take all of its heap at the start. */
+    static final String LITTLE_MEMORY = "-XX:-AlwaysPreTouch";
+
     private static final Duration EXIT_PATIENCE = Duration.ofSeconds(20);
 
     private final List<Process> processes = new ArrayList<>();

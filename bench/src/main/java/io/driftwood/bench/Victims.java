@@ -30,6 +30,7 @@ public final class Victims {
     Victims(List<String> seeds, @Nullable Path credentials, String root) {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(PlannerProcesses.jvmOptions());
+        command.add(PlannerProcesses.LITTLE_MEMORY);
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Victims.class.getName()));
         command.addAll(List.of(String.join(",", seeds), Objects.toString(credentials, ""), root));
     }
