@@ -49,6 +49,11 @@
           <artifactId>ignite-core</artifactId>
           <version>2.18.0</version>
         </dependency>
+        <dependency>
+          <groupId>site.ycsb</groupId>
+          <artifactId>core</artifactId>
+          <version>0.17.0</version>
+        </dependency>
       </dependencies>
       <build>
         <plugins>

@@ -17,7 +17,7 @@ public final class Types {
 
     /** The first of the others, in order. */
     private static final List<String> COLLECTIONS = List.of(
-            "HeapList", "HeapList branch", "HeapList page", "HeapMap", "HeapMap branch", "HeapMap bucket", "List");
+            "HeapList", "HeapList branch", "HeapList page", "HeapMap", "HeapMap node", "HeapMap index node", "List");
 
     private final ClusterOptions cluster;
     private @Nullable Map<Integer, Declaration> declared;

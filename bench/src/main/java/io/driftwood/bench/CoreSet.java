@@ -21,7 +21,7 @@ public record CoreSet(List<Integer> numbers) {
         return new CoreSet(numbers);
     }
 
-    int size() {
+    public int size() {
         return numbers.size();
     }
 

@@ -24,6 +24,7 @@ import picocli.CommandLine.Option;
             "  run       Runs a program from its source: run FILE.java [ARGUMENT...]",
             "In a checkout, also:",
             "  compare   Runs the bench in turn with Redis, Hazelcast or Ignite.",
+            "  ycsb      Runs YCSB in turn with Hazelcast and Redis.",
             "  test      Runs every check and test. Options go to Maven.",
             "  release   Makes the release archive and the client's jars, in dist/."
         },

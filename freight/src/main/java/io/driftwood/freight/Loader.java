@@ -60,7 +60,7 @@ public final class Loader {
                 }
                 return made;
             });
-            book.orders().setAll(from, orders);
+            book.orders().setAll(scope, from, orders);
         }
     }
 }

@@ -56,9 +56,9 @@ public final class OrderBook implements AutoCloseable {
         this.schema = schema;
         workload = new FreightWorkload(cover.seed, cover.size, cover.zipf, cover.plain, cover.scatter, cover.owners);
         kept = schema.scope();
-        orders = HeapList.open(schema.heap(), Order.class, cover.orders);
-        try (HeapList<Terminal> list = HeapList.open(schema.heap(), Terminal.class, cover.terminals)) {
-            list.forEach((_, terminal) -> terminals.add(kept.keep(terminal)));
+        orders = HeapList.open(schema, cover.orders, Order.class);
+        try (HeapList<Terminal> list = HeapList.open(schema, cover.terminals, Terminal.class)) {
+            list.forEach(terminal -> terminals.add(kept.keep(terminal.handle())));
             orders.findPages();
         } catch (RuntimeException e) {
             close();
@@ -74,11 +74,12 @@ public final class OrderBook implements AutoCloseable {
                     .mapToInt(id -> id)
                     .toArray();
             int pageSize = Math.clamp(workload.orders() / PAGES_PER_SHARD / shards.length, 1, LARGEST_PAGE);
-            try (TypedScope scope = declare(heap).scope();
-                    HeapList<Order> orders = HeapList.create(heap, Order.class, workload.orders(), pageSize);
+            Schema schema = declare(heap);
+            try (TypedScope scope = schema.scope();
+                    HeapList<Order> orders = HeapList.create(schema, Order.class, workload.orders(), pageSize);
                     HeapList<Terminal> terminals = HeapList.create(
-                            heap, Terminal.class, FreightWorkload.TERMINALS, FreightWorkload.TERMINALS)) {
-                terminals.setAll(0, scope.transact(tx -> makeTerminals(tx, shards)));
+                            schema, Terminal.class, FreightWorkload.TERMINALS, FreightWorkload.TERMINALS)) {
+                terminals.setAll(scope, 0, scope.transact(tx -> makeTerminals(tx, shards)));
                 Cover cover = new Cover(
                         orders.ref(),
                         terminals.ref(),

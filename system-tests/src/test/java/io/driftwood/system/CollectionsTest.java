@@ -21,7 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Two programs race on each collection, through page ends and bucket splits. */
+/** Two programs race on each collection, through page ends and leaf splits. */
 class CollectionsTest extends SmallCluster {
     record Item(long value) {}
 
@@ -29,24 +29,27 @@ class CollectionsTest extends SmallCluster {
     void racingAppendsEachGetTheirOwnIndex() throws Exception {
         List<Schema> schemas = List.of(Schema.declare(heap, Item.class), Schema.declare(other, Item.class));
         Map<Long, Long> appended = new ConcurrentHashMap<>();
-        try (HeapList<Item> mine = HeapList.create(heap, Item.class, 0, 7);
-                HeapList<Item> theirs = HeapList.open(other, Item.class, passToOther(mine.ref()));
+        try (HeapList<Item> mine = HeapList.create(schemas.get(0), Item.class, 0, 7);
+                HeapList<Item> theirs = HeapList.open(schemas.get(1), passToOther(mine.ref()), Item.class);
                 TypedScope reader = schemas.getFirst().scope()) {
             inParallel(6, thread -> {
                 long last = -1;
                 for (long value = 100L * thread; value < 100L * thread + 25; value++) {
                     try (TypedScope scope = schemas.get(thread % 2).scope()) {
-                        long index = (thread % 2 == 0 ? mine : theirs).add(scope.allocate(Item.class, new Item(value)));
+                        long index = (thread % 2 == 0 ? mine : theirs)
+                                .add(scope, scope.allocate(Item.class, new Item(value)));
                         assertNull(appended.put(index, value));
-                        assertTrue(index > last && (thread % 2 == 0 ? theirs : mine).size() > index);
+                        try (TypedScope across = schemas.get(1 - thread % 2).scope()) {
+                            assertTrue(index > last && (thread % 2 == 0 ? theirs : mine).size(across) > index);
+                        }
                         last = index;
                     }
                 }
             });
             Map<Long, Long> found = new HashMap<>();
-            mine.forEach((index, item) -> found.put(index, reader.get(item).value()));
+            mine.forEach(item -> found.put(item.key(), item.value().value()));
             assertEquals(appended, found);
-            assertEquals(150, theirs.size());
+            assertEquals(150, theirs.size(schemas.get(1).in(other.automatic())));
             assertThrows(IndexOutOfBoundsException.class, () -> mine.get(reader, 150));
             assertEquals(
                     3,
@@ -60,33 +63,69 @@ class CollectionsTest extends SmallCluster {
     @Test
     void aHugeListCostsOnlyThePagesThatAreUsed() {
         long size = 900_000_000;
-        try (HeapList<Item> list = HeapList.create(heap, Item.class, size, HeapList.DEFAULT_PAGE_SIZE);
+        try (HeapList<Item> list = HeapList.create(Schema.declare(heap), Item.class, size, HeapList.DEFAULT_PAGE_SIZE);
                 TypedScope scope = Schema.declare(heap, Item.class).scope()) {
             Handle<Item> item = scope.allocate(Item.class, new Item(7));
             assertNull(list.read(scope, 123, Fetch.alone()));
-            list.setAll(1023, List.of(item, item));
-            assertEquals(size, list.add(item));
-            assertEquals(size + 1, list.size());
+            list.setAll(scope, 1023, List.of(item, item));
+            assertEquals(size, list.add(scope, item));
+            assertEquals(size + 1, list.size(scope));
             for (long index : new long[] {1023, 1024, size})
                 assertEquals(
                         new Item(7),
                         requireNonNull(list.read(scope, index, Fetch.alone())).value());
-            assertFalse(list.compareAndSet(1024, null, item));
-            assertTrue(list.compareAndSet(1024, item, null));
+            assertFalse(list.compareAndSet(scope, 1024, null, item));
+            assertTrue(list.compareAndSet(scope, 1024, item, null));
             assertNull(list.read(scope, 1024, Fetch.alone()));
-            assertEquals(1 + 2 + 3, list.findPages());
+            assertEquals(1 + 3 + 3, list.findPages());
         }
     }
 
     @Test
-    void noWriteIsLostWhileBucketsSplit() throws Exception {
+    void aListTakesPartInTransactions() throws Exception {
+        Schema schema = Schema.declare(heap, Item.class);
+        try (HeapList<Item> list = HeapList.create(schema, Item.class, 0, 10);
+                TypedScope scope = schema.scope()) {
+            inParallel(4, _ -> {
+                for (int round = 0; round < 5; round++)
+                    scope.update(tx -> {
+                        for (int i = 0; i < 7; i++) {
+                            long index = list.size(tx);
+                            assertEquals(index, list.add(tx, new Item(index)));
+                            assertEquals(new Item(index), list.get(tx, index));
+                        }
+                        list.set(tx, list.size(tx) - 1, null);
+                        assertEquals(list.size(tx) / 7 * 6, list.stream(tx).count());
+                    });
+            });
+            assertEquals(
+                    LongStream.range(0, 140).filter(i -> i % 7 != 6).boxed().toList(),
+                    list.stream(scope).map(item -> item.value().value()).toList());
+        }
+    }
+
+    @Test
+    void aShortListIsSmall() {
+        Schema schema = Schema.declare(heap, Item.class);
+        try (HeapList<Item> list = HeapList.create(schema, Item.class);
+                TypedScope scope = schema.scope()) {
+            for (int i = 0; i < 3; i++) list.add(scope, new Item(i));
+            assertEquals(2, list.findPages());
+            assertEquals(3, scope.raw().read(list.ref()).refCount());
+            assertEquals(4, scope.raw().read(list.pageNear(0)).refCount());
+        }
+    }
+
+    @Test
+    void noWriteIsLostWhileLeavesSplit() throws Exception {
         List<Schema> schemas = List.of(Schema.declare(heap, Item.class), Schema.declare(other, Item.class));
         Map<String, Long> expected = new ConcurrentHashMap<>();
-        try (HeapMap<Item> mine = HeapMap.create(heap, Item.class);
-                HeapMap<Item> theirs = HeapMap.open(other, Item.class, passToOther(mine.ref()));
+        try (HeapMap<String, Item> mine = HeapMap.create(schemas.get(0), String.class, Item.class);
+                HeapMap<String, Item> theirs =
+                        HeapMap.open(schemas.get(1), passToOther(mine.ref()), String.class, Item.class);
                 TypedScope reader = schemas.getFirst().scope()) {
             inParallel(16, thread -> {
-                HeapMap<Item> map = thread % 2 == 0 ? mine : theirs;
+                HeapMap<String, Item> map = thread % 2 == 0 ? mine : theirs;
                 for (long i = 0; i < 130; i++) {
                     try (TypedScope scope = schemas.get(thread % 2).scope()) {
                         String key = thread + "/" + i;
@@ -101,16 +140,15 @@ class CollectionsTest extends SmallCluster {
             });
             expected.put("", 160L);
             Map<String, Long> found = new HashMap<>();
-            mine.forEach(
-                    (key, item) -> assertNull(found.put(key, reader.get(item).value())));
+            mine.forEach(item -> assertNull(found.put(item.key(), item.value().value())));
             assertEquals(expected, found);
-            assertNull(mine.get(reader, "0/0"));
+            assertNull(mine.handle(reader, "0/0"));
         }
     }
 
-    private static void increment(TypedScope scope, HeapMap<Item> map, String key) {
+    private static void increment(TypedScope scope, HeapMap<String, Item> map, String key) {
         while (true) {
-            Handle<Item> old = map.get(scope, key);
+            Handle<Item> old = map.handle(scope, key);
             Item next = new Item(old == null ? 1 : scope.get(old).value() + 1);
             if (map.compareAndSet(scope, key, old, scope.allocate(Item.class, next))) return;
         }

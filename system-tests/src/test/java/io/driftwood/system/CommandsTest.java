@@ -130,7 +130,8 @@ class CommandsTest {
             scope.setRoot(
                     "berth", scope.allocate(Place.onNode(1), Berth.class, new Berth("near", 14.5, true, 7, null, far)));
             last = text(far.ref());
-            scope.raw().setRoot("berths", HeapMap.create(heap, Berth.class).ref());
+            HeapMap.open(Schema.declare(heap), "berths", String.class, Berth.class)
+                    .close();
         }
         driftwood.succeeds(
                 "get berth",

@@ -155,20 +155,20 @@ class FreightTest extends SmallCluster {
         try (OrderBook book = load("looked-up");
                 TypedScope scope = book.scope()) {
             HeapList<Order> list = book.orders();
-            Handle<Order> first = requireNonNull(list.get(scope, 0));
+            Handle<Order> first = requireNonNull(list.handle(scope, 0));
             for (int changed : new int[] {1, 0}) {
                 Executable attempt = () -> scope.transactOnce(tx -> {
                     assertEquals(
                             first,
                             requireNonNull(list.read(tx, 0, Fetch.alone())).handle());
-                    list.set(changed, null);
+                    list.set(scope, changed, null);
                     list.set(tx, 2, changed == 0 ? null : first);
                     return first;
                 });
                 if (changed == 0) assertThrows(ConflictException.class, attempt);
                 else assertDoesNotThrow(attempt);
             }
-            assertEquals(first, list.get(scope, 2));
+            assertEquals(first, list.handle(scope, 2));
         }
     }
 

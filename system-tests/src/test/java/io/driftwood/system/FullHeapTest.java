@@ -61,9 +61,9 @@ class FullHeapTest extends SmallCluster {
         Schema schema = Schema.declare(heap, Item.class, ThirdLeg.class);
         try (TypedScope scope = schema.scope();
                 TypedScope hasty = schema.in(heap.scope(Duration.ofSeconds(4)));
-                HeapMap<Item> map = HeapMap.create(heap, Item.class);
-                HeapMap<Item> stuck = HeapMap.create(heap, Item.class);
-                HeapList<Item> list = HeapList.create(heap, Item.class, 1000, 100)) {
+                HeapMap<String, Item> map = HeapMap.create(schema, String.class, Item.class);
+                HeapMap<String, Item> stuck = HeapMap.create(schema, String.class, Item.class);
+                HeapList<Item> list = HeapList.create(schema, Item.class, 1000, 100)) {
             Handle<Item> item = scope.allocate(Item.class, new Item(1));
             Handle<Item> another = scope.allocate(Item.class, new Item(2));
             Ref leg = scope.raw().allocate(older.encode(new SecondLeg(1, item.ref())));
@@ -83,12 +83,12 @@ class FullHeapTest extends SmallCluster {
             assertThrows(HeapFullException.class, () -> stuck.put(hasty, "one more", item));
             assertEquals(item, stuck.remove(hasty, "k0"));
             assertTrue(stuck.compareAndSet(hasty, "k1", another, null));
-            assertNull(stuck.get(scope, "k0"));
-            assertEquals(item, stuck.get(scope, "k2"));
+            assertNull(stuck.handle(scope, "k0"));
+            assertEquals(item, stuck.handle(scope, "k2"));
 
-            list.set(5, null);
-            assertFalse(list.compareAndSet(5, item, null));
-            assertTrue(list.compareAndSet(5, null, null));
+            list.set(scope, 5, null);
+            assertFalse(list.compareAndSet(scope, 5, item, null));
+            assertTrue(list.compareAndSet(scope, 5, null, null));
             hasty.set(Handle.of(ThirdLeg.class, leg), ThirdLeg.NEXT, null);
         }
     }

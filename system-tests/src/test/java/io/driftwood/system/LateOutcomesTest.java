@@ -3,6 +3,7 @@ package io.driftwood.system;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.driftwood.client.Draft;
@@ -126,8 +127,8 @@ class LateOutcomesTest extends SmallCluster {
         return scope.allocate(Item.class, new Item(value));
     }
 
-    private HeapMap<Item> mapWith(Handle<Item> value) {
-        HeapMap<Item> map = HeapMap.create(late, Item.class);
+    private HeapMap<String, Item> mapWith(Handle<Item> value) {
+        HeapMap<String, Item> map = HeapMap.create(Schema.declare(late, Item.class), String.class, Item.class);
         map.put(scope, "key", value);
         return map;
     }
@@ -142,16 +143,18 @@ class LateOutcomesTest extends SmallCluster {
     void collectionsGiveTheirOwnResultsOrARefusal() {
         Handle<Item> old = item(1);
         Handle<Item> next = item(2);
-        List<HeapMap<Item>> maps = List.of(mapWith(old), mapWith(old), mapWith(old));
-        HeapList<Item> list = HeapList.create(late, Item.class, 3, 2);
-        list.setAll(0, List.of(old, old, old));
+        List<HeapMap<String, Item>> maps = List.of(mapWith(old), mapWith(old), mapWith(old), mapWith(old));
+        HeapList<Item> list = HeapList.create(Schema.declare(late, Item.class), Item.class, 3, 2);
+        list.setAll(scope, 0, List.of(old, old, old));
         List<CompletableFuture<?>> outcomes = outcomesOf(
                 () -> maps.get(0).put(scope, "key", next),
                 () -> maps.get(1).compareAndSet(scope, "key", old, next),
-                () -> list.add(next),
-                () -> list.setAll(0, List.of(next, next, next)),
-                () -> maps.get(2).remove(scope, "key"),
-                () -> maps.get(2).remove(scope, "key"));
+                () -> list.add(scope, next),
+                () -> list.setAll(scope, 0, List.of(next, next, next)),
+                () -> maps.get(2).compareAndSet(scope, "key", old, null),
+                () -> maps.get(2).compareAndSet(scope, "key", old, null),
+                () -> maps.get(3).remove(scope, "key"),
+                () -> maps.get(3).remove(scope, "key"));
         deafShards.clear();
         assertEquals(old, outcomes.get(0).join());
         assertEquals(true, outcomes.get(1).join());
@@ -159,7 +162,11 @@ class LateOutcomesTest extends SmallCluster {
         assertRefused(outcomes.get(3));
         int loser = outcomes.get(4).handle((_, failure) -> failure != null).join() ? 4 : 5;
         assertRefused(outcomes.get(loser));
-        assertEquals(old, outcomes.get(9 - loser).join());
+        assertEquals(true, outcomes.get(9 - loser).join());
+        // A removal expects nothing, so it has no race to lose.
+        int second = outcomes.get(6).join() == null ? 6 : 7;
+        assertNull(outcomes.get(second).join());
+        assertEquals(old, outcomes.get(13 - second).join());
     }
 
     @Test

@@ -16,6 +16,8 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.collections.HeapMap;
+import io.driftwood.client.collections.Index;
+import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.wire.AdminCommand;
@@ -113,19 +115,36 @@ class LimitsTest extends SmallCluster {
         }
     }
 
+    @Immutable
+    record Indexed(long value) {}
+
+    /** It adds and drops them one by one, and so never has more than one. */
+    private void openWithIndexes(int count) {
+        Schema schema = Schema.declare(heap, Indexed.class);
+        try (HeapMap<Long, Indexed> map = HeapMap.create(schema, Long.class, Indexed.class)) {
+            for (int i = 0; i < count; i++) {
+                Index<Indexed, Long> index = Index.of("value", Long.class, Indexed::value);
+                HeapMap.open(schema, map.ref(), Long.class, Indexed.class, index)
+                        .close();
+                map.dropIndex("value");
+            }
+        }
+    }
+
     @Test
     void typesAndCollections() {
         try (TypedScope scope = Schema.declare(heap, Item.class).scope();
-                HeapMap<Item> map = HeapMap.create(heap, Item.class);
-                HeapList<Item> full = HeapList.create(heap, Item.class, Limit.LIST_PAGES.max(), 1)) {
+                HeapMap<String, Item> map = HeapMap.create(Schema.declare(heap), String.class, Item.class);
+                HeapList<Item> full = HeapList.create(Schema.declare(heap), Item.class, Limit.LIST_PAGES.max(), 1)) {
             atLimit(Limit.MAP_KEY_BYTES, n -> map.get(scope, "x".repeat(n)));
+            atLimit(Limit.MAP_INDEXES, this::openWithIndexes);
             atLimit(
                     Limit.LIST_PAGE_ELEMENTS,
-                    n -> HeapList.create(heap, Item.class, 0, n).close());
+                    n -> HeapList.create(Schema.declare(heap), Item.class, 0, n).close());
             atLimit(
                     Limit.LIST_PAGES,
-                    n -> HeapList.create(heap, Item.class, n, 1).close());
-            names(Limit.LIST_PAGES, () -> full.add(scope.allocate(Item.class, new Item(1))));
+                    n -> HeapList.create(Schema.declare(heap), Item.class, n, 1).close());
+            names(Limit.LIST_PAGES, () -> full.add(scope, scope.allocate(Item.class, new Item(1))));
 
             // No test has thousands of classes, so it writes the heap's list of types itself.
             Scope raw = scope.raw();

@@ -39,7 +39,7 @@ class MisuseTest extends SmallCluster {
     @Test
     void halfOfASurrogatePairIsRefusedWhereverAStringBecomesBytes() {
         try (TypedScope scope = Schema.declare(heap, Box.class).scope();
-                HeapMap<Box> map = HeapMap.create(heap, Box.class)) {
+                HeapMap<String, Box> map = HeapMap.create(Schema.declare(heap), String.class, Box.class)) {
             Handle<Box> box = scope.allocate(Box.class, new Box(1, "LF-?", null));
             for (String half : List.of(SHIP.substring(0, 4), SHIP.substring(4), "\uDEA2\uD83D")) {
                 List<Executable> calls = List.of(
@@ -59,7 +59,7 @@ class MisuseTest extends SmallCluster {
             for (String whole : List.of(SHIP, "\uFFFD")) {
                 map.put(scope, whole, box);
                 scope.setRoot(whole, box);
-                assertEquals(box, map.get(scope, whole));
+                assertEquals(box, map.handle(scope, whole));
                 assertTrue(scope.raw().listRoots("", 10).contains(whole));
             }
         }
@@ -90,8 +90,8 @@ class MisuseTest extends SmallCluster {
     @Test
     void aCollectionIsNeitherOpenedOnAnotherObjectNorWrittenAsOne() {
         try (TypedScope scope = Schema.declare(heap, Box.class).scope();
-                HeapMap<Box> map = HeapMap.create(heap, Box.class);
-                HeapList<Box> list = HeapList.create(heap, Box.class)) {
+                HeapMap<String, Box> map = HeapMap.create(Schema.declare(heap), String.class, Box.class);
+                HeapList<Box> list = HeapList.create(Schema.declare(heap), Box.class)) {
             Ref box = scope.allocate(Box.class, new Box(1, "", null)).ref();
             Ref bucket = requireNonNull(scope.raw().getRef(map.ref(), 0));
             Ref likeAMap =
@@ -99,9 +99,11 @@ class MisuseTest extends SmallCluster {
             Ref likeAList =
                     scope.raw().allocate(Draft.of(scope.raw().read(list.ref()).type(), 0, 3, 0));
             for (Ref wrong : List.of(box, bucket, list.ref(), likeAMap))
-                assertThrows(WrongTypeException.class, () -> HeapMap.open(heap, Box.class, wrong));
+                assertThrows(
+                        WrongTypeException.class,
+                        () -> HeapMap.open(Schema.declare(heap), wrong, String.class, Box.class));
             for (Ref wrong : List.of(box, bucket, map.ref(), likeAList))
-                assertThrows(WrongTypeException.class, () -> HeapList.open(heap, Box.class, wrong));
+                assertThrows(WrongTypeException.class, () -> HeapList.open(Schema.declare(heap), wrong, Box.class));
             assertThrows(WrongTypeException.class, () -> scope.set(Handle.of(Box.class, map.ref()), Box.COUNT, 0L));
         }
     }

@@ -49,6 +49,7 @@ public enum Limit {
     OUTBOX_BYTES(1 << 20, "undelivered bytes of a shard"),
     OUTBOX_BYTES_FOR_ONE_SHARD(256 << 10, "undelivered bytes from one shard to another"),
     MAP_KEY_BYTES(1024, "bytes in a map's key"),
+    MAP_INDEXES(64, "indexes in a map's life"),
     LIST_PAGE_ELEMENTS(1 << 14, "elements in a page of a list"),
     LIST_PAGES(1 << 20, "pages in a list"),
 

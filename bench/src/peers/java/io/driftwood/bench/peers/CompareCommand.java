@@ -70,13 +70,17 @@ public final class CompareCommand implements Callable<Integer> {
     private final Map<String, List<Throughput>> results = new LinkedHashMap<>();
 
     public static void main(String[] args) {
+        execute(new CompareCommand(), args);
+    }
+
+    static void execute(Object command, String[] args) {
         Runtime.getRuntime()
                 .addShutdownHook(
                         new Thread(() -> ProcessHandle.current().children().forEach(ProcessHandle::destroy)));
-        System.exit(new CommandLine(new CompareCommand())
+        System.exit(new CommandLine(command)
                 .setExecutionExceptionHandler((thrown, line, _) -> {
                     if (!(thrown instanceof CommandException)) throw thrown;
-                    line.getErr().println("driftwood compare: " + thrown.getMessage());
+                    line.getErr().println(line.getCommandName() + ": " + thrown.getMessage());
                     return 1;
                 })
                 .execute(args));
@@ -143,7 +147,7 @@ public final class CompareCommand implements Callable<Integer> {
                 .orElseThrow();
     }
 
-    private static void awaitSuccess(Process process, Path log) throws InterruptedException {
+    static void awaitSuccess(Process process, Path log) throws InterruptedException {
         if (process.waitFor() != 0) throw new CommandException("the run has failed: see " + log);
     }
 

@@ -4,6 +4,7 @@ import com.hazelcast.client.HazelcastClient;
 import com.hazelcast.client.config.ClientConfig;
 import com.hazelcast.config.Config;
 import com.hazelcast.core.Hazelcast;
+import com.hazelcast.core.HazelcastInstance;
 import com.hazelcast.map.IMap;
 import com.hazelcast.nio.ObjectDataInput;
 import com.hazelcast.nio.ObjectDataOutput;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One IMap with one synchronous backup, through the smart client. */
 final class HazelcastStore implements KeyValueStore {
-    private static final String MAP = "objects";
+    static final String MAP = "objects";
 
     /** Servers keep keys serialized, so nothing ever reads one back. */
     private record Key(long value) implements IdentifiedDataSerializable, PartitionAware<Integer> {
@@ -51,12 +52,16 @@ final class HazelcastStore implements KeyValueStore {
 
     HazelcastStore(PeerServers servers) throws IOException, InterruptedException {
         servers.startJvms(Peer.HAZELCAST);
+        var client = connect();
+        while (client.getCluster().getMembers().size() < PeerServers.COUNT) Thread.sleep(100);
+        map = client.getMap(MAP);
+    }
+
+    static HazelcastInstance connect() {
         var config = new ClientConfig();
         config.getNetworkConfig().getAutoDetectionConfig().setEnabled(false);
         config.getNetworkConfig().addAddress(address(0), address(1));
-        var client = HazelcastClient.newHazelcastClient(config);
-        while (client.getCluster().getMembers().size() < PeerServers.COUNT) Thread.sleep(100);
-        map = client.getMap(MAP);
+        return HazelcastClient.newHazelcastClient(config);
     }
 
     static void serve(int node) {

@@ -1,17 +1,25 @@
 package io.driftwood.client.collections;
 
+import static io.driftwood.client.collections.ListPages.FULL_PAGES;
+import static io.driftwood.client.collections.ListPages.MAX_PAGES;
+import static io.driftwood.client.collections.ListPages.USED;
+
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
-import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.Path;
+import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
+import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
+import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
@@ -19,20 +27,22 @@ import io.driftwood.wire.Limit;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.BiConsumer;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A list of references that grows at its end. An element keeps its index for good; set it to null to let it go. Each
- * call on one element is linearizable. This Java object is one program's way in: share it between threads, and close it.
+ * A list of objects that grows at its end. An element keeps its index for good; set it to null to let it go. This Java
+ * object is one program's way in: open it once, share it between threads, and close it.
  *
- * <pre>
- * header -> up to 1,024 branches -> 1,024 pages each -> pageSize elements each
- * </pre>
+ * <p>Each call takes a {@link Context}. In a scope, a call on one element is linearizable. In a transaction, every call is a
+ * part of it.
  *
- * Pages go round the nodes, and are made when first needed. A page counts the elements that it holds, so appending is
- * one batch on one shard. Appends start only at a page whose predecessors are all full; the header has a hint of which.
+ * <p>Its {@link ListPages pages} go round the nodes. A page counts the elements that it holds, so appending is one batch on
+ * one shard. Appends start only at a page whose predecessors are all full; the header has a hint of which.
  */
 public final class HeapList<T> implements AutoCloseable {
     /** Gives room for 2<sup>30</sup> elements. */
@@ -40,94 +50,98 @@ public final class HeapList<T> implements AutoCloseable {
 
     public static final int MAX_PAGE_SIZE = Limit.LIST_PAGE_ELEMENTS.max();
 
-    private static final int FAN_OUT = 1024;
-    private static final int MAX_PAGES = Limit.LIST_PAGES.max();
-
-    // The header's longs, and a page's.
-    private static final int PAGE_SIZE = 0;
-    private static final int INITIAL_SIZE = 1;
-    private static final int FULL_PAGES = 2;
-    private static final int USED = 0;
-
+    private final Schema schema;
     private final Driftwood heap;
     private final Class<T> type;
-    private final Scope kept;
-    private final Ref header;
+    private final ListPages pages;
     private final int pageSize;
-    private final long initialSize;
-    private final AtomicReferenceArray<@Nullable Branch> branches = new AtomicReferenceArray<>(FAN_OUT);
 
-    private volatile long knownSize;
-
-    private record Branch(Ref ref, AtomicReferenceArray<@Nullable Ref> pages) {}
+    // A list never shrinks, so each of these stays true.
+    private final AtomicLong knownSize;
+    private final AtomicInteger fullPages = new AtomicInteger();
 
     /** The first page that is not full, at the instant when it held {@code used}. */
-    private record End(int page, long used) {}
+    private record End(int page, int used) {}
 
-    private HeapList(Driftwood heap, Class<T> type, View header) {
-        this.heap = heap;
+    private HeapList(Schema schema, Class<T> type, Function<TypedScope, Ref> locate) {
+        this.schema = schema;
+        this.heap = schema.heap();
         this.type = type;
-        this.kept = heap.scope();
-        this.header = kept.keep(header.ref());
-        this.pageSize = (int) header.getLong(PAGE_SIZE);
-        this.initialSize = header.getLong(INITIAL_SIZE);
+        try (TypedScope scope = schema.scope()) {
+            View header = scope.raw().read(locate.apply(scope));
+            pages = new ListPages(heap, header);
+            fullPages.set((int) header.getLong(FULL_PAGES));
+        }
+        pageSize = pages.pageSize;
+        knownSize = new AtomicLong(pages.initialSize);
     }
 
-    /** An empty list. Store its {@link #ref} somewhere, or it is garbage once it is closed. */
-    public static <T> HeapList<T> create(Driftwood heap, Class<T> type) {
-        return create(heap, type, 0, DEFAULT_PAGE_SIZE);
+    /** The list under a named root, which is made if there is none. Any number of programs may do this at once. */
+    public static <T> HeapList<T> open(Schema schema, String name, Class<T> type) {
+        return new HeapList<>(
+                schema, type, scope -> Parts.openRoot(scope, name, ListPages.header(0, DEFAULT_PAGE_SIZE)));
+    }
+
+    /** A list that was {@link #create created}, by its {@link #ref}. */
+    public static <T> HeapList<T> open(Schema schema, Ref list, Class<T> type) {
+        return new HeapList<>(schema, type, scope -> list);
+    }
+
+    /** An empty list with no name. Store its {@link #ref} in a record, or it is garbage once it is closed. */
+    public static <T> HeapList<T> create(Schema schema, Class<T> type) {
+        return create(schema, type, 0, DEFAULT_PAGE_SIZE);
     }
 
     /** A list of {@code size} nulls, which many programs can then fill in parallel. It has room for 2<sup>20</sup> pages. */
-    public static <T> HeapList<T> create(Driftwood heap, Class<T> type, long size, int pageSize) {
+    public static <T> HeapList<T> create(Schema schema, Class<T> type, long size, int pageSize) {
         if (pageSize < 1 || size < 0)
             throw new BadArgumentException("a list cannot have " + size + " elements in pages of " + pageSize);
         if (pageSize > MAX_PAGE_SIZE) throw new BadArgumentException(Limit.LIST_PAGE_ELEMENTS.exceededBy(pageSize));
         if (size > (long) pageSize * MAX_PAGES)
             throw new BadArgumentException(Limit.LIST_PAGES.exceededBy((size - 1) / pageSize + 1));
-        try (Scope scope = heap.scope()) {
-            Draft header = Draft.of(Parts.LIST, FAN_OUT, 0, 0).longs(pageSize, size, size / pageSize);
-            return open(heap, type, Parts.make(scope, header));
-        }
+        return new HeapList<>(schema, type, scope -> Parts.make(scope, ListPages.header(size, pageSize)));
     }
 
-    public static <T> HeapList<T> open(Driftwood heap, Class<T> type, Ref list) {
-        try (Scope scope = heap.scope()) {
-            return new HeapList<>(
-                    heap, type, Parts.expect(scope.read(list), Parts.LIST, FAN_OUT, FULL_PAGES + 1, "a list"));
-        }
-    }
-
-    /** The list itself, to store in a field or a root. The handle lasts until {@link #close}. */
+    /** The list itself, to store in a field. The handle lasts until {@link #close}. */
     public Ref ref() {
-        return header;
+        return pages.header();
     }
 
     public int pageSize() {
         return pageSize;
     }
 
-    public long size() {
-        try (Scope scope = heap.scope()) {
-            End end = end(scope, (int) scope.getLong(header, FULL_PAGES));
-            return (long) end.page * pageSize + end.used;
-        }
+    public long size(Context context) {
+        return indexOf(context instanceof TypedTransaction tx ? end(tx) : end(((TypedScope) context).raw()));
     }
 
-    public @Nullable Handle<T> get(TypedScope scope, long index) {
-        Ref page = pageOf(index);
-        return page == null ? null : Handle.ofNullable(type, scope.raw().getRef(page, offset(index)));
+    /** A copy of an element, or null if that is null. */
+    public @Nullable T get(Context context, long index) {
+        Snapshot<T> found = read(context, index, Fetch.alone());
+        return found == null ? null : found.value();
+    }
+
+    /** An element's object. */
+    public @Nullable Handle<T> handle(Context context, long index) {
+        Ref page = pageOf(context, index);
+        if (page == null) return null;
+        if (context instanceof TypedScope scope)
+            return Handle.ofNullable(type, scope.raw().getRef(page, offset(index)));
+        View found = heap.await(((TypedTransaction) context).raw().followAsync(page, offset(index), Path.NONE));
+        return found == null ? null : Handle.of(type, found.ref());
     }
 
     /** Reads an element and what it leads to. Whatever is {@link #pageNear near its page} comes in one request. */
-    public @Nullable Snapshot<T> read(TypedScope scope, long index, Fetch<T> fetch) {
-        return heap.await(readAsync(scope, index, fetch));
+    public @Nullable Snapshot<T> read(Context context, long index, Fetch<T> fetch) {
+        return heap.await(readAsync(context, index, fetch));
     }
 
     /** Blocks if this program has yet to learn where the page is. So on the client's loop, {@link #findPages} first. */
-    public CompletableFuture<@Nullable Snapshot<T>> readAsync(TypedScope scope, long index, Fetch<T> fetch) {
-        Ref page = pageOf(index);
+    public CompletableFuture<@Nullable Snapshot<T>> readAsync(Context context, long index, Fetch<T> fetch) {
+        Ref page = pageOf(context, index);
         if (page == null) return CompletableFuture.completedFuture(null);
+        if (context instanceof TypedTransaction tx) return tx.followAsync(page, offset(index), type, fetch);
+        TypedScope scope = (TypedScope) context;
         return scope.raw()
                 .async()
                 .follow(page, offset(index), fetch.path(type))
@@ -135,53 +149,42 @@ public final class HeapList<T> implements AutoCloseable {
                         view == null ? CompletableFuture.completedFuture(null) : scope.snapshotAsync(view, type));
     }
 
-    /** As part of a transaction, which then commits only if this element is still the same. */
-    public @Nullable Snapshot<T> read(TypedTransaction tx, long index, Fetch<T> fetch) {
-        return tx.raw().await(readAsync(tx, index, fetch));
+    /** In a scope, setting null needs no room. */
+    public void set(Context context, long index, @Nullable Handle<T> element) {
+        if (pageOf(context, index) == null && element == null) return;
+        Ref page = pages.make(pageNumber(index));
+        if (context instanceof TypedScope scope) scope.raw().setRef(page, offset(index), Handle.refOf(element));
+        else ((TypedTransaction) context).raw().setRef(page, offset(index), Handle.refOf(element));
     }
 
-    /** It blocks as the other does, and to make the page if there is none, since its absence could not be validated. */
-    public CompletableFuture<@Nullable Snapshot<T>> readAsync(TypedTransaction tx, long index, Fetch<T> fetch) {
-        return tx.raw()
-                .followAsync(pageNear(index), offset(index), fetch.path(type))
-                .thenApply(view -> view == null ? null : tx.fetched(view, type));
-    }
-
-    /** As part of a transaction. */
-    public void set(TypedTransaction tx, long index, @Nullable Handle<T> element) {
-        tx.raw().setRef(pageNear(index), offset(index), Handle.refOf(element));
-    }
-
-    /** Setting null needs no room. */
-    public void set(long index, @Nullable Handle<T> element) {
-        if (element == null && pageOf(index) == null) return;
-        try (Scope scope = heap.scope()) {
-            scope.setRef(pageNear(index), offset(index), Handle.refOf(element));
+    public boolean compareAndSet(
+            Context context, long index, @Nullable Handle<T> expected, @Nullable Handle<T> element) {
+        if (context instanceof TypedScope scope) {
+            // A page that has not been made holds only nulls, and is made only to store something.
+            if (pageOf(scope, index) == null && (expected != null || element == null)) return expected == null;
+            Ref page = pages.make(pageNumber(index));
+            return scope.raw().compareAndSetRef(page, offset(index), Handle.refOf(expected), Handle.refOf(element));
         }
+        boolean matches = Objects.equals(handle(context, index), expected);
+        if (matches) set(context, index, element);
+        return matches;
     }
 
-    public boolean compareAndSet(long index, @Nullable Handle<T> expected, @Nullable Handle<T> element) {
-        // A page that has not been made holds only nulls, and is made only to store something.
-        if ((expected != null || element == null) && pageOf(index) == null) return expected == null;
-        try (Scope scope = heap.scope()) {
-            return scope.compareAndSetRef(
-                    pageNear(index), offset(index), Handle.refOf(expected), Handle.refOf(element));
-        }
-    }
-
-    /** Sets elements from an index on, in one atomic batch for each page. If it fails, earlier pages may have been set. */
-    public void setAll(long from, List<Handle<T>> elements) {
+    /** Sets elements from an index on. In a scope that is one atomic batch for each page, so a failure may leave some set. */
+    public void setAll(Context context, long from, List<Handle<T>> elements) {
         if (elements.isEmpty()) return;
-        checkIndex(from + elements.size() - 1);
-        try (Scope scope = heap.scope()) {
-            for (int done = 0; done < elements.size(); ) {
-                Ref page = pageNear(from + done);
-                Batch batch = scope.batch();
-                for (int at = offset(from + done); at < pageSize && done < elements.size(); at++) {
-                    batch.setRef(page, at, elements.get(done++).ref());
-                }
-                commitPage(batch, done == elements.size());
+        checkIndex(context, from);
+        checkIndex(context, from + elements.size() - 1);
+        for (int done = 0; done < elements.size(); ) {
+            if (!(context instanceof TypedScope scope)) {
+                set(context, from + done, elements.get(done++));
+                continue;
             }
+            Ref page = pages.make(pageNumber(from + done));
+            Batch batch = scope.raw().batch();
+            for (int at = offset(from + done); at < pageSize && done < elements.size(); at++)
+                batch.setRef(page, at, elements.get(done++).ref());
+            commitPage(batch, done == elements.size());
         }
     }
 
@@ -196,160 +199,142 @@ public final class HeapList<T> implements AutoCloseable {
         }
     }
 
-    /** Appends an element and returns its index. Appends contend for the last page: to load a long list, size it first. */
-    public long add(Handle<T> element) {
-        try (Scope scope = heap.scope()) {
-            long deadlineNs = Parts.deadlineNs(scope);
-            int hint = (int) scope.getLong(header, FULL_PAGES);
-            for (End end = end(scope, hint); end.page < MAX_PAGES; end = end(scope, end.page)) {
-                // Only a hint, and true whenever it lands, so nobody waits for it.
-                if (end.page > hint) {
-                    var unused = scope.async().compareAndSetLong(header, FULL_PAGES, hint, end.page);
-                }
-                hint = end.page;
-                try {
-                    return append(scope, end, element);
-                } catch (ConflictException lostTheRace) {
-                    Parts.mayTryAgain(deadlineNs);
-                }
+    /** Appends an object and returns its index. Appends contend for the last page: to load a long list, size it first. */
+    public long add(Context context, Handle<T> element) {
+        return append(context, MapWriter.Value.at(Objects.requireNonNull(element)));
+    }
+
+    /** The same, for a new object, which is made beside its page. */
+    public long add(Context context, T element) {
+        return append(context, MapWriter.Value.of(element));
+    }
+
+    private long append(Context context, MapWriter.Value<T> element) {
+        if (context instanceof TypedTransaction tx) return append(tx.raw(), withRoom(end(tx)), element);
+        Scope scope = ((TypedScope) context).raw();
+        for (long deadlineNs = System.nanoTime() + scope.deadline().toNanos(); ; ) {
+            try {
+                return append(scope, withRoom(end(scope)), element);
+            } catch (ConflictException lostTheRace) {
+                if (System.nanoTime() - deadlineNs >= 0) throw Parts.lostRace();
             }
-            throw new BadArgumentException(Limit.LIST_PAGES.reached());
         }
     }
 
-    /** Visits the elements that are not null, in order, a page at a time. Each handle lasts only for its visit. */
-    public void forEach(BiConsumer<Long, Handle<T>> action) {
-        long size = size();
-        for (long first = 0; first < size; first += pageSize) {
-            Ref page = page((int) (first / pageSize));
-            if (page == null) continue;
+    private End withRoom(End end) {
+        if (end.page == MAX_PAGES) throw new BadArgumentException(Limit.LIST_PAGES.reached());
+        if (end.used == 0 && end.page > 0) {
+            // Only a hint, and true whenever it lands, so nobody waits for it.
             try (Scope scope = heap.scope()) {
-                View view = scope.read(page);
-                for (int at = 0; at < pageSize; at++) {
-                    Ref element = view.getRef(at);
-                    if (element != null) action.accept(first + at, Handle.of(type, element));
-                }
+                var unused = scope.async().setLong(pages.header(), FULL_PAGES, fullPages.get());
             }
+        }
+        return end;
+    }
+
+    private long append(Scope scope, End end, MapWriter.Value<T> element) {
+        Ref page = pages.make(end.page);
+        Batch batch = scope.batch().expectLong(page, USED, end.used);
+        if (end.page == 0) batch.grow(page, pages.fieldsFor(0, end.used), 1, 0);
+        T record = element.record();
+        Ref stored = record != null ? batch.allocate(schema.encode(record)) : Handle.refOf(element.handle());
+        batch.setRef(page, end.used, stored).setLong(page, USED, end.used + 1L);
+        return Parts.decide(batch::commit, () -> indexOf(end));
+    }
+
+    private long append(Transaction tx, End end, MapWriter.Value<T> element) {
+        Ref page = pages.make(end.page);
+        if (end.page == 0 && Integer.bitCount(end.used) == 1) tx.grow(page, pages.fieldsFor(0, end.used), 1, 0);
+        T record = element.record();
+        Ref stored =
+                record != null ? tx.create(Place.near(page), schema.encode(record)) : Handle.refOf(element.handle());
+        tx.setRef(page, end.used, stored);
+        tx.setLong(page, USED, end.used + 1L);
+        return indexOf(end);
+    }
+
+    /**
+     * The elements that are not null, in order, up to the size that the list has now. They are read as they are needed, and
+     * each handle is held until the scope closes: see {@link #forEach}.
+     */
+    public Stream<HeapEntry<Long, T>> stream(Context context) {
+        Source source = new Source(context);
+        return new ListScan<>(heap, pages, type, size(context), () -> source).stream();
+    }
+
+    /** As {@link #stream}, for a list of any size, since an element's handles last only for its visit. */
+    public void forEach(Consumer<HeapEntry<Long, T>> action) {
+        try (TypedScope scope = schema.scope();
+                ListScan<T> scan =
+                        new ListScan<>(heap, pages, type, size(scope), () -> new Source(schema.scope(), true))) {
+            scan.stream().forEach(action);
         }
     }
 
     /** The page that holds an index, made if need be. Allocate an element near it, and one request reads both. */
     public Ref pageNear(long index) {
-        checkIndex(index);
-        return makePage((int) (index / pageSize));
+        if (!isInside(index)) Objects.checkIndex(index, knownSize.get());
+        return pages.make(pageNumber(index));
     }
 
     /** Learns where every page is, so that no later call has to. Returns how many objects the list itself is made of. */
     public long findPages() {
-        long objects = 1;
-        try (Scope scope = heap.scope()) {
-            View top = scope.read(header);
-            for (int number = 0; number < FAN_OUT; number++) {
-                Branch branch = top.getId(number) == 0 ? null : branch(number);
-                if (branch == null) continue;
-                objects++;
-                View pages = scope.read(branch.ref);
-                for (int at = 0; at < FAN_OUT; at++) {
-                    if (remember(branch, at, pages.getRef(at)) != null) objects++;
-                }
-            }
-        }
-        return objects;
+        return pages.findAll();
     }
 
     @Override
     public void close() {
-        kept.close();
+        pages.close();
     }
 
-    private long append(Scope scope, End end, Handle<T> element) {
-        Ref page = makePage(end.page);
-        Batch write = scope.batch()
-                .expectLong(page, USED, end.used)
-                .setRef(page, (int) end.used, element.ref())
-                .setLong(page, USED, end.used + 1);
-        long index = (long) end.page * pageSize + end.used;
-        Parts.decide(write, index);
-        return index;
-    }
-
-    private End end(Scope scope, int fromPage) {
-        for (int number = fromPage; number < MAX_PAGES; number++) {
-            Ref page = page(number);
-            long used = page == null ? initiallyUsed(number) : scope.getLong(page, USED);
+    private End end(Scope scope) {
+        for (int number = fullPages.get(); number < MAX_PAGES; number = fullPages.get()) {
+            Ref page = pages.find(number);
+            int used = page == null ? pages.initiallyUsed(number) : (int) scope.getLong(page, USED);
             if (used < pageSize) return new End(number, used);
+            fullPages.accumulateAndGet(Math.max(number + 1, (int) scope.getLong(ref(), FULL_PAGES)), Math::max);
         }
         return new End(MAX_PAGES, 0);
     }
 
-    private long initiallyUsed(int page) {
-        return Math.max(0, Math.min(pageSize, initialSize - (long) page * pageSize));
+    /** Full pages stay full, so only those from the end on need validating, and may have this transaction's own elements. */
+    private End end(TypedTransaction tx) {
+        try (Scope scope = heap.scope(new Source(tx).deadline())) {
+            for (int number = end(scope).page; number < MAX_PAGES; number++) {
+                int used = (int) tx.raw().read(pages.make(number)).getLong(USED);
+                if (used < pageSize) return new End(number, used);
+            }
+            return new End(MAX_PAGES, 0);
+        }
+    }
+
+    private long indexOf(End end) {
+        return (long) end.page * pageSize + end.used;
+    }
+
+    private int pageNumber(long index) {
+        return (int) (index / pageSize);
     }
 
     private int offset(long index) {
         return (int) (index % pageSize);
     }
 
-    private @Nullable Ref pageOf(long index) {
-        checkIndex(index);
-        return page((int) (index / pageSize));
+    /** For a transaction the page is made if there is none, since its absence could not be validated. */
+    private @Nullable Ref pageOf(Context context, long index) {
+        checkIndex(context, index);
+        return context instanceof TypedScope ? pages.find(pageNumber(index)) : pages.make(pageNumber(index));
     }
 
-    /** A list never shrinks, so an index that was once inside it needs no more checks. */
-    private void checkIndex(long index) {
-        if (index >= 0 && (index < initialSize || index < knownSize)) return;
-        long size = size();
-        knownSize = size;
-        Objects.checkIndex(index, size);
+    private void checkIndex(Context context, long index) {
+        if (!isInside(index))
+            Objects.checkIndex(index, context instanceof TypedScope ? knownSize.get() : size(context));
     }
 
-    private @Nullable Ref page(int number) {
-        Branch branch = branch(number / FAN_OUT);
-        if (branch == null) return null;
-        Ref known = branch.pages.get(number % FAN_OUT);
-        if (known != null) return known;
+    private boolean isInside(long index) {
+        if (index >= 0 && index < knownSize.get()) return true;
         try (Scope scope = heap.scope()) {
-            return remember(branch, number % FAN_OUT, scope.getRef(branch.ref, number % FAN_OUT));
-        }
-    }
-
-    private @Nullable Ref remember(Branch branch, int at, @Nullable Ref page) {
-        if (page != null && branch.pages.get(at) == null) branch.pages.compareAndSet(at, null, kept.keep(page));
-        return branch.pages.get(at);
-    }
-
-    private @Nullable Branch branch(int number) {
-        Branch known = branches.get(number);
-        if (known != null) return known;
-        try (Scope scope = heap.scope()) {
-            Ref ref = scope.getRef(header, number);
-            if (ref == null) return null;
-            branches.compareAndSet(number, null, new Branch(kept.keep(ref), new AtomicReferenceArray<>(FAN_OUT)));
-            return branches.get(number);
-        }
-    }
-
-    private Ref makePage(int number) {
-        while (true) {
-            Ref page = page(number);
-            if (page != null) return page;
-            Parts.reshape(() -> growToward(number));
-        }
-    }
-
-    /** Whoever loses a race to link in a branch or a page takes the winner's, and leaves its own to the collector. */
-    private void growToward(int page) {
-        Branch branch = branch(page / FAN_OUT);
-        try (Scope scope = heap.scope()) {
-            if (branch == null) {
-                Draft empty = Draft.of(Parts.LIST_BRANCH, FAN_OUT, 0, 0);
-                Ref made = heap.await(Parts.allocate(heap, scope, page / FAN_OUT, empty));
-                scope.compareAndSetRef(header, page / FAN_OUT, null, made);
-            } else {
-                Draft empty = Draft.of(Parts.LIST_PAGE, pageSize, 0, 0).longs(initiallyUsed(page));
-                Ref made = heap.await(Parts.allocate(heap, scope, (long) header.hashCode() + page, empty));
-                scope.compareAndSetRef(branch.ref, page % FAN_OUT, null, made);
-            }
+            return index >= 0 && index < knownSize.accumulateAndGet(indexOf(end(scope)), Math::max);
         }
     }
 }

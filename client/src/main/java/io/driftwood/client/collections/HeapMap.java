@@ -1,342 +1,337 @@
 package io.driftwood.client.collections;
 
-import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
-import io.driftwood.client.Driftwood;
-import io.driftwood.client.HeapFullException;
+import io.driftwood.client.Lookup;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Path;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
+import io.driftwood.client.typed.Context;
+import io.driftwood.client.typed.DeclarationException;
+import io.driftwood.client.typed.Fetch;
+import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.Utf8;
+import io.driftwood.wire.Writer;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map from strings to references. Each call on one key is linearizable. This Java object is one program's way in:
- * share it between threads, and close it.
+ * A map in the heap, from keys of a simple type to objects. This Java object is one program's way in: open it once, share
+ * it between threads, and close it.
  *
- * <p>It is a hash trie of buckets. A write is one batch that expects the bucket's version. A full bucket splits in three
- * steps, and any writer that finds it frozen carries on from there:
+ * <pre>{@code
+ * HeapMap<String, Order> orders = HeapMap.open(schema, "orders", String.class, Order.class, BY_CUSTOMER);
+ * orders.put(scope, "LF-1042", new Order("Acme", 40));
+ * scope.update(tx -> orders.find(tx, BY_CUSTOMER, "Acme").forEach(order -> orders.remove(tx, order.key())));
+ * }</pre>
  *
- * <ol>
- *   <li>Freeze it, so that other writers help instead of getting in the way. Its entries can still be read.
- *   <li>Copy them into sixteen new buckets, spread over the shards.
- *   <li>In one batch, point it at a branch that lists those, and empty it, if it is still frozen as it was copied.
- * </ol>
+ * Each call takes a {@link Context}. In a scope, a call on one key is linearizable. In a transaction, every call is a part
+ * of it, streams included. All of them block.
  *
- * A bucket grows in place, so it also splits early if its shard is full while others are not.
- *
- * <p>Letting go of a value never needs room, so it does not depend on a split: a removal thaws the bucket, and so does a
- * replacement if there is no room to split. The copies are then garbage.
- *
- * <p>Buckets never merge, so a map that has been large keeps its empty buckets.
+ * <p>A key is a {@code String}, a {@code byte[]}, a number, a boolean, a character, an enum, a {@code UUID}, an {@code Instant},
+ * a {@code Duration}, a local date or time, or a record of those.
  */
-public final class HeapMap<T> implements AutoCloseable {
+public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap {
     public static final int MAX_KEY_BYTES = Limit.MAP_KEY_BYTES.max();
 
-    private static final int DIGIT_BITS = 4;
-    private static final int FAN_OUT = 1 << DIGIT_BITS;
-    private static final int MAX_DEPTH = Long.SIZE / DIGIT_BITS;
-    private static final int BUCKET_ENTRIES = 64;
+    private static final NavigableMap<byte[], TreeChanges.Change> NO_CHANGES = new TreeMap<>(Keys.ORDER);
 
-    /** Each handle that a program keeps is reported in every cycle. Past these, a lookup reads its way down. */
-    private static final int MAX_KEPT_BRANCHES = 4500;
-
-    // A bucket's references are its branch, then its values. Its byte fields are the keys; a null value is a free
-    // place.
-    private static final int BRANCH = 0;
-
-    /** It counts the bucket's writes, and is complemented while the bucket is frozen. No count comes twice. */
-    private static final int VERSION = 0;
-
-    private static final long SPLIT = Long.MIN_VALUE;
-    private static final Path WITH_BRANCH = Path.edge(BRANCH);
-
-    private final Driftwood heap;
-    private final Class<T> type;
+    final KeyCodec<K> codec;
+    private final Schema schema;
+    private final Class<V> type;
+    private final Path valuePath;
     private final Scope kept;
     private final Ref header;
-    private final long seed;
-    private final Known top;
-    private final AtomicInteger keptBranches = new AtomicInteger();
+    private final BTree tree;
+    private final Merger merger;
+    private final Indexes<V> indexes;
+    private final MapWriter<V> writer;
 
-    /** A bucket that this program knows of, and once that has split, its children. */
-    private static final class Known {
-        final Ref bucket;
-        volatile @Nullable List<Known> children;
+    /** Where a tree's key has the user's: after the level, and the hash if there is one. */
+    private final int keyAt;
 
-        Known(Ref bucket) {
-            this.bucket = bucket;
-        }
+    /** Finds a map's header, or makes it. */
+    interface Locator {
+        Ref locate(TypedScope scope, Draft empty);
     }
 
-    private record Leaf(View bucket, int depth) {}
-
-    private HeapMap(Driftwood heap, Class<T> type, View header) {
-        this.heap = heap;
+    HeapMap(Schema schema, Locator where, Spread spread, Class<K> keyType, Class<V> type, List<Index<V, ?>> declared) {
+        this.schema = schema;
         this.type = type;
-        this.kept = heap.scope();
-        this.header = kept.keep(header.ref());
-        this.seed = header.getLong(0);
-        this.top = new Known(kept.keep(Objects.requireNonNull(header.getRef(0))));
-    }
-
-    /** An empty map. Store its {@link #ref} somewhere, or it is garbage once it is closed. */
-    public static <T> HeapMap<T> create(Driftwood heap, Class<T> type) {
-        try (Scope scope = heap.scope()) {
-            Ref bucket = Parts.make(scope, Draft.of(Parts.MAP_BUCKET, 1, 1, 0));
-            return open(
-                    heap,
-                    type,
-                    Parts.make(scope, Draft.of(Parts.MAP).refs(bucket).longs(bucket.id())));
+        codec = KeyCodec.of(keyType);
+        valuePath = Fetch.<V>alone().path(type);
+        keyAt = spread == Spread.BY_HASH ? 1 + Integer.BYTES : 1;
+        kept = schema.heap().scope();
+        String declaration = (spread == Spread.BY_HASH ? "HeapMap by " : "HeapSortedMap by ") + codec.name();
+        try (TypedScope scope = schema.scope()) {
+            Draft empty = Draft.of(Parts.MAP, 1, 1, 1)
+                    .setBytes(0, declaration.getBytes(StandardCharsets.UTF_8))
+                    .setPart(0, BTree.empty(Parts.MAP_NODE));
+            View view = scope.raw().read(where.locate(scope, empty));
+            Parts.expect(view, view.type() == Parts.MAP && view.longCount() == 1 && view.bytesCount() > 0, "a map");
+            if (!view.getString(0).equals(declaration))
+                throw new DeclarationException("expected a " + declaration + ", but found a " + view.getString(0));
+            header = kept.keep(view.ref());
+            tree = new BTree(schema, kept.keep(Objects.requireNonNull(view.getRef(0))), Parts.MAP_NODE, spread);
+            merger = new Merger(tree);
+            indexes = new Indexes<>(schema, kept, header, tree, type, declared);
+            writer = new MapWriter<>(merger, indexes, type);
+            begin(scope, view);
+        } catch (RuntimeException e) {
+            kept.close();
+            throw e;
         }
     }
 
-    public static <T> HeapMap<T> open(Driftwood heap, Class<T> type, Ref map) {
-        try (Scope scope = heap.scope()) {
-            return new HeapMap<>(heap, type, Parts.expect(scope.read(map), Parts.MAP, 1, 1, "a map"));
-        }
-    }
-
-    /** The map itself, to store in a field or a root. The handle lasts until {@link #close}. */
-    public Ref ref() {
-        return header;
-    }
-
-    public @Nullable Handle<T> get(TypedScope scope, String key) {
-        byte[] bytes = bytes(key);
-        // A scope of its own, or the caller's would hold on to every value in the bucket.
-        try (Scope own = heap.scope(scope.raw().deadline())) {
-            View bucket = leaf(own, hash(bytes)).bucket;
-            int place = find(bucket, bytes);
-            return place < 0 ? null : keep(scope, value(bucket, place));
-        }
-    }
-
-    /** Returns the value that it replaced. */
-    public @Nullable Handle<T> put(TypedScope scope, String key, Handle<T> value) {
-        return update(scope, key, old -> value.ref());
-    }
-
-    /** Returns the value that was there, or null if this one went in. */
-    public @Nullable Handle<T> putIfAbsent(TypedScope scope, String key, Handle<T> value) {
-        return update(scope, key, old -> old == null ? value.ref() : old);
-    }
-
-    public @Nullable Handle<T> remove(TypedScope scope, String key) {
-        return update(scope, key, old -> null);
-    }
-
-    /** Null, as either value, means that the key is absent. */
-    public boolean compareAndSet(
-            TypedScope scope, String key, @Nullable Handle<T> expected, @Nullable Handle<T> value) {
-        Ref wanted = Handle.refOf(expected);
+    private void begin(TypedScope scope, View header) {
         try {
-            Handle<T> found = update(scope, key, old -> Objects.equals(old, wanted) ? Handle.refOf(value) : old);
-            return Objects.equals(found, expected);
-        } catch (OutcomeUnknownException e) {
-            throw e.map(found -> true); // It writes only if it matched.
+            tree.await(tree.readLevel(new Source(scope)));
+            indexes.open(header);
+        } catch (RuntimeException e) {
+            close();
+            throw e;
         }
     }
 
     /**
-     * Visits the entries in no useful order, a bucket at a time. A key that is there throughout is visited exactly once.
-     * Each handle lasts only for its visit.
+     * The map under a named root, which is made if there is none. Any number of programs may do this at once. An index
+     * that the map lacks is built before this returns.
      */
-    public void forEach(BiConsumer<String, Handle<T>> action) {
-        visit(top.bucket, action);
+    @SafeVarargs
+    public static <K, V> HeapMap<K, V> open(
+            Schema schema, String name, Class<K> keyType, Class<V> valueType, Index<V, ?>... indexes) {
+        return new HeapMap<>(schema, named(name), Spread.BY_HASH, keyType, valueType, List.of(indexes));
+    }
+
+    /** A map that was {@link #create created}, by its {@link #ref}. */
+    @SafeVarargs
+    public static <K, V> HeapMap<K, V> open(
+            Schema schema, Ref map, Class<K> keyType, Class<V> valueType, Index<V, ?>... indexes) {
+        return new HeapMap<>(schema, (scope, empty) -> map, Spread.BY_HASH, keyType, valueType, List.of(indexes));
+    }
+
+    /** An empty map with no name. Store its {@link #ref} in a record, or it is garbage once it is closed. */
+    @SafeVarargs
+    public static <K, V> HeapMap<K, V> create(
+            Schema schema, Class<K> keyType, Class<V> valueType, Index<V, ?>... indexes) {
+        return new HeapMap<>(schema, Parts::make, Spread.BY_HASH, keyType, valueType, List.of(indexes));
+    }
+
+    static Locator named(String name) {
+        return (scope, empty) -> Parts.openRoot(scope, name, empty);
+    }
+
+    /** The map itself, to store in a field. The handle lasts until {@link #close}. */
+    public final Ref ref() {
+        return header;
+    }
+
+    /** A copy of the key's value, or null if it has none. */
+    public final @Nullable V get(Context context, K key) {
+        View value = lookUp(context, key, valuePath).view();
+        return value == null ? null : context.snapshot(value, type).value();
+    }
+
+    /** The value, its handle, and what it leads to. */
+    public final @Nullable Snapshot<V> read(Context context, K key, Fetch<V> fetch) {
+        View value = lookUp(context, key, fetch.path(type)).view();
+        return value == null ? null : context.snapshot(value, type);
+    }
+
+    /** The value's object, without reading it. */
+    public final @Nullable Handle<V> handle(Context context, K key) {
+        return Handle.ofNullable(type, lookUp(context, key, null).value());
+    }
+
+    public final boolean containsKey(Context context, K key) {
+        return handle(context, key) != null;
+    }
+
+    private Lookup lookUp(Context context, K key, @Nullable Path path) {
+        byte[] bytes = encode(key);
+        if (context instanceof TypedTransaction tx)
+            return tree.await(TreeChanges.of(merger, tx).lookUp(bytes, path));
+        return tree.await(tree.lookUp(new Source(context), bytes, path));
+    }
+
+    /** Makes an object of the value, beside the key, so that one request reads both. Returns the one that it replaced. */
+    public final @Nullable Handle<V> put(Context context, K key, V value) {
+        return writer.write(context, encode(key), MapWriter.ALWAYS, MapWriter.Value.of(value));
+    }
+
+    /** The same for an object that exists. If it is on another shard than the key, reading it takes a second request. */
+    public final @Nullable Handle<V> put(Context context, K key, Handle<V> value) {
+        return writer.write(context, encode(key), MapWriter.ALWAYS, MapWriter.Value.at(Objects.requireNonNull(value)));
+    }
+
+    /** Returns the value that was there, or null if this one went in. */
+    public final @Nullable Handle<V> putIfAbsent(Context context, K key, V value) {
+        return writer.write(context, encode(key), MapWriter.IF_ABSENT, MapWriter.Value.of(value));
+    }
+
+    public final @Nullable Handle<V> putIfAbsent(Context context, K key, Handle<V> value) {
+        return writer.write(
+                context, encode(key), MapWriter.IF_ABSENT, MapWriter.Value.at(Objects.requireNonNull(value)));
+    }
+
+    /** Returns the value that was there. */
+    public final @Nullable Handle<V> remove(Context context, K key) {
+        return writer.write(context, encode(key), MapWriter.ALWAYS, MapWriter.Value.at(null));
+    }
+
+    /** Null, as either value, means that the key is absent. */
+    public final boolean compareAndSet(
+            Context context, K key, @Nullable Handle<V> expected, @Nullable Handle<V> value) {
+        MapWriter.Condition condition = new MapWriter.Condition(true, Handle.refOf(expected));
+        try {
+            return Objects.equals(writer.write(context, encode(key), condition, MapWriter.Value.at(value)), expected);
+        } catch (OutcomeUnknownException e) {
+            throw e.map(found -> Objects.equals(found, expected));
+        }
+    }
+
+    /**
+     * Replaces the value with what a function makes of it, atomically, and returns that. Null, going in or coming out, means
+     * that the key is absent. The function may run more than once.
+     */
+    public final @Nullable V update(Context context, K key, UnaryOperator<@Nullable V> change) {
+        return Parts.transact(context, tx -> {
+            V old = get(tx, key);
+            V next = change.apply(old);
+            if (next == null) remove(tx, key);
+            else if (next != old) put(tx, key, next);
+            return next;
+        });
+    }
+
+    /** Sets one field of a key's value, in place. Returns false if the key has none. */
+    public final <F> boolean set(Context context, K key, Field<V, F> field, @Nullable F value) {
+        if (context instanceof TypedScope scope) {
+            byte[] bytes = encode(key);
+            Batch batch = scope.raw().batch();
+            Ref leaf = tree.await(tree.route(new Source(scope), bytes)).node();
+            Handle<V> found = Handle.of(type, batch.lookUp(leaf, bytes));
+            try {
+                return Parts.decide(() -> scope.set(batch, found, field, value), () -> true);
+            } catch (ConflictException absentOrElsewhere) {
+                // A transaction can tell which.
+            }
+        }
+        return Parts.transact(context, tx -> {
+            Handle<V> found = handle(tx, key);
+            if (found != null) tx.set(found, field, value);
+            return found != null;
+        });
+    }
+
+    /** It reads every key, since a count in one place would make all writers take turns. See {@link #stream}. */
+    public final long size(Context context) {
+        Source source = new Source(context);
+        Supplier<Source> sources = context instanceof TypedScope ? () -> scopeForPage(source.deadline()) : () -> source;
+        try (Scan scan = new Scan(tree, sources, Scan.Bounds.ALL, null, ownChanges(merger, context))) {
+            return scan.stream().count();
+        }
+    }
+
+    /**
+     * The entries, which are read as they are needed. In a scope, a key that is there throughout is met exactly once, and
+     * one that comes or goes meanwhile at most once. Each handle is held until the scope closes: see {@link #forEach}.
+     */
+    public final Stream<HeapEntry<K, V>> stream(Context context) {
+        return stream(context, Scan.Bounds.ALL);
+    }
+
+    final Stream<HeapEntry<K, V>> stream(Context context, Scan.Bounds bounds) {
+        return scan(merger, context, bounds, valuePath).map(item -> entry(item, 0));
+    }
+
+    /** As {@link #stream}, without reading the values. */
+    public final Stream<K> keys(Context context) {
+        return scan(merger, context, Scan.Bounds.ALL, null).map(item -> codec.read(item.key(), keyAt));
+    }
+
+    /** As {@link #stream}, for a map of any size, since an entry's handles last only for its visit. */
+    public final void forEach(Consumer<HeapEntry<K, V>> action) {
+        try (Scan scan = new Scan(tree, () -> scopeForPage(kept.deadline()), Scan.Bounds.ALL, valuePath, NO_CHANGES)) {
+            scan.stream().forEach(item -> action.accept(entry(item, 0)));
+        }
+    }
+
+    /** The entries whose values have this key in an index. */
+    public final <I> Stream<HeapEntry<K, V>> find(Context context, Index<V, I> index, I key) {
+        return find(context, index, Range.only(key));
+    }
+
+    /** The same for a range of keys, in their order. An entry comes once for each of its keys that is in the range. */
+    public final <I> Stream<HeapEntry<K, V>> find(Context context, Index<V, I> index, Range<I> range) {
+        return scan(indexes.ready(index), context, range.encode(index.codec), valuePath)
+                .map(item -> entry(item, Index.inMapAt(item.key())));
+    }
+
+    /** Removes an index from the heap, for every program, and returns whether there was one. If it fails, call it again. */
+    public final boolean dropIndex(String name) {
+        return Parts.reshape(() -> indexes.drop(name));
     }
 
     @Override
-    public void close() {
+    public final void close() {
+        tree.close();
+        indexes.close();
         kept.close();
     }
 
-    private void visit(Ref at, BiConsumer<String, Handle<T>> action) {
-        try (Scope scope = heap.scope()) {
-            View bucket = scope.read(at, WITH_BRANCH);
-            View branch = bucket.follow(BRANCH);
-            for (int digit = 0; branch != null && digit < FAN_OUT; digit++) visit(child(branch, digit), action);
-            for (int place = 0; place < bucket.bytesCount(); place++) {
-                Ref value = value(bucket, place);
-                if (value != null) action.accept(bucket.getString(place), Handle.of(type, value));
-            }
-        }
+    private static Stream<Scan.Item> scan(Merger of, Context context, Scan.Bounds bounds, @Nullable Path valuePath) {
+        Source source = new Source(context);
+        return new Scan(of.tree, () -> source, bounds, valuePath, ownChanges(of, context)).stream();
     }
 
-    private @Nullable Handle<T> update(TypedScope scope, String key, UnaryOperator<@Nullable Ref> change) {
-        byte[] bytes = bytes(key);
-        long hash = hash(bytes);
-        for (long deadlineNs = Parts.deadlineNs(scope.raw()); ; Parts.mayTryAgain(deadlineNs)) {
-            int shardWithRoom = 0;
-            try (Scope own = heap.scope(scope.raw().deadline())) {
-                Leaf leaf = leaf(own, hash);
-                View bucket = leaf.bucket;
-                if (!heap.isRoomOnlyElsewhere(bucket.shard())) shardWithRoom = bucket.shard();
-                int place = find(bucket, bytes);
-                Ref old = place < 0 ? null : value(bucket, place);
-                Ref next = change.apply(old);
-                if (Objects.equals(old, next)) return keep(scope, old);
-                if (place < 0) place = freePlace(bucket);
-                long version = bucket.getLong(VERSION);
-                boolean isFull =
-                        old == null && leaf.depth < MAX_DEPTH && (place >= BUCKET_ENTRIES || shardWithRoom == 0);
-                if (isFull || (version < 0 && next != null)) {
-                    try {
-                        Parts.reshape(() -> split(own, leaf));
-                        continue;
-                    } catch (HeapFullException e) {
-                        if (isFull) throw e;
-                    }
-                }
-                Ref ref = bucket.ref();
-                Batch write = own.batch()
-                        .expectLong(ref, VERSION, version)
-                        .setLong(ref, VERSION, (version < 0 ? ~version : version) + 1);
-                if (old == null) write.grow(ref, place + 2, 1, place + 1);
-                if (old == null || next == null) write.setBytes(ref, place, next == null ? new byte[0] : bytes);
-                write.setRef(ref, place + 1, next);
-                Handle<T> replaced = keep(scope, old);
-                Parts.decide(write, replaced);
-                return replaced;
-            } catch (ConflictException lostTheRace) {
-                // Someone else has made progress. Look again.
-            } catch (HeapFullException e) {
-                // If the shard filled up after the map was last heard, the bucket can still be split.
-                if (!heap.isRoomOnlyElsewhere(shardWithRoom)) throw e;
-            }
-        }
+    private static NavigableMap<byte[], TreeChanges.Change> ownChanges(Merger of, Context context) {
+        return context instanceof TypedTransaction tx ? TreeChanges.of(of, tx).known() : NO_CHANGES;
     }
 
-    private void split(Scope scope, Leaf leaf) {
-        View bucket = leaf.bucket;
-        Ref ref = bucket.ref();
-        long version = bucket.getLong(VERSION);
-        // Freezing the very version that was read means that what is copied is what was frozen.
-        long frozen = version < 0 ? version : ~version;
-        if (version != frozen)
-            scope.batch()
-                    .expectLong(ref, VERSION, version)
-                    .setLong(ref, VERSION, frozen)
-                    .commit();
-        List<CompletableFuture<Ref>> made = new ArrayList<>();
-        for (int digit = 0; digit < FAN_OUT; digit++) {
-            made.add(Parts.allocate(heap, scope, (long) ref.hashCode() + digit, share(leaf, digit)));
-        }
-        Ref[] children = made.stream().map(heap::await).toArray(Ref[]::new);
-        Batch batch = scope.batch().expectLong(ref, VERSION, frozen).setLong(ref, VERSION, SPLIT);
-        Draft branch = Draft.of(Parts.MAP_BRANCH).refs(children);
-        boolean isCramped = heap.isRoomOnlyElsewhere(bucket.shard());
-        batch.setRef(ref, BRANCH, isCramped ? scope.allocate(branch) : batch.allocate(branch));
-        for (int place = 0; place < bucket.bytesCount(); place++) {
-            batch.setRef(ref, place + 1, null).setBytes(ref, place, new byte[0]);
-        }
-        batch.commit();
+    private Source scopeForPage(Duration deadline) {
+        return new Source(schema.in(schema.heap().scope(deadline)), true);
     }
 
-    /** A new bucket with those of a leaf's entries that have this digit next. */
-    private Draft share(Leaf leaf, int digit) {
-        List<Integer> places = new ArrayList<>();
-        for (int place = 0; place < leaf.bucket.bytesCount(); place++) {
-            if (value(leaf.bucket, place) != null && digit(hash(leaf.bucket.getBytes(place)), leaf.depth) == digit)
-                places.add(place);
-        }
-        Draft share = Draft.of(Parts.MAP_BUCKET, 1 + places.size(), 1, places.size());
-        for (int i = 0; i < places.size(); i++) {
-            share.setRef(1 + i, value(leaf.bucket, places.get(i))).setBytes(i, leaf.bucket.getBytes(places.get(i)));
-        }
-        return share;
+    private HeapEntry<K, V> entry(Scan.Item item, int treeKeyAt) {
+        View value = tree.await(Objects.requireNonNull(item.value()));
+        return item.source().entry(codec.read(item.key(), treeKeyAt + keyAt), value, type);
     }
 
-    /** The bucket in which a key belongs, read at an instant when it had not split. */
-    private Leaf leaf(Scope scope, long hash) {
-        Known known = top;
-        for (int depth = 0; ; depth++) {
-            List<Known> children = known.children;
-            if (children == null) {
-                View bucket = scope.read(known.bucket, WITH_BRANCH);
-                View branch = bucket.follow(BRANCH);
-                if (branch == null) return new Leaf(bucket, depth);
-                children = remember(known, branch);
-                if (children == null) {
-                    known = new Known(child(branch, digit(hash, depth)));
-                    continue;
-                }
-            }
-            known = children.get(digit(hash, depth));
-        }
-    }
-
-    private @Nullable List<Known> remember(Known parent, View branch) {
-        synchronized (parent) {
-            if (parent.children == null && keptBranches.get() < MAX_KEPT_BRANCHES) {
-                keptBranches.incrementAndGet();
-                List<Known> children = new ArrayList<>();
-                for (int digit = 0; digit < FAN_OUT; digit++) children.add(new Known(kept.keep(child(branch, digit))));
-                parent.children = children;
-            }
-            return parent.children;
-        }
-    }
-
-    private static Ref child(View branch, int digit) {
-        return Objects.requireNonNull(branch.getRef(digit));
-    }
-
-    private static @Nullable Ref value(View bucket, int place) {
-        return bucket.getRef(place + 1);
-    }
-
-    private static int find(View bucket, byte[] key) {
-        ByteBuffer wanted = ByteBuffer.wrap(key);
-        for (int place = 0; place < bucket.bytesCount(); place++) {
-            if (bucket.getId(place + 1) != 0 && bucket.getBuffer(place).equals(wanted)) return place;
-        }
-        return -1;
-    }
-
-    private static int freePlace(View bucket) {
-        int place = 0;
-        while (place < bucket.bytesCount() && bucket.getId(place + 1) != 0) place++;
-        return place;
-    }
-
-    private @Nullable Handle<T> keep(TypedScope scope, @Nullable Ref value) {
-        return value == null ? null : Handle.of(type, scope.raw().keep(value));
-    }
-
-    private static byte[] bytes(String key) {
-        byte[] bytes = Utf8.encode(key, BadArgumentException::new);
-        if (bytes.length > MAX_KEY_BYTES) throw new BadArgumentException(Limit.MAP_KEY_BYTES.exceededBy(bytes.length));
+    private byte[] encode(K key) {
+        Writer out = new Writer();
+        out.reserve(keyAt);
+        codec.write(key, out);
+        byte[] bytes = out.toArray();
+        if (tree.spread == Spread.BY_HASH) ByteBuffer.wrap(bytes).putInt(1, hash(bytes));
         return bytes;
     }
 
-    /** Part of the stored format: it can never change. */
-    private long hash(byte[] key) {
-        long hash = seed ^ key.length;
-        for (byte next : key) {
-            hash = (hash ^ next & 0xFF) * 0x9E3779B97F4A7C15L;
+    /** Part of the stored format: it can never change. Keys that collide only lie side by side. */
+    private int hash(byte[] key) {
+        long hash = tree.root.id();
+        for (int i = keyAt; i < key.length; i++) {
+            hash = (hash ^ (key[i] & 0xFF)) * 0x9E3779B97F4A7C15L;
             hash ^= hash >>> 29;
         }
-        hash *= 0xBF58476D1CE4E5B9L;
-        return hash ^ hash >>> 32;
-    }
-
-    private static int digit(long hash, int depth) {
-        return (int) (hash >>> DIGIT_BITS * depth) & FAN_OUT - 1;
+        return (int) ((hash * 0xBF58476D1CE4E5B9L) >>> Integer.SIZE);
     }
 }

@@ -1,6 +1,5 @@
 package io.driftwood.client.collections;
 
-import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
@@ -9,86 +8,98 @@ import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
-import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.WrongTypeException;
+import io.driftwood.client.typed.Context;
+import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.TypedTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The types of the objects that collections are made of, and where those go. */
+/** The types of the objects that collections are made of, and the steps that all collections take alike. */
 final class Parts {
     static final int LIST = 0xF000;
     static final int LIST_BRANCH = 0xF001;
     static final int LIST_PAGE = 0xF002;
     static final int MAP = 0xF003;
-    static final int MAP_BRANCH = 0xF004;
-    static final int MAP_BUCKET = 0xF005;
+    static final int MAP_NODE = 0xF004;
+    static final int INDEX_NODE = 0xF005;
 
     private Parts() {}
 
-    /** An untyped program can give any object the same type's number, so the shape is checked as well. */
-    static View expect(View view, int type, int refs, int longs, String what) {
-        if (view.type() != type || view.refCount() != refs || view.longCount() != longs)
-            throw new WrongTypeException(view + " is not " + what);
-        return view;
+    /** An untyped program can give any object the same type's number, so callers check its shape as well. */
+    static void expect(View view, boolean isRight, String what) {
+        if (!isRight) throw new WrongTypeException(view + " is not " + what);
     }
 
-    /** Makes a part on the shard whose turn it is, or on another if that is short of room. */
-    static CompletableFuture<Ref> allocate(Driftwood heap, Scope scope, long turn, Draft part) {
-        return scope.async().allocate(spread(heap, turn), part);
+    /** What a named root points to, which is a new object if there was none. */
+    static Ref openRoot(TypedScope scope, String name, Draft empty) {
+        Ref found = scope.raw().getRoot(name);
+        while (found == null) {
+            Ref made = make(scope, empty);
+            boolean isFirst = reshape(() -> scope.raw().compareAndSetRoot(name, null, made));
+            found = isFirst ? made : scope.raw().getRoot(name);
+        }
+        return found;
+    }
+
+    static Ref make(TypedScope scope, Draft empty) {
+        return reshape(() -> scope.raw().allocate(empty));
     }
 
     /**
-     * Runs a step that changes a collection's shape and none of its elements. Whatever becomes of such a write, the
-     * caller's own has not been sent, so "unknown" would be the wrong answer (R6).
+     * Runs a step that changes a collection's shape and none of its elements, and can be taken again. Whatever becomes of
+     * such a write, the caller's own has not been sent, so "unknown" would be the wrong answer (R6).
      */
-    static void reshape(Runnable step) {
+    static <T> T reshape(Supplier<T> step) {
         try {
-            step.run();
+            return step.get();
         } catch (OutcomeUnknownException e) {
-            throw new RefusedException("the collection could not make room: " + e.getMessage());
-        }
-    }
-
-    /** Makes a part of a new collection. If that is not answered, nobody will ever know of it. */
-    static Ref make(Scope scope, Draft part) {
-        try {
-            return scope.allocate(part);
-        } catch (OutcomeUnknownException e) {
-            throw new RefusedException("the collection could not be made: " + e.getMessage());
+            throw new RefusedException("a change to the collection's shape was not answered: " + e.getMessage());
         }
     }
 
     /** Commits the batch that decides a call. Should it lose its race after the caller has been told "unknown", the call is refused. */
-    static void decide(Batch batch, @Nullable Object result) {
+    static <T extends @Nullable Object> T decide(Runnable commit, Supplier<T> result) {
         try {
-            batch.commit();
+            commit.run();
+            return result.get();
         } catch (OutcomeUnknownException e) {
             CompletableFuture<?> outcome = e.outcome()
-                    .thenApply(done -> result)
+                    .thenApply(done -> result.get())
                     .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                            failure.getCause() instanceof ConflictException ? lostRace() : failure));
+                            cause(failure) instanceof ConflictException ? lostRace() : failure));
             throw new OutcomeUnknownException(String.valueOf(e.getMessage()), outcome);
         }
     }
 
-    /** When a call that begins now must stop trying again. */
-    static long deadlineNs(Scope scope) {
-        return System.nanoTime() + scope.deadline().toNanos();
-    }
-
-    static void mayTryAgain(long deadlineNs) {
-        if (System.nanoTime() - deadlineNs >= 0) throw lostRace();
-    }
-
-    private static RefusedException lostRace() {
+    static RefusedException lostRace() {
         return new RefusedException("other writers to this part of the collection came first until the deadline");
     }
 
+    /** As a part of the context's transaction, or as one of its own. */
+    static <T extends @Nullable Object> T transact(Context context, Function<TypedTransaction, T> body) {
+        return context instanceof TypedScope scope ? scope.transact(body) : body.apply((TypedTransaction) context);
+    }
+
+    static Throwable cause(Throwable failure) {
+        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+    }
+
+    static <T> CompletableFuture<List<T>> all(Stream<CompletableFuture<T>> futures) {
+        List<CompletableFuture<T>> started = futures.toList();
+        return CompletableFuture.allOf(started.toArray(CompletableFuture[]::new))
+                .thenApply(done -> started.stream().map(CompletableFuture::join).toList());
+    }
+
     /** Successive turns go round the nodes, and round the shards of each. */
-    private static Place spread(Driftwood heap, long turn) {
+    static Place inTurn(Driftwood heap, long turn) {
         List<Node> serving = new ArrayList<>(heap.nodes());
         serving.removeIf(node -> node.shards().isEmpty());
         if (serving.isEmpty()) return Place.anywhere();

@@ -6,7 +6,7 @@ import io.driftwood.client.DriftwoodException;
 public final class DeclarationException extends DriftwoodException {
     private static final long serialVersionUID = 1;
 
-    DeclarationException(String message) {
+    public DeclarationException(String message) {
         super(message);
     }
 }

@@ -51,14 +51,28 @@ public final class TypedTransaction implements Context {
     /** It blocks only if lists were missed. */
     @Override
     public <T> Snapshot<T> snapshot(View view, Class<T> type) {
-        CompletableFuture<Lists> missed = Lists.missingFrom(view, schema::listFields, tx::readAsync);
+        CompletableFuture<Lists> missed = listsOf(view);
         boolean isReady = missed.isDone() && !missed.isCompletedExceptionally();
-        return schema.snapshot(Handle.of(type, view.ref()), view, isReady ? missed.join() : tx.await(missed));
+        return decode(view, type, isReady ? missed.join() : tx.await(missed));
     }
 
-    /** As {@link #snapshot}, if the read followed a {@link Fetch} of records alone. It never blocks. */
-    public <T> Snapshot<T> fetched(View view, Class<T> type) {
-        return schema.snapshot(Handle.of(type, view.ref()), view, Lists.NONE);
+    /** Reads what a field of an untyped table points to, or gives null. Only that field has to stay as it is. */
+    public <T> CompletableFuture<@Nullable Snapshot<T>> followAsync(
+            Ref table, int field, Class<T> type, Fetch<T> fetch) {
+        CompletableFuture<@Nullable View> found = tx.followAsync(table, field, fetch.path(type));
+        if (!fetch.mayMissLists(type))
+            return found.thenApply(view -> view == null ? null : decode(view, type, Lists.NONE));
+        return found.thenCompose(view -> view == null
+                ? CompletableFuture.completedFuture(null)
+                : listsOf(view).thenApply(missed -> decode(view, type, missed)));
+    }
+
+    private CompletableFuture<Lists> listsOf(View view) {
+        return Lists.missingFrom(view, schema::listFields, tx::readAsync);
+    }
+
+    private <T> Snapshot<T> decode(View view, Class<T> type, Lists missed) {
+        return schema.snapshot(Handle.of(type, view.ref()), view, missed);
     }
 
     /** Makes an object, on the shard of what the transaction changes. Until the commit, its handle works only here. */

@@ -51,8 +51,8 @@ class ElasticityTest extends ClusterCase {
         private final Driftwood heap = connect();
         private final Schema schema = Schema.declare(heap, Item.class);
         private final TypedScope scope = closing(schema.in(heap.scope(Duration.ofSeconds(15))));
-        private final HeapMap<Item> map = closing(HeapMap.create(heap, Item.class));
-        private final HeapList<Item> list = closing(HeapList.create(heap, Item.class, 0, 100));
+        private final HeapMap<String, Item> map = closing(HeapMap.create(schema, String.class, Item.class));
+        private final HeapList<Item> list = closing(HeapList.create(schema, Item.class, 0, 100));
         private final Item item = new Item(new byte[8000]);
         private final Handle<Item> first = scope.allocate(Item.class, item);
         private final Ref table = scope.raw().allocate(Place.near(first.ref()), Draft.of(1, WRITERS, 0, 0));
@@ -68,7 +68,7 @@ class ElasticityTest extends ClusterCase {
                         tx.setRef(table, writer, made);
                         return made;
                     });
-                case LIST -> list.add(scope.allocate(Item.class, item));
+                case LIST -> list.add(scope, scope.allocate(Item.class, item));
                 case MAP -> map.put(scope, "k" + number, scope.allocate(Item.class, item));
                 case MAP_KEYS -> map.put(scope, "k".repeat(1000) + number, first);
             }

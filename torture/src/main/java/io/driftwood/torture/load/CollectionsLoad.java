@@ -24,7 +24,7 @@ final class CollectionsLoad {
 
     private final RecordingSession session;
     private final Schema schema;
-    private final HeapMap<Object> map;
+    private final HeapMap<String, Object> map;
     private final HeapList<Object> list;
 
     /** It stays open for as long as the session does. */
@@ -32,8 +32,8 @@ final class CollectionsLoad {
         this.session = session;
         List<Ref> parts = Fixtures.elements(session, held, Fixtures.root(session, held, name(root)));
         schema = session.insist(() -> Schema.declare(session.heap));
-        map = session.insist(() -> HeapMap.open(session.heap, Object.class, parts.get(0)));
-        list = session.insist(() -> HeapList.open(session.heap, Object.class, parts.get(1)));
+        map = session.insist(() -> HeapMap.open(schema, parts.get(0), String.class, Object.class));
+        list = session.insist(() -> HeapList.open(schema, parts.get(1), Object.class));
     }
 
     static String name(String root) {
@@ -42,9 +42,9 @@ final class CollectionsLoad {
 
     /** The object to hang from the root. */
     static Ref create(RecordingSession session, Scope scope) {
-        try (HeapMap<Object> map = session.insist(() -> HeapMap.create(session.heap, Object.class));
-                HeapList<Object> list =
-                        session.insist(() -> HeapList.create(session.heap, Object.class, 0, PAGE_SIZE))) {
+        Schema schema = session.insist(() -> Schema.declare(session.heap));
+        try (HeapMap<String, Object> map = session.insist(() -> HeapMap.create(schema, String.class, Object.class));
+                HeapList<Object> list = session.insist(() -> HeapList.create(schema, Object.class, 0, PAGE_SIZE))) {
             return Fixtures.list(session, scope, List.of(map.ref(), list.ref()));
         }
     }
@@ -55,7 +55,7 @@ final class CollectionsLoad {
         session.atRate(
                 15 * intensity, scope -> get(scope, RecordingSession.random().nextInt(KEYS)));
         session.atRate(4 * intensity, this::append);
-        session.atRate(4 * intensity, _ -> size());
+        session.atRate(4 * intensity, this::size);
     }
 
     void audit(Scope scope) {
@@ -63,7 +63,7 @@ final class CollectionsLoad {
             int key = next;
             session.insist(() -> get(scope, key));
         }
-        session.insist(this::size);
+        session.insist(() -> size(scope));
     }
 
     private long hotKey() {
@@ -73,7 +73,7 @@ final class CollectionsLoad {
     private Object get(Scope scope, long number) {
         String key = "key " + number;
         Entry entry = session.begin(LoadNames.MAP, "read", key);
-        return session.call(entry, Handle.class, () -> map.get(schema.in(scope), key), CollectionsLoad::id)
+        return session.call(entry, Handle.class, () -> map.handle(schema.in(scope), key), CollectionsLoad::id)
                 .map(value -> session.read(scope, value.ref()));
     }
 
@@ -87,18 +87,19 @@ final class CollectionsLoad {
 
     private void append(Scope scope) {
         Handle<Object> element = fresh(scope);
-        long index = session.number(session.begin(LoadNames.LIST, "add", "list").announce(), () -> list.add(element));
+        long index = session.number(
+                session.begin(LoadNames.LIST, "add", "list").announce(), () -> list.add(schema.in(scope), element));
         Entry entry = session.begin(LoadNames.LIST, "get", "list").value(index);
         session.number(entry, () -> {
-            Handle<Object> found = list.get(schema.in(scope), index);
+            Handle<Object> found = list.handle(schema.in(scope), index);
             if (found == null || !found.equals(element))
                 throw new WrongValueException("the list has " + found + " where " + element + " was added");
             return id(element);
         });
     }
 
-    private long size() {
-        return session.number(session.begin(LoadNames.LIST, "read", "list"), list::size);
+    private long size(Scope scope) {
+        return session.number(session.begin(LoadNames.LIST, "read", "list"), () -> list.size(schema.in(scope)));
     }
 
     private Handle<Object> fresh(Scope scope) {

@@ -1,0 +1,129 @@
+package io.driftwood.client.collections;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.driftwood.client.ConflictException;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Lookup;
+import io.driftwood.client.Path;
+import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
+import io.driftwood.client.collections.BranchCache.Route;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.TypedScope;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A B+ tree in the heap, with fence keys, and one program's way of finding its nodes, as in Minuet and FaRM. Both kinds of
+ * map, and each index, are one of these. {@link TreeChanges} changes it, {@link Merger} shrinks it, and {@link Scan} goes
+ * through it.
+ *
+ * <ul>
+ *   <li>B1. At each level exactly one node covers a key, and its fences say so. So a call goes straight to the node
+ *       that the program remembers, and no transaction validates the way there.
+ *   <li>B2. Fences change only in a transaction, which changes the parent too, and retires any node that it unlinks.
+ *   <li>B3. A full node takes nothing but removals. So however busy a key is, its leaf keeps still for a split.
+ *   <li>B4. The root stays the same object, and its level never falls.
+ * </ul>
+ */
+final class BTree implements AutoCloseable {
+    static final int CAPACITY = 64;
+
+    /** A way is only ever wrong because somebody has changed the tree's shape since it was read. */
+    private static final int MAX_WRONG_WAYS = 100;
+
+    final Schema schema;
+    final Ref root;
+    final int type;
+    final Spread spread;
+    private final BranchCache cache = new BranchCache();
+    private final AtomicInteger rootLevel = new AtomicInteger();
+
+    BTree(Schema schema, Ref root, int type, Spread spread) {
+        this.schema = schema;
+        this.root = root;
+        this.type = type;
+        this.spread = spread;
+    }
+
+    static Draft empty(int type) {
+        return TreeNode.draft(type, 0, Keys.FIRST, List.of(), Keys.END);
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        return schema.heap().await(future);
+    }
+
+    CompletableFuture<Lookup> lookUp(Source source, byte[] key, @Nullable Path path) {
+        return call(source, key, node -> source.lookUp(node, key, path), 0);
+    }
+
+    /** Reads the node that covers a key, and unless the path is null, its values. */
+    CompletableFuture<TreeNode> read(Source source, byte[] key, @Nullable Path valuePath) {
+        Function<Source.Page, TreeNode> check = page -> {
+            TreeNode node = TreeNode.of(page);
+            if (!node.covers(key)) throw new ConflictException("the node no longer covers the key");
+            return node;
+        };
+        return call(source, key, node -> source.readPage(node, valuePath).thenApply(check), 0);
+    }
+
+    private <T> CompletableFuture<T> call(
+            Source source, byte[] key, Function<Ref, CompletableFuture<T>> call, int wrongWays) {
+        return route(source, key)
+                .thenCompose(route -> call.apply(route.node()).exceptionallyCompose(failure -> {
+                    if (!(Parts.cause(failure) instanceof ConflictException)) return failedFuture(failure);
+                    if (wrongWays == MAX_WRONG_WAYS)
+                        return failedFuture(new RefusedException("the map keeps changing shape"));
+                    return forget(source, key, route.node())
+                            .thenCompose(done -> call(source, key, call, wrongWays + 1));
+                }));
+    }
+
+    /** The node that probably covers a key. It asks nothing of the cluster if it knows the parent. */
+    CompletableFuture<Route> route(Source source, byte[] key) {
+        if (key[0] >= rootLevel.get()) {
+            byte[] low = Keys.raised(new byte[] {key[0]});
+            return completedFuture(new Route(source.keep(root), low, Keys.raised(low)));
+        }
+        byte[] above = Keys.raised(key);
+        Route known = cache.route(source, above);
+        if (known != null) return completedFuture(known);
+        TypedScope holder = scopeFor(source);
+        return completedFuture(new Source(holder))
+                .thenCompose(own -> read(own, above, null))
+                .whenComplete((parent, failure) -> {
+                    if (failure == null) cache.add(holder, parent);
+                    else holder.close();
+                })
+                .thenCompose(parent -> route(source, key));
+    }
+
+    private CompletableFuture<?> forget(Source source, byte[] key, Ref node) {
+        if (node.equals(root)) return readLevel(source);
+        cache.forget(Keys.raised(key), node);
+        return completedFuture(node);
+    }
+
+    CompletableFuture<?> readLevel(Source source) {
+        TypedScope scope = scopeFor(source);
+        return completedFuture(root)
+                .thenCompose(node -> scope.raw().async().getBytes(node, 0))
+                .thenApply(low -> rootLevel.accumulateAndGet(low[0], Math::max))
+                .whenComplete((level, failure) -> scope.close());
+    }
+
+    private TypedScope scopeFor(Source source) {
+        return schema.in(schema.heap().scope(source.deadline()));
+    }
+
+    @Override
+    public void close() {
+        cache.close();
+    }
+}

@@ -1,0 +1,84 @@
+package io.driftwood.client.collections;
+
+import io.driftwood.client.typed.DeclarationException;
+import io.driftwood.wire.Writer;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A way to find a map's entries by something in their values. Keep it in a constant, and give it to {@link HeapMap#open}.
+ *
+ * <pre>{@code
+ * static final Index<Shipment, Status> BY_STATUS = Index.of("status", Status.class, Shipment::status);
+ * static final Index<Shipment, String> BY_TERMINAL = Index.ofEach("terminal", String.class, Shipment::terminals);
+ * }</pre>
+ *
+ * The heap knows it by its name. Its function must depend on nothing but the value, and be the same in every program: to
+ * change it, use another name.
+ */
+public final class Index<V, I> {
+    final String name;
+    final KeyCodec<I> codec;
+    final boolean isBuiltAtOpen;
+    private final Function<V, ? extends Collection<? extends @Nullable I>> keys;
+
+    private Index(
+            String name,
+            KeyCodec<I> codec,
+            Function<V, ? extends Collection<? extends @Nullable I>> keys,
+            boolean isBuiltAtOpen) {
+        if (!name.matches("[\\w.$/-]{1,100}"))
+            throw new DeclarationException("the name '" + name + "' must be 1 to 100 letters, digits and _.$/-");
+        this.name = name;
+        this.codec = codec;
+        this.keys = keys;
+        this.isBuiltAtOpen = isBuiltAtOpen;
+    }
+
+    /** A value whose key is null is not in the index. */
+    public static <V, I> Index<V, I> of(String name, Class<I> keyType, Function<V, ? extends @Nullable I> key) {
+        return ofEach(name, keyType, value -> Collections.singleton(key.apply(value)));
+    }
+
+    /** A value is found by each of its keys. */
+    public static <V, I> Index<V, I> ofEach(
+            String name, Class<I> keyType, Function<V, ? extends Collection<? extends @Nullable I>> keys) {
+        return new Index<>(name, KeyCodec.forIndex(keyType), keys, true);
+    }
+
+    /**
+     * The same index, for a program that is to keep it up to date once another has built it. Only programs that declare an
+     * index can write to its map, so give them all this before any is given the index itself.
+     */
+    public Index<V, I> withoutBuilding() {
+        return new Index<>(name, codec, keys, false);
+    }
+
+    /** Each is the value's key in the index, then its key in the map, and the length of that. */
+    NavigableSet<byte[]> treeKeys(@Nullable V value, byte[] inMap) {
+        NavigableSet<byte[]> all = new TreeSet<>(Keys.ORDER);
+        if (value == null) return all;
+        for (I key : keys.apply(value)) {
+            if (key == null) continue;
+            Writer out = new Writer().u8(0);
+            codec.write(key, out);
+            all.add(out.raw(inMap, 0, inMap.length).u16(inMap.length).toArray());
+        }
+        return all;
+    }
+
+    /** Where the key in the map begins. */
+    static int inMapAt(byte[] treeKey) {
+        int end = treeKey.length - Short.BYTES;
+        return end - ((treeKey[end] & 0xFF) | ((treeKey[end + 1] & 0xFF) << 8));
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

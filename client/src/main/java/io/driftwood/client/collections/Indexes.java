@@ -1,0 +1,295 @@
+package io.driftwood.client.collections;
+
+import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.Lookup;
+import io.driftwood.client.Path;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.client.Transaction;
+import io.driftwood.client.View;
+import io.driftwood.client.typed.DeclarationException;
+import io.driftwood.client.typed.Fetch;
+import io.driftwood.client.typed.Immutable;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.TypedTransaction;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.TableLayout;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map's secondary indexes. Each is a {@link BTree} whose values are the map's own objects, and has a number that is never
+ * used again. The map's header has, after its own tree and declaration, a reference and a declaration for each.
+ *
+ * <ul>
+ *   <li>B5. A leaf's tag has a bit for each index that its entries are in. A writer keeps exactly those, and validates
+ *       the tag. So it reads no header, and one that does not know of an index cannot miss it.
+ *   <li>B6. An index is built a leaf at a time, each in a transaction that sets the bit. Once all have it, it is ready.
+ *   <li>B7. An index is dropped a leaf at a time too, and kept up until the last. A reader that meets such a leaf fails.
+ * </ul>
+ */
+final class Indexes<V> implements AutoCloseable {
+    /** B7: the tag of an index's leaf. */
+    static final long DROPPED = 1;
+
+    /** The header's long: a bit for each index that is ready. */
+    private static final int READY = 0;
+
+    private final Schema schema;
+    private final Scope kept;
+    private final Ref header;
+    private final BTree map;
+    private final Class<V> type;
+    private final Map<String, Index<V, ?>> declared = new LinkedHashMap<>();
+
+    /** By number. */
+    private final List<Stored> stored = new CopyOnWriteArrayList<>();
+
+    private volatile long readyBits;
+    private volatile long droppedBits;
+
+    /** @param merger null if it had been dropped when this program first heard of it */
+    private record Stored(long bit, String name, @Nullable Merger merger) {}
+
+    /** An index that a write has to keep. */
+    record Kept<V>(Index<V, ?> index, Merger merger) {}
+
+    Indexes(Schema schema, Scope kept, Ref header, BTree map, Class<V> type, List<Index<V, ?>> indexes) {
+        this.schema = schema;
+        this.kept = kept;
+        this.header = header;
+        this.map = map;
+        this.type = type;
+        if (!indexes.isEmpty() && !isImmutable(type))
+            throw new DeclarationException(type.getName() + " must be @Immutable for its map to have indexes,"
+                    + " or a change to a value's field would leave them out of date");
+        for (Index<V, ?> index : indexes)
+            if (declared.put(index.name, index) != null)
+                throw new DeclarationException("two indexes are both called " + index);
+    }
+
+    private static boolean isImmutable(Class<?> type) {
+        if (type.isSealed()) return Arrays.stream(type.getPermittedSubclasses()).allMatch(Indexes::isImmutable);
+        return type.isAnnotationPresent(Immutable.class);
+    }
+
+    /** Builds those that are declared and not ready, or finishes what another program began. */
+    void open(View header) {
+        learn(header);
+        for (Index<V, ?> index : declared.values()) {
+            if (index.isBuiltAtOpen && !isReady(named(index.name))) Parts.reshape(() -> build(index));
+        }
+    }
+
+    private void reload() {
+        try (Scope scope = schema.heap().scope()) {
+            learn(scope.read(header));
+        }
+    }
+
+    private synchronized void learn(View header) {
+        for (int number = 0; number + 1 < header.refCount(); number++) {
+            Ref root = header.getRef(number + 1);
+            if (root == null) droppedBits |= 1L << number;
+            if (number < stored.size()) continue;
+            String declaration = header.getString(number + 1);
+            String name = declaration.substring(0, declaration.indexOf(' '));
+            Index<V, ?> index = declared.get(name);
+            if (root != null && index != null && !declaration.equals(declarationOf(index)))
+                throw new DeclarationException(
+                        "the heap has the index '" + declaration + "', not '" + declarationOf(index) + "'");
+            BTree tree = root == null ? null : new BTree(schema, kept.keep(root), Parts.INDEX_NODE, Spread.IN_RUNS);
+            stored.add(new Stored(1L << number, name, tree == null ? null : new Merger(tree)));
+        }
+        readyBits |= header.getLong(READY);
+    }
+
+    private static String declarationOf(Index<?, ?> index) {
+        return index.name + " by " + index.codec.name();
+    }
+
+    private @Nullable Stored named(String name) {
+        for (Stored each : stored) if (each.name.equals(name) && !isDropped(each)) return each;
+        return null;
+    }
+
+    private boolean isDropped(Stored index) {
+        return (droppedBits & index.bit) != 0;
+    }
+
+    private boolean isReady(@Nullable Stored index) {
+        return index != null && (readyBits & index.bit) != 0;
+    }
+
+    /** Whether a write probably has none to keep, in which case its leaf probably has the {@link #plainTag}. */
+    boolean areNone() {
+        return Long.bitCount(droppedBits) == stored.size();
+    }
+
+    long plainTag() {
+        return droppedBits;
+    }
+
+    /** The tree to search. */
+    Merger ready(Index<V, ?> index) {
+        if (!declared.containsKey(index.name))
+            throw new DeclarationException("the map was not opened with the index " + index);
+        if (!isReady(named(index.name))) reload();
+        Stored found = named(index.name);
+        if (found == null || found.merger == null || !isReady(found))
+            throw new DeclarationException("the index " + index + " has not been built, or has been dropped");
+        return found.merger;
+    }
+
+    /** B5: those that a write to a leaf with this tag has to keep. */
+    List<Kept<V>> of(long tag) {
+        List<Kept<V>> all = new ArrayList<>();
+        for (long bits = tag & ~droppedBits; bits != 0; bits &= bits - 1) {
+            int number = Long.numberOfTrailingZeros(bits);
+            if (number >= stored.size() || !declared.containsKey(stored.get(number).name)) reload();
+            Stored each = stored.get(number);
+            if (each.merger == null || isDropped(each)) continue;
+            Index<V, ?> index = declared.get(each.name);
+            if (index == null)
+                throw new DeclarationException("the map has an index called " + each.name
+                        + ". To write to it, open it with that index, or drop the index");
+            all.add(new Kept<>(index, each.merger));
+        }
+        return all;
+    }
+
+    /** An entry of the map, before or after a write. Null for both if there is none. */
+    record Version<V>(@Nullable Ref ref, @Nullable V value) {}
+
+    /** A key that is to change in an index, once it has been looked up. */
+    private record Edit(
+            Index<?, ?> index,
+            TreeChanges changes,
+            byte[] key,
+            CompletableFuture<Lookup> found,
+            @Nullable Ref expected,
+            @Nullable Ref value) {}
+
+    /** It changes nothing if it throws. */
+    void update(TypedTransaction tx, List<Kept<V>> indexes, byte[] key, Version<V> old, Version<V> next) {
+        List<Edit> edits = new ArrayList<>();
+        for (Kept<V> each : indexes) plan(tx, each, key, old, next, edits);
+        apply(edits);
+    }
+
+    private void plan(
+            TypedTransaction tx, Kept<V> each, byte[] inMap, Version<V> old, Version<V> next, List<Edit> edits) {
+        TreeChanges changes = TreeChanges.of(each.merger, tx);
+        NavigableSet<byte[]> before = each.index.treeKeys(old.value, inMap);
+        NavigableSet<byte[]> after = each.index.treeKeys(next.value, inMap);
+        NavigableSet<byte[]> both = new TreeSet<>(before);
+        both.addAll(after);
+        for (byte[] key : both) {
+            Ref expected = before.contains(key) ? old.ref : null;
+            Ref value = after.contains(key) ? next.ref : null;
+            edits.add(new Edit(each.index, changes, key, changes.lookUp(key, null), expected, value));
+        }
+    }
+
+    private void apply(List<Edit> edits) {
+        if (edits.removeIf(edit -> map.await(edit.found).tag() == DROPPED)) reload();
+        for (Edit edit : edits) {
+            if (!Objects.equals(edit.found.join().value(), edit.expected))
+                throw new DeclarationException("the index " + edit.index + " does not have the keys that its function"
+                        + " gives. If that has been changed, drop the index, and use another name");
+        }
+        for (Edit edit : edits) edit.changes.put(edit.key, edit.value);
+    }
+
+    private boolean build(Index<V, ?> index) {
+        inTransaction(tx -> register(tx, index));
+        reload();
+        Stored target = named(index.name);
+        if (target == null || target.merger == null) return false;
+        Kept<V> building = new Kept<>(index, target.merger);
+        Path valuePath = Fetch.<V>alone().path(type);
+        forEachLeaf(map, valuePath, (tx, leaf) -> {
+            if ((leaf.tag() & target.bit) != 0) return;
+            List<Edit> edits = new ArrayList<>();
+            for (int i = 0; i < leaf.size(); i++) {
+                View value = map.await(new Source(tx).value(leaf.page(), i, valuePath));
+                Version<V> entry =
+                        new Version<>(leaf.value(i), tx.snapshot(value, type).value());
+                plan(tx, building, leaf.key(i), new Version<>(null, null), entry, edits);
+            }
+            // B5. Another program may have built this leaf since it was read, and then validation fails.
+            apply(edits);
+            tx.raw().setLong(leaf.ref(), TableLayout.TAG, leaf.tag() | target.bit);
+        });
+        inTransaction(tx -> tx.setLong(header, READY, tx.read(header).getLong(READY) | target.bit));
+        reload();
+        return true;
+    }
+
+    private void register(Transaction tx, Index<V, ?> index) {
+        View now = tx.read(header);
+        learn(now);
+        if (named(index.name) != null) return;
+        int field = now.refCount();
+        if (field > Limit.MAP_INDEXES.max()) throw new BadArgumentException(Limit.MAP_INDEXES.reached());
+        tx.grow(header, field + 1, 1, field + 1);
+        tx.setRef(header, field, tx.create(Place.anywhere(), BTree.empty(Parts.INDEX_NODE)));
+        tx.setBytes(header, field, declarationOf(index).getBytes(StandardCharsets.UTF_8));
+    }
+
+    boolean drop(String name) {
+        reload();
+        Stored target = named(name);
+        if (target == null || target.merger == null) return false;
+        // Emptied, since a program that has the index open would otherwise keep these values alive.
+        forEachLeaf(
+                target.merger.tree,
+                null,
+                (tx, leaf) -> tx.raw()
+                        .setFields(
+                                leaf.ref(),
+                                TreeNode.draft(Parts.INDEX_NODE, DROPPED, leaf.low(), List.of(), leaf.high())));
+        inTransaction(tx -> tx.setRef(header, 1 + Long.numberOfTrailingZeros(target.bit), null));
+        reload();
+        return true;
+    }
+
+    /** Each in a transaction of its own. A split passes a leaf's tag on, so no key escapes. */
+    private void forEachLeaf(BTree tree, @Nullable Path valuePath, BiConsumer<TypedTransaction, TreeNode> step) {
+        for (byte[] next = Keys.FIRST; Keys.isBelow(next, Keys.END); ) {
+            byte[] key = next;
+            try (TypedScope scope = schema.scope()) {
+                next = scope.transact(tx -> {
+                    TreeNode leaf = tree.await(tree.read(new Source(tx), key, valuePath));
+                    step.accept(tx, leaf);
+                    return leaf.high();
+                });
+            }
+        }
+    }
+
+    private void inTransaction(Consumer<Transaction> body) {
+        try (TypedScope scope = schema.scope()) {
+            scope.update(tx -> body.accept(tx.raw()));
+        }
+    }
+
+    @Override
+    public void close() {
+        for (Stored each : stored) if (each.merger != null) each.merger.tree.close();
+    }
+}

@@ -1,0 +1,278 @@
+package io.driftwood.client.collections;
+
+import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.typed.DeclarationException;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.wire.Limit;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Utf8;
+import io.driftwood.wire.Writer;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InaccessibleObjectException;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Turns keys into bytes that sort as the keys do, as FoundationDB's tuples do. No key's bytes begin another's, so they can
+ * be joined. This is a stored format.
+ *
+ * @param name what the heap remembers of the type
+ */
+record KeyCodec<K>(Class<K> type, String name, BiConsumer<K, Writer> writer, Function<Reader, K> reader) {
+    static final int MAX_BYTES = Limit.MAP_KEY_BYTES.max();
+
+    /** A string ends with 0 and 1, and a 0 within it is followed by 255. */
+    private static final int END_BYTES = 2;
+
+    private static final KeyCodec<Long> LONG = integer(Long.class, Long.BYTES, key -> key, bits -> bits);
+    private static final KeyCodec<Integer> INT = integer(Integer.class, Integer.BYTES, key -> key, bits -> (int) bits);
+    private static final KeyCodec<byte[]> BYTES = simple(byte[].class, KeyCodec::writeBytes, KeyCodec::readBytes);
+    private static final KeyCodec<String> STRING =
+            BYTES.as(String.class, key -> Utf8.encode(key, BadArgumentException::new), Utf8::decode);
+    private static final KeyCodec<LocalDate> DATE =
+            integer(LocalDate.class, Long.BYTES, LocalDate::toEpochDay, LocalDate::ofEpochDay);
+    private static final KeyCodec<LocalTime> TIME =
+            integer(LocalTime.class, Long.BYTES, LocalTime::toNanoOfDay, LocalTime::ofNanoOfDay);
+    private static final KeyCodec<BigDecimal> DECIMAL =
+            simple(BigDecimal.class, KeyCodec::writeDecimal, KeyCodec::readDecimal);
+
+    private static final Map<Class<?>, KeyCodec<?>> SIMPLE = Stream.<KeyCodec<?>>of(
+                    LONG,
+                    INT,
+                    BYTES,
+                    STRING,
+                    DATE,
+                    TIME,
+                    DECIMAL,
+                    DECIMAL.as(BigInteger.class, BigDecimal::new, BigDecimal::toBigInteger),
+                    integer(Short.class, Short.BYTES, key -> key, bits -> (short) bits),
+                    integer(Byte.class, 1, key -> key, bits -> (byte) bits),
+                    integer(Boolean.class, 1, key -> key ? 1 : 0, bits -> bits != 0),
+                    INT.as(Character.class, key -> (int) key, code -> (char) (int) code),
+                    integer(Double.class, Long.BYTES, KeyCodec::toSortable, KeyCodec::fromSortable),
+                    integer(Float.class, Long.BYTES, key -> toSortable(key), bits -> (float) fromSortable(bits)),
+                    pair(Instant.class, LONG, Instant::getEpochSecond, INT, Instant::getNano, Instant::ofEpochSecond),
+                    pair(Duration.class, LONG, Duration::getSeconds, INT, Duration::getNano, Duration::ofSeconds),
+                    pair(
+                            LocalDateTime.class,
+                            DATE,
+                            LocalDateTime::toLocalDate,
+                            TIME,
+                            LocalDateTime::toLocalTime,
+                            LocalDateTime::of),
+                    pair(
+                            UUID.class,
+                            LONG,
+                            UUID::getMostSignificantBits,
+                            LONG,
+                            UUID::getLeastSignificantBits,
+                            UUID::new))
+            .collect(Collectors.toMap(KeyCodec::type, codec -> codec));
+
+    static <K> KeyCodec<K> of(Class<K> type) {
+        return find(type, false).as(type);
+    }
+
+    /** An index never turns its keys back into values, so there a handle can be one. */
+    static <K> KeyCodec<K> forIndex(Class<K> type) {
+        return find(type, true).as(type);
+    }
+
+    private static KeyCodec<?> find(Class<?> given, boolean takesHandles) {
+        Class<?> type = MethodType.methodType(given).wrap().returnType();
+        KeyCodec<?> simple = SIMPLE.get(type);
+        if (simple != null) return simple;
+        if (type.isEnum()) return ofEnum(type);
+        if (type.isRecord()) return ofRecord(type, takesHandles);
+        if (type == Handle.class && takesHandles)
+            return integer(Handle.class, Long.BYTES, handle -> handle.ref().id(), id -> {
+                throw new AssertionError("an index's key is never read");
+            });
+        throw new DeclarationException("a key cannot be a " + type.getName() + ", only a String, a byte[], a number, "
+                + "an enum, a UUID, a date, a time, or a record of those");
+    }
+
+    void write(K key, Writer out) {
+        int start = out.length();
+        writeAny(key, out);
+        int length = out.length() - start - END_BYTES;
+        if (length > MAX_BYTES) throw new BadArgumentException(Limit.MAP_KEY_BYTES.exceededBy(length));
+    }
+
+    private void writeAny(Object key, Writer out) {
+        if (key == null) throw new NullPointerException("neither a key nor any part of one can be null");
+        writer.accept(type.cast(key), out);
+    }
+
+    K read(byte[] bytes, int from) {
+        return reader.apply(new Reader().wrap(bytes, from, bytes.length - from));
+    }
+
+    /** The same codec, by a class that may be the primitive one. */
+    private <T> KeyCodec<T> as(Class<T> same) {
+        Class<T> boxed = (Class<T>) MethodType.methodType(same).wrap().returnType();
+        return new KeyCodec<>(boxed, name, this::writeAny, in -> boxed.cast(reader.apply(in)));
+    }
+
+    private <T> KeyCodec<T> as(Class<T> other, Function<T, K> to, Function<K, T> from) {
+        return simple(other, (key, out) -> writer.accept(to.apply(key), out), in -> from.apply(reader.apply(in)));
+    }
+
+    private static <K> KeyCodec<K> simple(Class<K> type, BiConsumer<K, Writer> writer, Function<Reader, K> reader) {
+        return new KeyCodec<>(type, type.getSimpleName(), writer, reader);
+    }
+
+    /** Big-endian, with the sign bit turned over. */
+    private static <K> KeyCodec<K> integer(Class<K> type, int bytes, ToLongFunction<K> to, LongFunction<K> from) {
+        long sign = 1L << (8 * bytes - 1);
+        BiConsumer<K, Writer> writer = (key, out) -> {
+            long bits = to.applyAsLong(key) ^ sign;
+            for (int shift = 8 * (bytes - 1); shift >= 0; shift -= 8) out.u8((int) (bits >>> shift));
+        };
+        return simple(type, writer, in -> {
+            long bits = 0;
+            for (int i = 0; i < bytes; i++) bits = (bits << 8) | in.u8();
+            return from.apply(bits ^ sign);
+        });
+    }
+
+    private static <K, A, B> KeyCodec<K> pair(
+            Class<K> type,
+            KeyCodec<A> first,
+            Function<K, A> toFirst,
+            KeyCodec<B> second,
+            Function<K, B> toSecond,
+            BiFunction<A, B, K> from) {
+        BiConsumer<K, Writer> writer = (key, out) -> {
+            first.writer.accept(toFirst.apply(key), out);
+            second.writer.accept(toSecond.apply(key), out);
+        };
+        return simple(type, writer, in -> from.apply(first.reader.apply(in), second.reader.apply(in)));
+    }
+
+    private static long toSortable(double key) {
+        long bits = Double.doubleToLongBits(key);
+        return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
+    }
+
+    private static double fromSortable(long bits) {
+        return Double.longBitsToDouble(bits < 0 ? bits ^ Long.MAX_VALUE : bits);
+    }
+
+    private static void writeBytes(byte[] key, Writer out) {
+        for (byte next : key) {
+            out.u8(next);
+            if (next == 0) out.u8(255);
+        }
+        out.u8(0).u8(1);
+    }
+
+    private static byte[] readBytes(Reader in) {
+        Writer key = new Writer(in.remaining());
+        for (int next = in.u8(); next != 0 || in.u8() == 255; next = in.u8()) key.u8(next);
+        return key.toArray();
+    }
+
+    /** The sign, the place of the point, and the digits. All but the first are turned over if it is negative. */
+    private static void writeDecimal(BigDecimal key, Writer out) {
+        out.u8(key.signum() + 1);
+        if (key.signum() == 0) return;
+        BigDecimal plain = key.abs().stripTrailingZeros();
+        int start = out.length();
+        LONG.writer.accept((long) plain.precision() - plain.scale(), out);
+        byte[] digits = plain.unscaledValue().toString().getBytes(StandardCharsets.US_ASCII);
+        out.raw(digits, 0, digits.length).u8(0);
+        if (key.signum() < 0) for (int at = start; at < out.length(); at++) out.array()[at] ^= (byte) -1;
+    }
+
+    private static BigDecimal readDecimal(Reader in) {
+        int sign = in.u8() - 1;
+        if (sign == 0) return BigDecimal.ZERO;
+        int mask = sign < 0 ? -1 : 0;
+        long point = LONG.reader.apply(in) ^ mask;
+        StringBuilder digits = new StringBuilder(sign < 0 ? "-" : "+");
+        for (int next = (in.u8() ^ mask) & 0xFF; next != 0; next = (in.u8() ^ mask) & 0xFF) digits.append((char) next);
+        return new BigDecimal(new BigInteger(digits.toString()), (int) (digits.length() - 1 - point));
+    }
+
+    /** By name, so that constants can be added and reordered. */
+    private static <K> KeyCodec<K> ofEnum(Class<K> type) {
+        Map<String, K> byName =
+                Arrays.stream(type.getEnumConstants()).collect(Collectors.toMap(KeyCodec::nameOf, each -> each));
+        return new KeyCodec<>(type, "enum", (key, out) -> STRING.writer.accept(nameOf(key), out), in -> {
+            String name = STRING.reader.apply(in);
+            K constant = byName.get(name);
+            if (constant == null) throw new DeclarationException(type.getName() + " has no constant " + name);
+            return constant;
+        });
+    }
+
+    private static String nameOf(Object constant) {
+        return ((Enum<?>) constant).name();
+    }
+
+    private static <K> KeyCodec<K> ofRecord(Class<K> type, boolean takesHandles) {
+        RecordComponent[] components = type.getRecordComponents();
+        List<KeyCodec<?>> parts = new ArrayList<>();
+        for (RecordComponent component : components) {
+            if (component.getType() == type) throw new DeclarationException("a key cannot hold another " + type);
+            parts.add(find(component.getType(), takesHandles));
+        }
+        Method[] accessors =
+                Arrays.stream(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
+        Constructor<K> canonical = reflect(type, () -> {
+            AccessibleObject.setAccessible(accessors, true);
+            Constructor<K> found = type.getDeclaredConstructor(
+                    Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+            found.setAccessible(true);
+            return found;
+        });
+        BiConsumer<K, Writer> writer = (key, out) -> {
+            for (int i = 0; i < accessors.length; i++) {
+                Method accessor = accessors[i];
+                parts.get(i).writeAny(reflect(type, () -> accessor.invoke(key)), out);
+            }
+        };
+        String name = parts.stream().map(KeyCodec::name).collect(Collectors.joining(", ", "(", ")"));
+        return new KeyCodec<>(type, name, writer, in -> {
+            Object[] values = new Object[accessors.length];
+            Arrays.setAll(values, i -> parts.get(i).reader.apply(in));
+            return reflect(type, () -> canonical.newInstance(values));
+        });
+    }
+
+    private interface Reflection<T> {
+        T run() throws ReflectiveOperationException;
+    }
+
+    private static <T> T reflect(Class<?> type, Reflection<T> call) {
+        try {
+            return call.run();
+        } catch (ReflectiveOperationException | InaccessibleObjectException e) {
+            if (e.getCause() instanceof RuntimeException thrown) throw thrown;
+            throw new DeclarationException(type.getName() + " is not open to reflection: " + e.getMessage());
+        }
+    }
+}

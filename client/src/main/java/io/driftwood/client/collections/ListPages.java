@@ -1,0 +1,144 @@
+package io.driftwood.client.collections;
+
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.client.View;
+import io.driftwood.wire.Limit;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a list's pages, and makes them when they are first needed. As with the blocks of an inode, a short list needs no
+ * branches. A link never changes once it is set, so the program keeps each one that it has seen.
+ *
+ * <pre>
+ * header -> page 0
+ *        -> a branch -> pages 1 to 1,023
+ *        -> a branch -> 1,023 branches -> 1,024 pages each
+ * </pre>
+ */
+final class ListPages implements AutoCloseable {
+    static final int MAX_PAGES = Limit.LIST_PAGES.max();
+
+    // The header's longs, and a page's.
+    static final int PAGE_SIZE = 0;
+    static final int INITIAL_SIZE = 1;
+    static final int FULL_PAGES = 2;
+    static final int USED = 0;
+
+    private static final int HEADER_FIELDS = 3;
+    private static final int FAN_OUT = 1024;
+    private static final int MIN_FIRST_PAGE = 4;
+
+    final int pageSize;
+    final long initialSize;
+    private final Driftwood heap;
+    private final Scope kept;
+    private final Part header;
+
+    /** @param children none, for a page */
+    private record Part(Ref ref, AtomicReferenceArray<@Nullable Part> children) {}
+
+    ListPages(Driftwood heap, View header) {
+        Parts.expect(header, header.type() == Parts.LIST && hasShape(header), "a list");
+        this.heap = heap;
+        this.kept = heap.scope();
+        this.header = new Part(kept.keep(header.ref()), new AtomicReferenceArray<>(HEADER_FIELDS));
+        this.pageSize = (int) header.getLong(PAGE_SIZE);
+        this.initialSize = header.getLong(INITIAL_SIZE);
+    }
+
+    private static boolean hasShape(View header) {
+        return header.refCount() == HEADER_FIELDS && header.longCount() == FULL_PAGES + 1;
+    }
+
+    static Draft header(long size, int pageSize) {
+        return Draft.of(Parts.LIST, HEADER_FIELDS, 0, 0).longs(pageSize, size, size / pageSize);
+    }
+
+    Ref header() {
+        return header.ref;
+    }
+
+    int initiallyUsed(int page) {
+        return (int) Math.max(0, Math.min(pageSize, initialSize - (long) page * pageSize));
+    }
+
+    /** How many fields a page has for so many elements. The first doubles as it fills. */
+    int fieldsFor(int page, int used) {
+        return page > 0 ? pageSize : Math.min(pageSize, Math.max(MIN_FIRST_PAGE, 2 * Integer.highestOneBit(used)));
+    }
+
+    /** Null if it has not been made. */
+    @Nullable
+    Ref find(int page) {
+        Part found = reach(page, false);
+        return found == null ? null : found.ref;
+    }
+
+    Ref make(int page) {
+        return Objects.requireNonNull(reach(page, true)).ref;
+    }
+
+    private @Nullable Part reach(int page, boolean makes) {
+        if (page == 0) return child(header, 0, page, 0, makes);
+        Part branch = child(header, page < FAN_OUT ? 1 : 2, page, FAN_OUT, makes);
+        if (branch != null && page >= FAN_OUT) branch = child(branch, page / FAN_OUT, page, FAN_OUT, makes);
+        return branch == null ? null : child(branch, page % FAN_OUT, page, 0, makes);
+    }
+
+    /** @param fanOut the child's, which is 0 if it is the page itself */
+    private @Nullable Part child(Part parent, int field, int page, int fanOut, boolean makes) {
+        Part known = parent.children.get(field);
+        if (known != null) return known;
+        try (Scope scope = heap.scope()) {
+            Ref found = scope.getRef(parent.ref, field);
+            if (found == null && makes) found = Parts.reshape(() -> link(scope, parent.ref, field, page, fanOut));
+            return remember(parent, field, found, fanOut);
+        }
+    }
+
+    /** Whoever loses the race takes the winner's, and leaves its own to the collector. */
+    private Ref link(Scope scope, Ref parent, int field, int page, int fanOut) {
+        Draft empty = fanOut > 0
+                ? Draft.of(Parts.LIST_BRANCH, fanOut, 0, 0)
+                : Draft.of(Parts.LIST_PAGE, fieldsFor(page, initiallyUsed(page)), 0, 0)
+                        .longs(initiallyUsed(page));
+        Ref made = scope.allocate(Parts.inTurn(heap, (long) header.ref.hashCode() + page), empty);
+        Ref winner = scope.compareAndExchangeRef(parent, field, null, made);
+        return winner == null ? made : winner;
+    }
+
+    private @Nullable Part remember(Part parent, int field, @Nullable Ref child, int fanOut) {
+        if (child != null && parent.children.get(field) == null)
+            parent.children.compareAndSet(field, null, new Part(kept.keep(child), new AtomicReferenceArray<>(fanOut)));
+        return parent.children.get(field);
+    }
+
+    /** Learns every link, and returns how many objects the list itself is made of. */
+    long findAll() {
+        return findBelow(header, -1);
+    }
+
+    /** @param depth how many branches lie between it and its pages. For the header, that depends on the field */
+    private long findBelow(Part parent, int depth) {
+        long objects = 1;
+        try (Scope scope = heap.scope()) {
+            View view = scope.read(parent.ref);
+            for (int field = 0; field < view.refCount(); field++) {
+                int below = parent == header ? field : depth;
+                Part child = remember(parent, field, view.getRef(field), below == 0 ? 0 : FAN_OUT);
+                if (child != null) objects += below == 0 ? 1 : findBelow(child, below - 1);
+            }
+        }
+        return objects;
+    }
+
+    @Override
+    public void close() {
+        kept.close();
+    }
+}

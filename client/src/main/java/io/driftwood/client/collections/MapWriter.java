@@ -1,0 +1,126 @@
+package io.driftwood.client.collections;
+
+import io.driftwood.client.Batch;
+import io.driftwood.client.ConflictException;
+import io.driftwood.client.HeapFullException;
+import io.driftwood.client.Lookup;
+import io.driftwood.client.Path;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Result;
+import io.driftwood.client.collections.Indexes.Version;
+import io.driftwood.client.typed.Context;
+import io.driftwood.client.typed.Fetch;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.TypedTransaction;
+import io.driftwood.wire.TableLayout;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes one entry of a map. A plain call first tries a single batch, which does if the map has no index, and the leaf is
+ * where it was and has room. All else is a transaction.
+ */
+final class MapWriter<V> {
+    static final Condition ALWAYS = new Condition(false, null);
+    static final Condition IF_ABSENT = new Condition(true, null);
+
+    private final BTree tree;
+    private final Merger merger;
+    private final Indexes<V> indexes;
+    private final Class<V> type;
+    private final Path valuePath;
+
+    record Condition(boolean applies, @Nullable Ref expected) {}
+
+    /** A record to make an object of, or an object, or neither, which removes the entry. */
+    record Value<V>(@Nullable V record, @Nullable Handle<V> handle) {
+        static <V> Value<V> of(V record) {
+            return new Value<>(Objects.requireNonNull(record, "a map's value cannot be null"), null);
+        }
+
+        static <V> Value<V> at(@Nullable Handle<V> handle) {
+            return new Value<>(null, handle);
+        }
+
+        boolean isRemoval() {
+            return record == null && handle == null;
+        }
+    }
+
+    MapWriter(Merger merger, Indexes<V> indexes, Class<V> type) {
+        this.tree = merger.tree;
+        this.merger = merger;
+        this.indexes = indexes;
+        this.type = type;
+        this.valuePath = Fetch.<V>alone().path(type);
+    }
+
+    /** Returns what the key had, whether or not the condition held. */
+    @Nullable
+    Handle<V> write(Context context, byte[] key, Condition condition, Value<V> value) {
+        if (context instanceof TypedTransaction tx) return change(tx, key, condition, value);
+        TypedScope scope = (TypedScope) context;
+        if (indexes.areNone()) {
+            Ref leaf = tree.await(tree.route(new Source(scope), key)).node();
+            try {
+                if (value.isRemoval() || !isCramped(leaf)) return writeAtOnce(scope, leaf, key, condition, value);
+            } catch (ConflictException staleOrFullOrUnexpected) {
+                // A transaction can tell which.
+            } catch (HeapFullException e) {
+                // The shard may have filled up since the cluster's map was last heard.
+                if (!isCramped(leaf)) throw e;
+            }
+        }
+        try {
+            return scope.transact(tx -> change(tx, key, condition, value));
+        } catch (HeapFullException e) {
+            // Letting go of a value must not depend on a split.
+            return scope.transact(tx -> {
+                TreeChanges.of(merger, tx).splitOnlyToInsert();
+                return change(tx, key, condition, value);
+            });
+        }
+    }
+
+    private boolean isCramped(Ref leaf) {
+        return tree.schema.heap().isRoomOnlyElsewhere(leaf.homeShard());
+    }
+
+    private @Nullable Handle<V> writeAtOnce(
+            TypedScope scope, Ref leaf, byte[] key, Condition condition, Value<V> value) {
+        Batch batch = scope.raw().batch().expectLong(leaf, TableLayout.TAG, indexes.plainTag());
+        if (condition.applies) batch.expectEntry(leaf, key, condition.expected);
+        Ref next = value.record != null ? batch.allocate(tree.schema.encode(value.record)) : Handle.refOf(value.handle);
+        Result<Batch.Swapped> swapped = batch.swapEntry(leaf, key, BTree.CAPACITY, next);
+        return Parts.decide(batch::commit, () -> {
+            Ref old = swapped.get().old();
+            if (old != null && swapped.get().entries() == 0 && !leaf.equals(tree.root)) merger.mergeSoon(key);
+            return Handle.ofNullable(type, old);
+        });
+    }
+
+    private @Nullable Handle<V> change(TypedTransaction tx, byte[] key, Condition condition, Value<V> value) {
+        TreeChanges changes = TreeChanges.of(merger, tx);
+        Lookup found = tree.await(changes.lookUp(key, indexes.areNone() ? null : valuePath));
+        Handle<V> old = Handle.ofNullable(type, found.value());
+        if (condition.applies && !Objects.equals(found.value(), condition.expected)) return old;
+        List<Indexes.Kept<V>> kept = indexes.of(found.tag());
+        Ref next = value.record != null
+                ? tx.raw().create(Place.near(found.table()), tree.schema.encode(value.record))
+                : Handle.refOf(value.handle);
+        if (!kept.isEmpty()) {
+            V before = found.view() != null ? tx.snapshot(found.view(), type).value() : read(tx, old);
+            V after = value.record != null ? value.record : read(tx, value.handle);
+            indexes.update(tx, kept, key, new Version<>(found.value(), before), new Version<>(next, after));
+        }
+        changes.put(key, next);
+        return old;
+    }
+
+    private @Nullable V read(TypedTransaction tx, @Nullable Handle<V> value) {
+        return value == null ? null : tx.get(value.as(type));
+    }
+}

@@ -1,0 +1,82 @@
+package io.driftwood.client.collections;
+
+import io.driftwood.wire.Writer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some keys of a sorted map or an index, and the direction in which to go through them.
+ *
+ * <pre>{@code
+ * Range.atLeast(monday).andBelow(friday).descending()
+ * }</pre>
+ */
+public final class Range<K> {
+    private final @Nullable Bound<K> low;
+    private final @Nullable Bound<K> high;
+    private final boolean isDescending;
+
+    /** @param isAfter whether it lies just after the key, or just before */
+    private record Bound<K>(K key, boolean isAfter) {
+        Bound {
+            Objects.requireNonNull(key, "a range's bound cannot be null");
+        }
+
+        byte[] encode(KeyCodec<K> codec) {
+            Writer out = new Writer().u8(0);
+            codec.write(key, out);
+            return isAfter ? Keys.afterPrefix(out.toArray()) : out.toArray();
+        }
+    }
+
+    private Range(@Nullable Bound<K> low, @Nullable Bound<K> high, boolean isDescending) {
+        this.low = low;
+        this.high = high;
+        this.isDescending = isDescending;
+    }
+
+    public static <K> Range<K> all() {
+        return new Range<>(null, null, false);
+    }
+
+    public static <K> Range<K> only(K key) {
+        return atLeast(key).andAtMost(key);
+    }
+
+    public static <K> Range<K> atLeast(K key) {
+        return new Range<>(new Bound<>(key, false), null, false);
+    }
+
+    public static <K> Range<K> above(K key) {
+        return new Range<>(new Bound<>(key, true), null, false);
+    }
+
+    public static <K> Range<K> atMost(K key) {
+        return Range.<K>all().andAtMost(key);
+    }
+
+    public static <K> Range<K> below(K key) {
+        return Range.<K>all().andBelow(key);
+    }
+
+    /** The same, with this upper bound. */
+    public Range<K> andAtMost(K key) {
+        return new Range<>(low, new Bound<>(key, true), isDescending);
+    }
+
+    public Range<K> andBelow(K key) {
+        return new Range<>(low, new Bound<>(key, false), isDescending);
+    }
+
+    /** The same keys, from the greatest down. */
+    public Range<K> descending() {
+        return new Range<>(low, high, true);
+    }
+
+    Scan.Bounds encode(KeyCodec<K> codec) {
+        return new Scan.Bounds(
+                low == null ? Keys.FIRST : low.encode(codec),
+                high == null ? Keys.END : high.encode(codec),
+                isDescending);
+    }
+}

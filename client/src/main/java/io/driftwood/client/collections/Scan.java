@@ -1,0 +1,152 @@
+package io.driftwood.client.collections;
+
+import io.driftwood.client.Path;
+import io.driftwood.client.View;
+import io.driftwood.client.collections.BranchCache.Route;
+import io.driftwood.client.collections.TreeChanges.Change;
+import io.driftwood.client.typed.DeclarationException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes through some keys of a tree, a leaf at a time. Each leaf's fence says where to go on, so a key that is there
+ * throughout is met exactly once, and in a transaction the leaves that are validated cover every phantom.
+ */
+final class Scan implements AutoCloseable {
+    /** It reads one more leaf ahead for each that it has passed, so a short scan wastes little. */
+    private static final int MAX_READ_AHEAD = 16;
+
+    private final BTree tree;
+    private final Supplier<Source> sources;
+    private final Bounds bounds;
+    private final @Nullable Path valuePath;
+    private final NavigableMap<byte[], Change> ownChanges;
+    private final Deque<Pending> reading = new ArrayDeque<>();
+    private @Nullable Source current;
+    private int passed;
+
+    /** The first key that it has not passed, and the first for which it has not asked. */
+    private byte[] next;
+
+    private byte[] unasked;
+
+    /** From the first key, up to but not including the second. */
+    record Bounds(byte[] from, byte[] to, boolean isDescending) {
+        static final Bounds ALL = new Bounds(Keys.FIRST, Keys.END, false);
+
+        boolean contains(byte[] key) {
+            return !Keys.isBelow(key, from) && Keys.isBelow(key, to);
+        }
+    }
+
+    /** @param value null unless values were asked for */
+    record Item(Source source, byte[] key, @Nullable CompletableFuture<View> value) {}
+
+    private record Pending(Source source, CompletableFuture<TreeNode> leaf) {}
+
+    /**
+     * @param sources gives one for each leaf, which is released when the scan has left that leaf
+     * @param valuePath null to read only keys
+     */
+    Scan(
+            BTree tree,
+            Supplier<Source> sources,
+            Bounds bounds,
+            @Nullable Path valuePath,
+            NavigableMap<byte[], Change> ownChanges) {
+        this.tree = tree;
+        this.sources = sources;
+        this.bounds = bounds;
+        this.valuePath = valuePath;
+        this.ownChanges = ownChanges;
+        next = bounds.isDescending ? Keys.before(bounds.to) : bounds.from;
+        unasked = next;
+    }
+
+    Stream<Item> stream() {
+        return Stream.iterate(List.<Item>of(), Objects::nonNull, items -> nextLeaf())
+                .flatMap(List::stream);
+    }
+
+    private @Nullable List<Item> nextLeaf() {
+        if (current != null) current.release();
+        while (bounds.contains(next)) {
+            while (reading.isEmpty() || (reading.size() < Math.min(passed, MAX_READ_AHEAD) && bounds.contains(unasked)))
+                ask();
+            Pending pending = reading.remove();
+            current = pending.source;
+            TreeNode leaf = tree.await(pending.leaf);
+            if (leaf.covers(next)) {
+                if (tree.type == Parts.INDEX_NODE && leaf.tag() == Indexes.DROPPED)
+                    throw new DeclarationException("the index has been dropped");
+                passed++;
+                return items(pending.source, leaf);
+            }
+            close();
+        }
+        return null;
+    }
+
+    /** It guesses where the leaf ends, so that it can ask for another before this one has come. */
+    private void ask() {
+        byte[] key = reading.isEmpty() ? next : unasked;
+        Source source = sources.get();
+        try {
+            Route route = tree.await(tree.route(source, key));
+            byte[] low = Keys.lowered(route.low());
+            byte[] high = Keys.lowered(route.high());
+            boolean isWhollyWanted = !Keys.isBelow(low, bounds.from) && !Keys.isBelow(bounds.to, high);
+            reading.add(new Pending(source, tree.read(source, key, isWhollyWanted ? valuePath : null)));
+            unasked = beyond(low, high);
+        } catch (RuntimeException e) {
+            source.release();
+            throw e;
+        }
+    }
+
+    private byte[] beyond(byte[] low, byte[] high) {
+        return bounds.isDescending ? Keys.before(low) : high;
+    }
+
+    private List<Item> items(Source source, TreeNode leaf) {
+        byte[] start = next;
+        next = beyond(leaf.low(), leaf.high());
+        List<Item> items = new ArrayList<>(leaf.size());
+        for (int i = 0; i < leaf.size(); i++) {
+            byte[] key = leaf.key(i);
+            if (isWanted(key, start) && !isChanged(ownChanges.get(key)))
+                items.add(new Item(source, key, valuePath == null ? null : source.value(leaf.page(), i, valuePath)));
+        }
+        for (Change own : ownChanges.subMap(leaf.low(), leaf.high()).values()) {
+            if (own.value() != null && isChanged(own) && isWanted(own.key(), start))
+                items.add(new Item(source, own.key(), valuePath == null ? null : source.read(own.value(), valuePath)));
+        }
+        if (!ownChanges.isEmpty()) items.sort((a, b) -> Keys.ORDER.compare(a.key, b.key));
+        if (bounds.isDescending) Collections.reverse(items);
+        return items;
+    }
+
+    /** A leaf that has merged with the last one has keys that were passed already. */
+    private boolean isWanted(byte[] key, byte[] start) {
+        return bounds.contains(key) && !(bounds.isDescending ? Keys.isBelow(start, key) : Keys.isBelow(key, start));
+    }
+
+    private static boolean isChanged(@Nullable Change own) {
+        return own != null && own.isChange();
+    }
+
+    @Override
+    public void close() {
+        if (current != null) current.release();
+        while (!reading.isEmpty()) reading.remove().source.release();
+    }
+}

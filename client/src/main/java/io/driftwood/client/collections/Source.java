@@ -1,0 +1,85 @@
+package io.driftwood.client.collections;
+
+import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.Followed;
+import io.driftwood.client.Lookup;
+import io.driftwood.client.Path;
+import io.driftwood.client.Ref;
+import io.driftwood.client.View;
+import io.driftwood.client.typed.Context;
+import io.driftwood.client.typed.Snapshot;
+import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.TypedTransaction;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The untyped reads of a scope or a transaction, so that collections can treat the two alike.
+ *
+ * @param isOwn whether it is a scope that was opened for one page, and is closed with it
+ */
+record Source(Context context, boolean isOwn) {
+    private static final Duration LEAST_DEADLINE = Duration.ofMillis(1);
+
+    Source(Context context) {
+        this(context, false);
+    }
+
+    /** An object whose references are all values, and perhaps those too. */
+    record Page(View view, @Nullable Followed<@Nullable View> values) {}
+
+    Ref keep(Ref handle) {
+        return context instanceof TypedScope scope
+                ? scope.raw().keep(handle)
+                : tx().raw().keep(handle);
+    }
+
+    CompletableFuture<View> read(Ref object, Path path) {
+        if (context instanceof TypedScope scope) return scope.raw().async().read(object, path);
+        return tx().raw().readAsync(object, path);
+    }
+
+    CompletableFuture<Lookup> lookUp(Ref table, byte[] key, @Nullable Path path) {
+        if (context instanceof TypedScope scope) return scope.raw().async().lookUp(table, key, path);
+        return tx().raw().lookUpAsync(table, key, path);
+    }
+
+    /** Unless the path is null, the values come with it, if they fit in one reply. */
+    CompletableFuture<Page> readPage(Ref page, @Nullable Path valuePath) {
+        if (valuePath == null) return read(page, Path.NONE).thenApply(view -> new Page(view, null));
+        return read(page, Path.each(valuePath))
+                .thenApply(view -> new Page(view, view.followEach()))
+                .exceptionallyCompose(failure -> Parts.cause(failure) instanceof BadArgumentException
+                        ? readPage(page, null)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** What a field that is not null points to. It is read now unless it came with its page. */
+    CompletableFuture<View> value(Page page, int field, Path valuePath) {
+        View came = page.values == null || field >= page.values.size() ? null : page.values.get(field);
+        if (came != null) return CompletableFuture.completedFuture(came);
+        return read(Objects.requireNonNull(page.view.getRef(field)), valuePath);
+    }
+
+    <K, V> HeapEntry<K, V> entry(K key, View value, Class<V> type) {
+        Snapshot<V> found = context.snapshot(value, type);
+        return new HeapEntry<>(key, found.handle(), found.value());
+    }
+
+    /** For a read in another scope on its behalf. */
+    Duration deadline() {
+        if (context instanceof TypedScope scope) return scope.raw().deadline();
+        Duration left = tx().raw().timeLeft();
+        return left.compareTo(LEAST_DEADLINE) < 0 ? LEAST_DEADLINE : left;
+    }
+
+    void release() {
+        if (isOwn) ((TypedScope) context).close();
+    }
+
+    private TypedTransaction tx() {
+        return (TypedTransaction) context;
+    }
+}

@@ -1,0 +1,44 @@
+package io.driftwood.client.collections;
+
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Where a tree's new leaves go. Values are made beside their leaf, and do not follow it. So a leaf that leaves its shard
+ * spreads the load, but its values are a request further away until they are replaced.
+ */
+enum Spread {
+    /** Keys begin with a hash, and each shard has a stretch of those. Once leaves are narrower, they split in place. */
+    BY_HASH,
+
+    /** Keys are in the user's order, so any stretch may grow large. One new leaf in a few begins a run on another shard. */
+    IN_RUNS;
+
+    private static final int RUN_LEAVES = 4;
+
+    /**
+     * @param key one from the middle of the new leaf
+     * @param isNew whether it has hardly any values yet, and so loses nothing by leaving
+     */
+    Place place(Driftwood heap, Ref root, Ref sibling, byte[] key, boolean isNew) {
+        int[] shards = heap.nodes().stream()
+                .flatMap(node -> node.shards().stream())
+                .mapToInt(id -> id)
+                .sorted()
+                .toArray();
+        if (shards.length == 0) return Place.anywhere();
+        int turn;
+        if (this == BY_HASH) {
+            long hash = Integer.toUnsignedLong(ByteBuffer.wrap(key).getInt(1));
+            turn = (int) ((hash * shards.length) >>> Integer.SIZE) + root.homeShard();
+        } else {
+            int lot = (int) ((Arrays.hashCode(key) * 0x9E3779B97F4A7C15L) >>> 33);
+            if (!isNew && lot % RUN_LEAVES != 0) return Place.near(sibling);
+            turn = lot / RUN_LEAVES;
+        }
+        return Place.preferShard(shards[turn % shards.length]);
+    }
+}

@@ -1,0 +1,227 @@
+package io.driftwood.client.collections;
+
+import static io.driftwood.client.collections.BTree.CAPACITY;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.driftwood.client.ConflictException;
+import io.driftwood.client.Deferred;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Lookup;
+import io.driftwood.client.Path;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Transaction;
+import io.driftwood.client.collections.TreeNode.Entry;
+import io.driftwood.client.typed.TypedTransaction;
+import io.driftwood.wire.TableLayout;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one attempt at a transaction has read and changed in a tree. The changes are made when its body has returned, from
+ * the leaves up. So each node is written once, and the body never has to find its way through splits of its own.
+ */
+final class TreeChanges implements Deferred {
+    /** A shard rewrites a node for each entry that comes or goes, so more than this are sent as a new image. */
+    private static final int MAX_SINGLE_WRITES = 8;
+
+    /** The most that a split leaves in a node: usually, and when keys come in order, as they probably will again. */
+    private static final int FILL = CAPACITY * 3 / 4;
+
+    private static final int APPEND_FILL = CAPACITY * 7 / 8;
+
+    private final BTree tree;
+    private final Merger merger;
+    private final Transaction tx;
+    private final Source source;
+    private final NavigableMap<byte[], Change> known = new ConcurrentSkipListMap<>(Keys.ORDER);
+    private final Queue<byte[]> emptied = new ConcurrentLinkedQueue<>();
+    private volatile boolean splitsOnlyToInsert;
+
+    /** @param found what the tree has, which is validated */
+    record Change(byte[] key, Lookup found, @Nullable Ref value) {
+        boolean isChange() {
+            return !Objects.equals(found.value(), value);
+        }
+
+        /** In entries: -1, 0 or 1. */
+        int growth() {
+            return (value == null ? 0 : 1) - (found.value() == null ? 0 : 1);
+        }
+    }
+
+    private TreeChanges(Merger merger, TypedTransaction tx) {
+        this.tree = merger.tree;
+        this.merger = merger;
+        this.tx = tx.raw();
+        this.source = new Source(tx);
+    }
+
+    static TreeChanges of(Merger merger, TypedTransaction tx) {
+        return tx.raw().deferred(merger.tree.root, TreeChanges.class, () -> new TreeChanges(merger, tx));
+    }
+
+    /** As {@link BTree#lookUp}, with this attempt's changes. */
+    CompletableFuture<Lookup> lookUp(byte[] key, @Nullable Path path) {
+        Change change = known.get(key);
+        if (change == null)
+            return tree.lookUp(source, key, path).thenApply(found -> {
+                known.putIfAbsent(key, new Change(key, found, found.value()));
+                return found;
+            });
+        Lookup found = change.found;
+        if (change.value == null || path == null)
+            return completedFuture(new Lookup(found.table(), found.tag(), found.entries(), change.value, null));
+        return tx.readAsync(change.value, path)
+                .thenApply(view -> new Lookup(found.table(), found.tag(), found.entries(), change.value, view));
+    }
+
+    /** The key must have been looked up. Null removes it. */
+    void put(byte[] key, @Nullable Ref value) {
+        known.put(key, new Change(key, Objects.requireNonNull(known.get(key)).found, value));
+    }
+
+    NavigableMap<byte[], Change> known() {
+        return known;
+    }
+
+    /** For when the heap has no room for a split: a value that is only replaced then breaks B3 instead. */
+    void splitOnlyToInsert() {
+        splitsOnlyToInsert = true;
+    }
+
+    @Override
+    public CompletableFuture<?> flush() {
+        return writeLevel(known.values().stream().filter(Change::isChange).toList());
+    }
+
+    @Override
+    public void committed() {
+        emptied.forEach(merger::mergeSoon);
+    }
+
+    private CompletableFuture<Void> writeLevel(List<Change> changes) {
+        if (changes.isEmpty()) return completedFuture(null);
+        Map<Ref, List<Change>> byNode = new LinkedHashMap<>();
+        for (Change change : changes)
+            byNode.computeIfAbsent(change.found.table(), node -> new ArrayList<>())
+                    .add(change);
+        return Parts.all(byNode.values().stream().map(this::writeNode))
+                .thenCompose(
+                        links -> Parts.all(links.stream().flatMap(List::stream).map(this::inParent)))
+                .thenCompose(this::writeLevel);
+    }
+
+    private CompletableFuture<Change> inParent(Entry link) {
+        return tree.lookUp(source, link.key(), null).thenApply(found -> new Change(link.key(), found, link.value()));
+    }
+
+    /** Gives the links that its parent is to have, to nodes that are new. */
+    private CompletableFuture<List<Entry>> writeNode(List<Change> changes) {
+        Change first = changes.get(0);
+        Ref node = first.found.table();
+        int removed = (int) changes.stream().filter(each -> each.growth() < 0).count();
+        int added = (int) changes.stream().filter(each -> each.growth() > 0).count();
+        int kept = first.found.entries() - removed;
+        if (kept + added == 0 && !node.equals(tree.root)) emptied.add(first.key);
+        int capacity = splitsOnlyToInsert && added == 0 ? TableLayout.MAX_ENTRIES : CAPACITY;
+        boolean fits = kept + Math.max(1, added) <= capacity && !(added > 0 && isCramped(node.homeShard()));
+        if (!fits || changes.size() > MAX_SINGLE_WRITES)
+            return tx.readAsync(node, Path.NONE)
+                    .thenApply(view -> rewrite(TreeNode.of(new Source.Page(view, null)), changes, added > 0));
+        changes.stream()
+                .sorted(Comparator.comparingInt(Change::growth))
+                .forEach(change -> tx.putEntry(node, change.key, capacity, change.value));
+        return completedFuture(List.of());
+    }
+
+    private boolean isCramped(int shard) {
+        return tree.schema.heap().isRoomOnlyElsewhere(shard);
+    }
+
+    private List<Entry> rewrite(TreeNode node, List<Change> changes, boolean grows) {
+        TreeMap<byte[], Entry> merged = new TreeMap<>(Keys.ORDER);
+        for (Entry entry : node.entries()) merged.put(entry.key(), entry);
+        boolean isAppend = tree.spread == Spread.IN_RUNS && !merged.isEmpty();
+        for (Change change : changes) {
+            if (!node.covers(change.key)) throw new ConflictException("a node was split since a key was looked up");
+            isAppend = isAppend && Keys.isBelow(node.key(node.size() - 1), change.key);
+            if (change.value == null) merged.remove(change.key);
+            else merged.put(change.key, new Entry(change.key, change.value));
+        }
+        List<Entry> entries = List.copyOf(merged.values());
+        // A node grows in place, so it leaves a shard that is full while others are not.
+        boolean leaves = grows && isCramped(node.page().view().shard());
+        Piece whole = new Piece(node.low(), entries, node.high(), node.tag());
+        if (entries.size() < CAPACITY && !leaves) {
+            tx.setFields(node.ref(), whole.draft(tree.type));
+            return List.of();
+        }
+        List<Piece> pieces = whole.cut(isAppend);
+        if (node.ref().equals(tree.root)) {
+            growRoot(pieces);
+            return List.of();
+        }
+        tx.setFields(
+                node.ref(), leaves ? TreeNode.retired(tree.type) : pieces.get(0).draft(tree.type));
+        return create(pieces.subList(leaves ? 0 : 1, pieces.size()), node.ref(), isAppend);
+    }
+
+    /** B4. All that it had goes into new nodes. */
+    private void growRoot(List<Piece> children) {
+        byte[] low = Keys.raised(children.get(0).low);
+        Piece root = new Piece(low, create(children, tree.root, false), Keys.raised(low), 0);
+        if (root.entries.size() < CAPACITY) tx.setFields(tree.root, root.draft(tree.type));
+        else growRoot(root.cut(false));
+    }
+
+    private List<Entry> create(List<Piece> pieces, Ref sibling, boolean isAppend) {
+        List<Entry> links = new ArrayList<>();
+        for (Piece piece : pieces) {
+            byte[] middle = piece.entries.get(piece.entries.size() / 2).key();
+            Place place = middle[0] > 0
+                    ? Place.near(sibling)
+                    : tree.spread.place(tree.schema.heap(), tree.root, sibling, middle, isAppend);
+            links.add(new Entry(Keys.raised(piece.low), tx.create(place, piece.draft(tree.type))));
+        }
+        return links;
+    }
+
+    /** What a node is to hold. */
+    private record Piece(byte[] low, List<Entry> entries, byte[] high, long tag) {
+        Draft draft(int type) {
+            return TreeNode.draft(type, tag, low, entries, high);
+        }
+
+        List<Piece> cut(boolean isAppend) {
+            int count = (entries.size() + FILL - 1) / FILL;
+            int each = isAppend ? APPEND_FILL : (entries.size() + count - 1) / count;
+            List<Piece> pieces = new ArrayList<>();
+            byte[] from = low;
+            for (int start = 0; start < entries.size(); start += each) {
+                int end = Math.min(entries.size(), start + each);
+                byte[] to = end == entries.size() ? high : fence(end);
+                pieces.add(new Piece(from, entries.subList(start, end), to, tag));
+                from = to;
+            }
+            return pieces;
+        }
+
+        /** A branch's first key is its low fence. A leaf's fence need only part its keys. */
+        private byte[] fence(int entry) {
+            byte[] key = entries.get(entry).key();
+            return key[0] > 0 ? key : Keys.between(entries.get(entry - 1).key(), key);
+        }
+    }
+}
