@@ -164,15 +164,36 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<Void> setRoot(String name, @Nullable Ref value) {
-        ClientCall call = onRoot(Op.SWAP_ROOT, name).value(value);
-        return call.send(call.expect(NOTHING));
+        if (value == null) return removeRoot(name);
+        long wanted = value.id();
+        ClientCall call = onRoot(Op.CAS_ROOT, name).compared(null).value(value);
+        CallFuture<Long> found = call.send(call.expect((self, in) -> in.i64()));
+        CallFuture<Void> promise = new CallFuture<>();
+        checkWasUnset(name, wanted, found, promise);
+        return promise;
+    }
+
+    private static void checkWasUnset(
+            String name, long wanted, CompletableFuture<?> found, CompletableFuture<Void> set) {
+        var unused = found.handle((old, failure) -> {
+            if (failure instanceof OutcomeUnknownException unknown) {
+                CompletableFuture<Void> late = new CompletableFuture<>();
+                checkWasUnset(name, wanted, unknown.outcome(), late);
+                return set.completeExceptionally(
+                        new OutcomeUnknownException(String.valueOf(unknown.getMessage()), late));
+            }
+            if (failure != null) return set.completeExceptionally(failure);
+            boolean wasUnset = old.equals(Refs.NULL) || old.equals(wanted);
+            return wasUnset ? set.complete(null) : set.completeExceptionally(Transaction.rootIsSet(name));
+        });
     }
 
     public CompletableFuture<Void> removeRoot(String name) {
-        return setRoot(name, null);
+        ClientCall call = onRoot(Op.SWAP_ROOT, name).value(null);
+        return call.send(call.expect(NOTHING));
     }
 
-    public CompletableFuture<@Nullable Ref> swapRoot(String name, @Nullable Ref value) {
+    public CompletableFuture<@Nullable Ref> replaceRoot(String name, @Nullable Ref value) {
         ClientCall call = onRoot(Op.SWAP_ROOT, name).value(value);
         return call.send(call.expect(ClientCall::readRef));
     }

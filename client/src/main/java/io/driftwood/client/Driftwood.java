@@ -15,9 +15,8 @@ import java.util.concurrent.CompletableFuture;
  * <pre>{@code
  * try (Driftwood heap = Driftwood.connect("localhost:7400");
  *         Scope scope = heap.scope()) {
- *     Ref counter = scope.allocate(Draft.of().longs(0));
- *     scope.setRoot("visits", counter);
- *     scope.getAndAdd(counter, 0, 1);
+ *     scope.compareAndSetRoot("visits", null, scope.allocate(Draft.of().longs(0)));
+ *     scope.getAndAdd(scope.getRoot("visits"), 0, 1);
  * }
  * }</pre>
  *

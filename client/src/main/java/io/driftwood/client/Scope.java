@@ -169,7 +169,10 @@ public final class Scope implements AutoCloseable {
         return engine.await(blocking().getRoot(name));
     }
 
-    /** Points a named root at an object, or removes it if the value is null. */
+    /**
+     * Gives an object a name, or removes the root if the value is null. If another object has that name, it is a {@link
+     * BadArgumentException}, since all that hangs from that one would be lost: see {@link #replaceRoot}.
+     */
     public void setRoot(String name, @Nullable Ref value) {
         engine.await(blocking().setRoot(name, value));
     }
@@ -178,9 +181,9 @@ public final class Scope implements AutoCloseable {
         engine.await(blocking().removeRoot(name));
     }
 
-    /** Sets a named root and returns what it pointed to. */
-    public @Nullable Ref swapRoot(String name, @Nullable Ref value) {
-        return engine.await(blocking().swapRoot(name, value));
+    /** Sets a named root whatever it pointed to, and returns that. */
+    public @Nullable Ref replaceRoot(String name, @Nullable Ref value) {
+        return engine.await(blocking().replaceRoot(name, value));
     }
 
     /** Sets a named root if it is as expected, where null means that there is none. */

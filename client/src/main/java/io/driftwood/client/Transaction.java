@@ -44,7 +44,7 @@ public final class Transaction {
     /** The first so many writes, by their objects. Most bodies never read after they write, so it is made when needed. */
     private Map<Long, List<Access>> writesByObject = Map.of();
 
-    private Map<Long, Deferred> deferred = Map.of();
+    private Map<Object, Deferred> deferred = Map.of();
     private boolean isFlushed;
     private int writesIndexed;
     /** The one reply that all its readings came in, and whether there were others after all. */
@@ -319,8 +319,25 @@ public final class Transaction {
         return value;
     }
 
-    /** Points a named root at an object, or removes it if the value is null. */
+    /** As {@link Scope#setRoot}. If another object has the name, the transaction fails when its body has returned. */
     public synchronized void setRoot(String name, @Nullable Ref value) {
+        if (value != null) {
+            CompletableFuture<Void> check = getRootAsync(name).thenAccept(old -> {
+                if (old != null && !old.equals(value)) throw rootIsSet(name);
+            });
+            if (deferred.isEmpty()) deferred = new LinkedHashMap<>();
+            deferred.put(check, () -> check);
+        }
+        replaceRoot(name, value);
+    }
+
+    static BadArgumentException rootIsSet(String name) {
+        return new BadArgumentException("the root '" + name + "' is set already, and what hangs from it would be lost."
+                + " Use getRoot to find that, or replaceRoot to let it go");
+    }
+
+    /** Sets a named root whatever it points to, without reading it. */
+    public synchronized void replaceRoot(String name, @Nullable Ref value) {
         writes.add(new Access.SetRoot(Utf8.encode(name, BadArgumentException::new), idOf(value)));
     }
 

@@ -93,7 +93,7 @@ class TransactionFailuresTest {
         var attempt = once(tx -> {
             Ref made = tx.create(Draft.of());
             assertThrows(BadArgumentException.class, () -> async.setRoot("orders", made));
-            assertThrows(BadArgumentException.class, () -> async.swapRoot("orders", made));
+            assertThrows(BadArgumentException.class, () -> async.replaceRoot("orders", made));
             assertThrows(BadArgumentException.class, () -> async.compareAndSetRoot("orders", a, made));
             assertThrows(BadArgumentException.class, () -> async.migrate(a, Place.near(made)));
             throw new IllegalStateException();

@@ -89,7 +89,7 @@ public final class OrderBook implements AutoCloseable {
                         workload.plain(),
                         workload.scatter(),
                         workload.owners());
-                scope.setRoot(name, scope.allocate(Place.anywhere(), Cover.class, cover));
+                scope.replaceRoot(name, scope.allocate(Place.anywhere(), Cover.class, cover));
             }
         });
         return open(heap, name);

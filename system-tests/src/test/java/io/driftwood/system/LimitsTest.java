@@ -153,7 +153,8 @@ class LimitsTest extends SmallCluster {
             atLimit(Limit.DECLARED_TYPES, n -> {
                 byte[][] lines = new byte[n - 1][];
                 Arrays.setAll(lines, i -> ("Type" + i + ";0").getBytes(StandardCharsets.UTF_8));
-                raw.setRoot("driftwood/types", raw.allocate(Draft.of(listType).bytes(lines)));
+                raw.replaceRoot(
+                        "driftwood/types", raw.allocate(Draft.of(listType).bytes(lines)));
                 Schema.declare(heap, Item.class);
             });
         }

@@ -66,6 +66,31 @@ class MisuseTest extends SmallCluster {
     }
 
     @Test
+    void aRootThatIsSetIsReplacedOnlyIfThatIsAskedFor() {
+        try (TypedScope scope = Schema.declare(heap, Box.class).scope()) {
+            Handle<Box> first = scope.allocate(Box.class, new Box(1, "", null));
+            Handle<Box> second = scope.allocate(Box.class, new Box(2, "", null));
+            scope.setRoot("precious", first);
+            scope.setRoot("precious", first);
+            assertThrows(BadArgumentException.class, () -> scope.setRoot("precious", second));
+            assertThrows(
+                    BadArgumentException.class,
+                    () -> scope.update(tx -> tx.setRoot("precious", tx.create(new Box(3, "", null)))));
+            assertEquals(first, scope.getRoot("precious", Box.class));
+            scope.replaceRoot("precious", second);
+            assertEquals(second, scope.getRoot("precious", Box.class));
+            scope.update(tx -> {
+                tx.setRoot("precious", null);
+                tx.setRoot("precious", first);
+            });
+            assertEquals(first, scope.getRoot("precious", Box.class));
+            scope.update(tx -> tx.replaceRoot("precious", second));
+            assertEquals(second, scope.getRoot("precious", Box.class));
+            scope.setRoot("precious", null);
+        }
+    }
+
+    @Test
     void noTypedWriteTouchesAnObjectOfAnotherType() {
         try (TypedScope scope = Schema.declare(heap, Box.class, Crate.class).scope()) {
             Box value = new Box(5, "mine", null);

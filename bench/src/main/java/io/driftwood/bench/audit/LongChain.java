@@ -81,7 +81,7 @@ public final class LongChain {
                 left -= links;
             }
             if (shape == Shape.RING && end.first != null) scope.set(end.first, Wagon.NEXT, end.link);
-            scope.setRoot(root, end.link);
+            scope.replaceRoot(root, end.link);
         }
     }
 

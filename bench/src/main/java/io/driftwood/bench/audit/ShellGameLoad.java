@@ -107,7 +107,7 @@ public final class ShellGameLoad implements AutoCloseable {
                 int table = (int) nth;
                 tables[table] = Retry.get(() -> layTable(schema, scope, picker, table, shards.get(table)));
             });
-            Retry.run(() -> scope.setRoot(root, scope.allocate(Draft.of().refs(tables))));
+            Retry.run(() -> scope.replaceRoot(root, scope.allocate(Draft.of().refs(tables))));
         }
         return LongStream.range(0, (long) CUPS * tables.length)
                 .mapToObj(Census::of)

@@ -82,7 +82,7 @@ public final class LoadDriver implements AutoCloseable {
 
     /** Waits for so many workers to join the driver that is named after this order book, and puts them in a ring. */
     public void muster(String book, int count) throws InterruptedException {
-        Retry.run(() -> scope.setRoot(
+        Retry.run(() -> scope.replaceRoot(
                 root(book),
                 scope.allocate(ControlMessage.Rendezvous.class, new ControlMessage.Rendezvous(hellos, book))));
         try {

@@ -69,7 +69,7 @@ public final class HoldMoves implements AutoCloseable {
                     tx.define(shipment, new OpenShipment(top));
                     all[i] = shipment.ref();
                 }
-                tx.raw().setRoot(root, tx.raw().create(Draft.of().refs(all)));
+                tx.raw().replaceRoot(root, tx.raw().create(Draft.of().refs(all)));
             });
         }
         return new HoldMoves(heap, root);

@@ -149,7 +149,12 @@ public final class TypedScope implements Context, AutoCloseable {
         return Handle.ofNullable(type, scope.getRoot(name));
     }
 
-    /** Points a named root at an object, or removes it if the value is null. */
+    /** Sets a named root whatever it pointed to, which is garbage unless something else leads to it. */
+    public void replaceRoot(String name, @Nullable Handle<?> value) {
+        scope.replaceRoot(name, Handle.refOf(value));
+    }
+
+    /** See {@link Scope#setRoot}. */
     public void setRoot(String name, @Nullable Handle<?> value) {
         scope.setRoot(name, Handle.refOf(value));
     }

@@ -131,7 +131,12 @@ public final class TypedTransaction implements Context {
         return Handle.ofNullable(type, tx.getRoot(name));
     }
 
-    /** Points a named root at an object, or removes it if the value is null. */
+    /** See {@link Transaction#replaceRoot}. */
+    public void replaceRoot(String name, @Nullable Handle<?> value) {
+        tx.replaceRoot(name, Handle.refOf(value));
+    }
+
+    /** See {@link Transaction#setRoot}. */
     public void setRoot(String name, @Nullable Handle<?> value) {
         tx.setRoot(name, Handle.refOf(value));
     }

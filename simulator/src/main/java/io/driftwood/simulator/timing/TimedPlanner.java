@@ -88,7 +88,7 @@ final class TimedPlanner {
         return connected
                 .thenCompose(
                         _ -> kept().async().allocate(Place.onShard(shards[page]), Draft.of(0, ordersPerPage, 0, 0)))
-                .thenCompose(made -> kept().async().setRoot("page-" + page, made));
+                .thenCompose(made -> kept().async().replaceRoot("page-" + page, made));
     }
 
     CompletableFuture<?> findPages() {

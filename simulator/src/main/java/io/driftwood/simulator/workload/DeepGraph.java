@@ -73,7 +73,7 @@ public final class DeepGraph {
                 tx.setRef(link, SIDE, rail);
                 head = link;
             }
-            tx.setRoot(root, head);
+            tx.replaceRoot(root, head);
             return true;
         });
     }

@@ -249,7 +249,7 @@ final class LedgerWorkload {
                     tx.setLong(cells.get(cell), 0, value);
                 } else {
                     value %= ledger.size + 1;
-                    tx.setRoot(rootCell, value == 0 ? null : cells.get((int) value - 1));
+                    tx.replaceRoot(rootCell, value == 0 ? null : cells.get((int) value - 1));
                 }
                 if (!objects) attempt.write(cell, value);
             }

@@ -63,7 +63,7 @@ final class ShellGameWorkload {
             case RECEIVE, SEND -> channels.receive(program);
             case REDEEM, ISSUE -> redeem(program);
             case ALLOCATE -> allocate(program, null, null);
-            case SWAP, SWAP_ROOT -> swapRoot(program, null);
+            case SWAP, SWAP_ROOT -> replaceRoot(program, null);
             default -> getRoot(program);
         }
     }
@@ -94,7 +94,7 @@ final class ShellGameWorkload {
                 passed = value;
             }
             case GET_ROOT -> getRoot(program);
-            case SWAP_ROOT -> passed = swapRoot(program, target);
+            case SWAP_ROOT -> passed = replaceRoot(program, target);
             case SEND -> {
                 channels.send(program, target);
                 passed = target;
@@ -285,11 +285,11 @@ final class ShellGameWorkload {
                 .whenDone(program::keep));
     }
 
-    private @Nullable Ref swapRoot(SimulatedProgram program, @Nullable Ref value) {
+    private @Nullable Ref replaceRoot(SimulatedProgram program, @Nullable Ref value) {
         String cup = program.random.pick(CUPS);
         if (value != null) shells.pinning(value);
         program.start(new WorkloadCall<@Nullable Ref>(
-                        "swap a root", scope -> scope.async().swapRoot(cup, value), value)
+                        "swap a root", scope -> scope.async().replaceRoot(cup, value), value)
                 .whenDone(program::keep));
         return value;
     }

@@ -131,7 +131,7 @@ final class ShellTransaction {
         int index = indexOfNew(value);
         if (index >= 0) shells.pinningNew(stamps.get(index));
         else if (value != null) shells.pinning(value);
-        tx.setRoot(name, value);
+        tx.replaceRoot(name, value);
     }
 
     boolean isNew(Ref value) {

@@ -157,7 +157,7 @@ class FrameFuzzTest {
                 .thenCompose(object -> CompletableFuture.allOf(
                         scope.read(object, Path.edge(0)),
                         scope.getAndAdd(object, 0, 1),
-                        scope.swapRoot("root", object),
+                        scope.replaceRoot("root", object),
                         scope.listRoots("", 5),
                         scope.transact(tx -> CompletableFuture.completedFuture(
                                 tx.create(Place.onShard(1), Draft.of().refs(tx.create(Place.onShard(2), Draft.of()))))),

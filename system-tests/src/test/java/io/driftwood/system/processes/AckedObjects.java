@@ -43,7 +43,7 @@ final class AckedObjects implements AutoCloseable {
         scope = heap.scope();
         for (int shard : ClusterCase.shardsOf(heap)) {
             Ref head = scope.allocate(Place.onShard(shard), Draft.of(0, 1, 1, 0));
-            scope.setRoot("book-" + shard, head);
+            scope.replaceRoot("book-" + shard, head);
             books.add(new Book(shard, head, new AtomicLong()));
         }
     }

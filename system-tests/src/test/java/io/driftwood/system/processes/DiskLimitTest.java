@@ -117,7 +117,7 @@ class DiskLimitTest extends ClusterCase {
         List<Integer> shards = shardsOf(heap);
         try (Scope scope = heap.scope(PATIENCE)) {
             Place place = Place.onShard(shards.get(number % shards.size()));
-            scope.setRoot(root, scope.allocate(place, Draft.of().bytes(solid(PAGE_BYTES - 256))));
+            scope.replaceRoot(root, scope.allocate(place, Draft.of().bytes(solid(PAGE_BYTES - 256))));
         }
         File[] files = requireNonNull(cluster().data(number % 3 + 1).toFile().listFiles());
         mostBytes =

@@ -102,7 +102,7 @@ class OutOfRoomTest extends ClusterCase {
                     for (int i = 0; i < 4000; i++)
                         link = tx.create(
                                 Place.onShard(1 + i % 2 * 2), Draft.of().refs(link));
-                    tx.setRoot("chain", link);
+                    tx.replaceRoot("chain", link);
                     return link;
                 }),
                 PATIENCE);

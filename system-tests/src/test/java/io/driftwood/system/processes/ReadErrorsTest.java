@@ -121,7 +121,7 @@ class ReadErrorsTest extends ClusterCase {
         try (Scope scope = heap.scope(PATIENCE)) {
             Place place = Place.onShard(shardsOf(heap).getFirst());
             for (int i = 0; i < megabytes; i++)
-                scope.setRoot("page-" + i, scope.allocate(place, Draft.of().bytes(new byte[1 << 20])));
+                scope.replaceRoot("page-" + i, scope.allocate(place, Draft.of().bytes(new byte[1 << 20])));
         }
     }
 

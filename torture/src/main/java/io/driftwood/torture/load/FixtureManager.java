@@ -125,7 +125,7 @@ public record FixtureManager(ClusterAccess access, Recorder recorder) {
 
     private static String setRoot(RecordingSession session, Scope scope, String root, @Nullable Ref value) {
         return session.insist(() -> {
-            session.step("root", root, () -> scope.setRoot(root, value));
+            session.step("root", root, () -> scope.replaceRoot(root, value));
             return root;
         });
     }

@@ -141,7 +141,7 @@ final class RegisterLoad {
         }
         Ref value = session.allocate(scope, session.anyShard(), Draft.of());
         Entry entry = recorder.begin(LoadNames.REGISTER, "swap", rootRegister).value(value.id());
-        session.call(entry.announce(), Ref.class, () -> scope.swapRoot(rootRegister, value), Ref::id)
+        session.call(entry.announce(), Ref.class, () -> scope.replaceRoot(rootRegister, value), Ref::id)
                 .ifPresent(old -> session.read(scope, old));
     }
 }
