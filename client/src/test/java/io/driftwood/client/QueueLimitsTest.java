@@ -43,9 +43,10 @@ class QueueLimitsTest {
                 Limit.WAITING_RESERVATIONS,
                 Limit.WAITING_RESERVATIONS.max(),
                 () -> async.transactOnce(tx -> {
-                    Ref target = tx.create(Place.onShard(2), Draft.of());
-                    return CompletableFuture.completedFuture(
-                            tx.create(Place.onShard(1), Draft.of().refs(target)));
+                    // Shard 1 is the home, so the blank is always shard 2's, whether it is delivered or written first.
+                    Ref holder = tx.declare(Place.onShard(1));
+                    tx.define(holder, Draft.of().refs(tx.create(Place.onShard(2), Draft.of())));
+                    return CompletableFuture.completedFuture(holder);
                 }));
     }
 
