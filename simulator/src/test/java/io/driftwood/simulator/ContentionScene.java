@@ -132,7 +132,7 @@ final class ContentionScene implements AutoCloseable {
             running++;
             long startNs = world.nowNs();
             Scope scope = program.client.scope();
-            var unused = call.apply(scope.async()).whenComplete((_, failure) -> {
+            var _ = call.apply(scope.async()).whenComplete((_, failure) -> {
                 running--;
                 scope.close();
                 if (failure == null) tookMs.add((world.nowNs() - startNs) / MS);
