@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Which shard gets which part of a {@link ChangeSet}, going by where objects were last seen, and the requests that say so. */
 final class CommitPlan implements LongUnaryOperator {
-    /** More than this would crowd others out of the outbox. */
-    private static final int MAX_POSTED_BYTES = 32 << 10;
+    /** More than this would crowd others out of the outbox, and a second pass through a log would cost more than a round. */
+    private static final int MAX_POSTED_BYTES = 16 << 10;
 
     private static final int[] NO_SHARDS = {};
 
