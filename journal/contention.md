@@ -24,10 +24,10 @@ These are in the simulator, with 5 ms each way, a deadline of 2 s, and one seed.
 | and the writers beside them | 4,419 | 3,969 | 3,463 | 3,857 |
 | bodies of 50 ms | 1 / 14 | 34 / 0, 895 | 70 / 0, 249 | 43 / 0, 625 |
 
-**Claims by age** (AGE_HASH) have no queue. A claim takes all its objects or none, and takes them from anyone younger, as in Polaris. Nobody waits while holding something, so there
+**Claims by age** (`12b03856`) have no queue. A claim takes all its objects or none, and takes them from anyone younger, as in Polaris. Nobody waits while holding something, so there
 are no convoys. But the objects stand idle while the losers sleep, and a claimant is often displaced in mid-attempt.
 
-**Queues** (first in QUEUE_HASH) hand over in order, and each claimant knows how far it has to go, so it can be refused as soon as that is too far. Their cost is the convoy: a claimant that is first for
+**Queues** (first in `e3f58bb0`) hand over in order, and each claimant knows how far it has to go, so it can be refused as soon as that is too far. Their cost is the convoy: a claimant that is first for
 one object keeps it idle while it waits for another. That cost a fifth of the rate when two conflicts were enough, and nothing that shows at four.
 
 **The price** is one object that everybody wants: 41% fewer transactions. A lucky caller used to win again and again while the others slept, and now each turn has a round of
