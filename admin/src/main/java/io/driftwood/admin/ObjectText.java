@@ -2,21 +2,24 @@ package io.driftwood.admin;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Operator;
-import io.driftwood.client.typed.Declaration.Component;
+import io.driftwood.client.typed.Component;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** An object for a person, as its shard's leader has it. Looking holds nothing, so garbage can be looked at too. */
 public final class ObjectText {
     private static final int MAX_FIELDS = 200;
     private static final int MAX_BYTES = 64;
+    private static final int MAX_CHARS = 200;
 
     private ObjectText() {}
 
@@ -63,20 +66,41 @@ public final class ObjectText {
     }
 
     private static Object value(Component component, byte[] image, long header) {
-        Class<?> type = component.type();
-        int field = component.number();
-        String unset = "(added since this object was written)";
-        if (Types.isReference(component))
-            return field < ObjectLayout.refs(header)
-                    ? Refs.format(Bytes.i64(image, ObjectLayout.refOffset(field)))
-                    : unset;
-        if (!type.isPrimitive())
-            return field < ObjectLayout.blobs(header) ? blob(image, field, type == String.class) : unset;
-        if (field >= ObjectLayout.longs(header)) return unset;
-        long bits = Bytes.i64(image, ObjectLayout.longOffset(header, field));
-        if (type == boolean.class) return bits != 0;
-        if (type == double.class) return Double.longBitsToDouble(bits);
-        return bits;
+        if (component.refField() >= ObjectLayout.refs(header)
+                || component.longField() >= ObjectLayout.longs(header)
+                || component.bytesField() >= ObjectLayout.blobs(header)) return "(added since this object was written)";
+        if (component.longField() != Component.NONE)
+            return component.valueOf(Bytes.i64(image, ObjectLayout.longOffset(header, component.longField())));
+        long ref = component.refField() == Component.NONE
+                ? Refs.NULL
+                : Bytes.i64(image, ObjectLayout.refOffset(component.refField()));
+        if (component.bytesField() == Component.NONE) return Refs.format(ref);
+        String value = contents(component, image);
+        return ref == Refs.NULL ? value : value + ", with its handles in " + Refs.format(ref);
+    }
+
+    private static String contents(Component component, byte[] image) {
+        int field = component.bytesField();
+        byte[] bytes = Arrays.copyOfRange(
+                image, ObjectLayout.blobOffset(image, 0, field), ObjectLayout.blobOffset(image, 0, field + 1));
+        Object value;
+        try {
+            value = component.valueOf(bytes);
+        } catch (RuntimeException notOfItsType) {
+            value = bytes;
+        }
+        if (value instanceof byte[]) return blob(image, field, false);
+        if (value != null && component.type().equals("String")) return blob(image, field, true);
+        String text = text(value);
+        return text.length() > MAX_CHARS
+                ? text.substring(0, MAX_CHARS) + "... (" + Units.bytes(bytes.length) + ")"
+                : text;
+    }
+
+    private static String text(@Nullable Object plain) {
+        if (plain instanceof List<?> list)
+            return list.stream().map(ObjectText::text).toList().toString();
+        return plain instanceof byte[] bytes ? "0x" + HexFormat.of().formatHex(bytes) : String.valueOf(plain);
     }
 
     private static Table fields(byte[] image, long header) {

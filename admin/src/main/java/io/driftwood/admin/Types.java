@@ -2,10 +2,9 @@ package io.driftwood.admin;
 
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.DriftwoodException;
-import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
+import io.driftwood.client.typed.Component;
 import io.driftwood.client.typed.Declaration;
-import io.driftwood.client.typed.Handle;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,21 +30,17 @@ public final class Types {
         return declaration == null ? String.valueOf(type) : declaration.name();
     }
 
-    List<Declaration.Component> components(int type) {
+    List<Component> components(int type) {
         Declaration declaration = declaration(type);
         return declaration == null ? List.of() : declaration.components();
     }
 
     String referenceName(int type, int field) {
         return components(type).stream()
-                .filter(component -> isReference(component) && component.number() == field)
+                .filter(component -> component.refField() == field)
                 .map(component -> "field " + component.name())
                 .findAny()
                 .orElse("reference " + field);
-    }
-
-    static boolean isReference(Declaration.Component component) {
-        return component.type() == Handle.class || component.type() == Ref.class || component.type() == List.class;
     }
 
     private @Nullable Declaration declaration(int type) {

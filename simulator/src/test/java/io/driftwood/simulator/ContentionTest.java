@@ -65,7 +65,7 @@ class ContentionTest {
             Program victim = scene.new Program("victim", 1);
             Calls others = scene.new Calls(heap -> scene.program.transact(heap, 1, true)).by(1, 0);
             AtomicInteger attempts = new AtomicInteger();
-            var unused = slowly(scene, victim, victim.client.scope().async(), () -> {
+            var _ = slowly(scene, victim, victim.client.scope().async(), () -> {
                 if (attempts.incrementAndGet() == 5) victim.process.pause();
             });
             assertTrue(scene.world.runUntil(victim.process::isPaused, 2 * SECOND));

@@ -247,11 +247,4 @@ class ClientTest extends SmallCluster {
     private static View walk(View from, int steps) {
         return steps == 0 ? from : walk(requireNonNull(from.follow(0)), steps - 1);
     }
-
-    private void cycles(int count) throws InterruptedException {
-        Operator operator = heap.operator();
-        for (long until = operator.status().fullCycles() + count;
-                operator.status().fullCycles() < until;
-                Thread.sleep(20)) operator.collect();
-    }
 }

@@ -3,6 +3,7 @@ package io.driftwood.system;
 import io.driftwood.admin.local.ClusterPlan;
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -56,6 +57,13 @@ abstract class SmallCluster {
                     .mapToObj(i -> executor.submit(() -> work.accept(i)))
                     .toList()) done.get();
         }
+    }
+
+    void cycles(int count) throws InterruptedException {
+        Operator operator = heap.operator();
+        for (long until = operator.status().fullCycles() + count;
+                operator.status().fullCycles() < until;
+                Thread.sleep(20)) operator.collect();
     }
 
     @AfterEach

@@ -20,6 +20,7 @@ import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
+import java.util.Date;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -101,7 +102,7 @@ class TypedObjectsTest extends SmallCluster {
     }
 
     @Test
-    void aFieldCanBeAddedAndNothingElseChanged() {
+    void aFieldCanBeAddedButNotReplacedOrDropped() {
         try (TypedScope first = Schema.declare(heap, FirstPort.class).scope();
                 TypedScope later = Schema.declare(other, LaterPort.class).scope()) {
             Handle<FirstPort> old = first.allocate(FirstPort.class, new FirstPort("Hull", 4));
@@ -121,9 +122,10 @@ class TypedObjectsTest extends SmallCluster {
 
     @Test
     void mistakesAreExplained() {
+        record Dated(Date value) {}
         record Boxed(Long value) {}
         record Undeclared() {}
-        assertSays("value is a Long", () -> Schema.declare(heap, Boxed.class));
+        assertSays("Dated.value has the type java.util.Date", () -> Schema.declare(heap, Dated.class));
         assertSays("neither a record nor", () -> Schema.declare(heap, String.class));
         assertSays("reference to its accessor", () -> Field.of((Boxed boxed) -> boxed.value() + 1));
         try (TypedScope scope = Schema.declare(heap, Signal.class).scope()) {

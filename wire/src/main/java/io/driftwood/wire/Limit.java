@@ -11,6 +11,7 @@ public enum Limit {
     REF_FIELDS(ObjectLayout.MAX_REFS, "reference fields in an object"),
     LONG_FIELDS(ObjectLayout.MAX_LONGS, "long fields in an object"),
     BYTE_FIELDS(ObjectLayout.MAX_BLOBS, "byte fields in an object"),
+    VALUE_DEPTH(64, "levels of records and collections inside a field"),
     TYPE_NUMBER(ObjectLayout.MAX_USER_TYPE, "for a type's number"),
     DECLARED_TYPES(4064, "declared types in a heap"),
 

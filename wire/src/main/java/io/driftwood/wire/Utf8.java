@@ -13,13 +13,18 @@ public final class Utf8 {
 
     /** @param refusal makes what is thrown if the text has half of a surrogate pair */
     public static byte[] encode(String text, Function<String, ? extends RuntimeException> refusal) {
+        return checkText(text, refusal).getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Returns it, if it can be encoded. */
+    public static String checkText(String text, Function<String, ? extends RuntimeException> refusal) {
         for (int i = 0; i < text.length(); ) {
             int point = text.codePointAt(i);
             if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE)
                 throw refusal.apply("a string has half of a surrogate pair at index " + i + ", so it is not text");
             i += Character.charCount(point);
         }
-        return text.getBytes(StandardCharsets.UTF_8);
+        return text;
     }
 
     /** @throws MalformedException if the bytes are not UTF-8 */

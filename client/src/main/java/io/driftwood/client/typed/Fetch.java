@@ -83,7 +83,7 @@ public final class Fetch<T> {
     }
 
     public <U> Fetch<T> and(Field<T, Handle<U>> field, Fetch<U> then) {
-        return with(pathAt(field).and(field.slot.number(), then.pathBeyond(field)), field, then);
+        return with(pathAt(field).and(field.slot.refField(), then.pathBeyond(field)), field, then);
     }
 
     public <U> Fetch<T> andEach(Field<T, List<Handle<U>>> list) {
@@ -91,7 +91,7 @@ public final class Fetch<T> {
     }
 
     public <U> Fetch<T> andEach(Field<T, List<Handle<U>>> list, Fetch<U> then) {
-        return with(pathAt(list).and(list.slot.number(), Lists.ALONE.andEach(then.pathBeyond(list))), list, then);
+        return with(pathAt(list).and(list.slot.refField(), Lists.ALONE.andEach(then.pathBeyond(list))), list, then);
     }
 
     public Fetch<T> andChain(Field<T, Handle<T>> link) {
@@ -99,7 +99,7 @@ public final class Fetch<T> {
     }
 
     public Fetch<T> andChain(Field<T, Handle<T>> link, int maxLinks, Fetch<T> then) {
-        return with(pathAt(link).andChain(link.slot.number(), maxLinks, then.pathBeyond(link)), link, then);
+        return with(pathAt(link).andChain(link.slot.refField(), maxLinks, then.pathBeyond(link)), link, then);
     }
 
     private Fetch<T> with(Path longer, Field<T, ?> field, Fetch<?> then) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Field<T, V> {
     final RecordLayout layout;
-    final int position;
-    final RecordLayout.Slot slot;
+
+    final Slot slot;
     final Accessor<T, V> accessor;
 
     /** A reference to a record's accessor. It is serializable only because that lets its name be found. */
@@ -28,7 +28,7 @@ public final class Field<T, V> {
 
     private Field(RecordLayout layout, int position, Accessor<T, V> accessor) {
         this.layout = layout;
-        this.position = position;
+
         this.slot = layout.slots.get(position);
         this.accessor = accessor;
     }
@@ -45,7 +45,7 @@ public final class Field<T, V> {
             if (owner.isRecord() && lambda.getImplMethodSignature().startsWith("()")) {
                 RecordLayout layout = RecordLayout.of(owner);
                 int position = layout.slots.stream()
-                        .map(RecordLayout.Slot::name)
+                        .map(each -> each.member().name())
                         .toList()
                         .indexOf(lambda.getImplMethodName());
                 if (position >= 0) return new Field<>(layout, position, accessor);
@@ -58,19 +58,10 @@ public final class Field<T, V> {
 
     @Override
     public String toString() {
-        return layout.type.getSimpleName() + "." + slot.name();
-    }
-
-    boolean isList() {
-        return slot.kind() == Kind.LIST;
+        return slot.member().label();
     }
 
     void checkMutable() {
         if (layout.isImmutable) throw new BadArgumentException(this + " cannot be set: its record is immutable");
-    }
-
-    /** How many fields of a row an object needs, to have this one. */
-    int lengthFor(Kind.Row row) {
-        return slot.kind().row == row ? slot.number() + 1 : 0;
     }
 }

@@ -5,16 +5,15 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Result;
-import io.driftwood.client.typed.Kind.Row;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One write to one field of a record, in one request. */
-final class FieldWrite {
+final class FieldWrite implements Slot.Sink {
     private final Batch batch;
     private final Ref object;
     private final Field<?, ?> field;
-    private final int slot;
+    private final Slot slot;
 
     /**
      * A handle's type is only its holder's claim, so the shard checks it. An object that is older than the field gains it,
@@ -25,37 +24,52 @@ final class FieldWrite {
         this.batch = batch;
         this.object = handle.ref();
         this.field = field;
-        this.slot = field.slot.number();
+        this.slot = field.slot;
         batch.expectType(object, schema.number(field.layout));
         if (schema.wasAddedLater(field))
-            batch.grow(object, field.lengthFor(Row.REFS), field.lengthFor(Row.LONGS), field.lengthFor(Row.BYTES));
+            batch.grow(object, slot.refField() + 1, slot.longField() + 1, slot.bytesField() + 1);
     }
 
     void set(@Nullable Object value) {
-        switch (field.slot.kind().row) {
-            case REFS -> batch.setRef(object, slot, field.isList() ? allocateList(value) : Kind.toRef(value));
-            case LONGS -> batch.setLong(object, slot, Kind.toLong(value));
-            case BYTES -> batch.setBytes(object, slot, Kind.toBytes(value));
-        }
+        slot.store(value, this);
         batch.commit();
     }
 
-    private @Nullable Ref allocateList(@Nullable Object value) {
-        Draft list = Lists.encode(value);
-        return list == null ? null : batch.allocate(list);
+    @Override
+    public void setRef(int number, @Nullable Ref value) {
+        batch.setRef(object, number, value);
+    }
+
+    @Override
+    public void setList(int number, Draft list) {
+        batch.setRef(object, number, batch.allocate(list));
+    }
+
+    @Override
+    public void setLong(int number, long value) {
+        batch.setLong(object, number, value);
+    }
+
+    @Override
+    public void setBytes(int number, byte[] value) {
+        batch.setBytes(object, number, value);
     }
 
     Result<Boolean> compareAndSet(@Nullable Object expected, @Nullable Object value) {
-        if (field.isList()) throw new DeclarationException(field + " is a list, which only a transaction can compare");
-        return switch (field.slot.kind().row) {
-            case REFS -> batch.compareAndSetRef(object, slot, Kind.toRef(expected), Kind.toRef(value));
-            case LONGS -> batch.compareAndSetLong(object, slot, Kind.toLong(expected), Kind.toLong(value));
-            case BYTES -> batch.compareAndSetBytes(object, slot, Kind.toBytes(expected), Kind.toBytes(value));
+        if (!slot.isComparable())
+            throw new DeclarationException(
+                    field + " is a " + slot.member().type().declaration() + ", which only a transaction can compare");
+        return switch (slot.kind()) {
+            case REFERENCE -> batch.compareAndSetRef(object, slot.refField(), Slot.toRef(expected), Slot.toRef(value));
+            case NUMBER -> batch.compareAndSetLong(object, slot.longField(), slot.toLong(expected), slot.toLong(value));
+            default -> batch.compareAndSetBytes(object, slot.bytesField(), slot.toBytes(expected), slot.toBytes(value));
         };
     }
 
     Result<Long> getAndAdd(long delta) {
-        return batch.getAndAdd(object, slot, delta);
+        if (slot.kind() != Kind.NUMBER)
+            throw new DeclarationException(field + " must be a long, not a Long, to be added to");
+        return batch.getAndAdd(object, slot.longField(), delta);
     }
 
     <R> R commit(Result<R> result) {

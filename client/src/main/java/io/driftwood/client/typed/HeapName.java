@@ -5,9 +5,12 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
-/** What the heap calls a type, so that its class can be renamed or moved. Without it, the name is the class's full name. */
+/**
+ * What the heap calls a type, a record's component or an enum's constant, so that it can be renamed or moved in the code.
+ * Without this, a type goes by its class's full name, and the others by their own.
+ */
 @Retention(RetentionPolicy.RUNTIME)
-@Target(ElementType.TYPE)
+@Target({ElementType.TYPE, ElementType.RECORD_COMPONENT, ElementType.FIELD})
 public @interface HeapName {
     String value();
 }

@@ -9,14 +9,12 @@ import io.driftwood.client.WrongTypeException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A record's list is an immutable object of its own, made beside the record's, with a reference field for each element.
+ * A record's list of handles, or the handles inside one of its other values, is an immutable object of its own, made beside the record's, with a reference field for each element.
  * An empty list is null. A {@link Fetch} normally reads it along with its holder.
  *
  * <p>An instance has the lists that a read missed, because it could not know its objects' types. Since a list never
@@ -33,16 +31,8 @@ final class Lists {
         this.reads = reads;
     }
 
-    /** Null for an empty list. */
-    static @Nullable Draft encode(@Nullable Object list) {
-        if (list == null) throw new NullPointerException("a list cannot be null, only empty");
-        List<?> handles = (List<?>) list;
-        if (handles.isEmpty()) return null;
-        Ref[] elements = new Ref[handles.size()];
-        int count = 0;
-        for (Object handle : handles)
-            elements[count++] = ((Handle<?>) Objects.requireNonNull(handle, "a list cannot hold null")).ref();
-        return Draft.of(TYPE).refs(elements).immutable();
+    static Draft draft(List<Ref> elements) {
+        return Draft.of(TYPE).refs(elements.toArray(new Ref[0])).immutable();
     }
 
     /** Reads, all at once, the lists that are missing from a view and from what its path found. */
@@ -62,14 +52,21 @@ final class Lists {
     List<Handle<?>> decode(View holder, int field, Class<?> target) {
         if (field >= holder.refCount() || holder.getId(field) == 0) return List.of();
         View list = find(holder, field);
-        if (list.type() != TYPE) throw new WrongTypeException("expected a list, but found " + list);
+
         Handle<?>[] handles = new Handle<?>[list.refCount()];
-        for (int i = 0; i < handles.length; i++) {
-            Ref element = list.getRef(i);
-            if (element == null) throw new WrongTypeException(list + " holds null, which no list does");
-            handles[i] = Handle.of(target, element);
-        }
+        for (int i = 0; i < handles.length; i++) handles[i] = Handle.of(target, element(list, i));
         return List.of(handles);
+    }
+
+    Ref element(View holder, int field, int index) {
+        return element(find(holder, field), index);
+    }
+
+    private static Ref element(View list, int index) {
+        if (list.type() != TYPE) throw new WrongTypeException("expected a list, but found " + list);
+        Ref element = list.getRef(index);
+        if (element == null) throw new WrongTypeException(list + " holds null, which no list does");
+        return element;
     }
 
     private View find(View holder, int field) {

@@ -3,28 +3,18 @@ package io.driftwood.client.typed;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Ref;
 import io.driftwood.client.View;
-import io.driftwood.client.typed.Kind.Row;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
-import java.lang.reflect.Array;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.InaccessibleObjectException;
-import java.lang.reflect.Method;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a record class lies in an object: each component takes the next field of its row. So a component added at the end
- * moves no other, and a layout is the same in every heap.
- *
- * <p>Each direction is one tree of method handles, which the JIT compiles as a whole, much as if it were hand-written.
+ * How a record class lies in an object. Each direction is one tree of method handles, which the JIT compiles as a whole,
+ * much as if it were hand-written.
  */
 final class RecordLayout {
     private static final AtomicInteger COUNT = new AtomicInteger();
@@ -33,8 +23,8 @@ final class RecordLayout {
         protected RecordLayout computeValue(Class<?> type) {
             try {
                 return new RecordLayout(type);
-            } catch (ReflectiveOperationException | InaccessibleObjectException e) {
-                throw new DeclarationException(type.getName() + " is not open to reflection: " + e.getMessage());
+            } catch (ReflectiveOperationException e) {
+                throw new LinkageError("a slot lacks a method", e);
             }
         }
     };
@@ -44,97 +34,52 @@ final class RecordLayout {
 
     final Class<?> type;
     final boolean isImmutable;
-    final List<Slot> slots = new ArrayList<>();
+    final RecordShape shape;
+    final List<Slot> slots;
     /** The reference fields that hold lists. */
     final int[] listFields;
 
-    private final List<MethodHandle> listGetters = new ArrayList<>();
-    private final int[] rowLengths = new int[Row.values().length];
+    private final int refCount;
+    private final int longCount;
+    private final int bytesCount;
     private final MethodHandle decoder;
     private final MethodHandle encoder;
-
-    /**
-     * @param number in its row
-     * @param target what a handle or a list's handles point to, or else {@code Object}
-     */
-    record Slot(String name, Kind kind, int number, Class<?> target) {
-        String declaration() {
-            String type = switch (kind) {
-                case HANDLE -> "Handle<" + nameOf(target) + ">";
-                case LIST -> "List<Handle<" + nameOf(target) + ">>";
-                default -> kind.javaType.getSimpleName();
-            };
-            return type + " " + name;
-        }
-    }
 
     static RecordLayout of(Class<?> type) {
         return OF_CLASS.get(type);
     }
 
-    static String nameOf(Class<?> type) {
-        HeapName name = type.getAnnotation(HeapName.class);
-        if (name == null) return type.getName();
-        if (name.value().matches("[\\w.$/-]+")) return name.value();
-        throw new DeclarationException("the name '" + name.value() + "' may have only letters, digits and _.$/-");
-    }
-
     private RecordLayout(Class<?> type) throws ReflectiveOperationException {
-        if (!type.isRecord())
-            throw new DeclarationException(type.getName() + " is neither a record nor a sealed interface of records");
         this.type = type;
+        shape = RecordShape.of(type);
         isImmutable = type.isAnnotationPresent(Immutable.class);
-        for (RecordComponent component : type.getRecordComponents()) slots.add(slot(component));
+        List<Component> places = Component.layOut(shape.declarations);
+        slots = shape.members.stream()
+                .map(member -> Slot.of(member, places.get(member.position())))
+                .toList();
         listFields = slots.stream()
-                .filter(slot -> slot.kind == Kind.LIST)
-                .mapToInt(Slot::number)
+                .filter(slot -> slot.kind().takesList())
+                .mapToInt(Slot::refField)
                 .toArray();
-        for (Slot slot : slots)
-            if (slot.kind == Kind.LIST)
-                listGetters.add(getter(slot).asType(MethodType.methodType(Object.class, Object.class)));
+        refCount = rowLength(places, Component::refField);
+        longCount = rowLength(places, Component::longField);
+        bytesCount = rowLength(places, Component::bytesField);
         decoder = buildDecoder();
         encoder = buildEncoder();
     }
 
-    private Slot slot(RecordComponent component) {
-        String where = type.getName() + "." + component.getName();
-        Kind kind = Kind.of(component.getType());
-        if (kind == null)
-            throw new DeclarationException(
-                    where + " is a " + component.getType().getSimpleName()
-                            + ", but a field must be a Handle, a List of handles, a Ref, long, int, boolean, double, String or byte[]");
-        Type target = switch (kind) {
-            case HANDLE -> argument(component.getGenericType(), Handle.class);
-            case LIST -> argument(argument(component.getGenericType(), List.class), Handle.class);
-            default -> Object.class;
-        };
-        if (target instanceof Class<?> named)
-            return new Slot(component.getName(), kind, rowLengths[kind.row.ordinal()]++, named);
-        String example = kind == Kind.LIST ? "List<Handle<Order>>" : "Handle<Order>";
-        throw new DeclarationException(where + " must name what it points to, as " + example + " does");
+    private static int rowLength(List<Component> places, ToIntFunction<Component> field) {
+        return places.stream().mapToInt(field).max().orElse(Component.NONE) + 1;
     }
 
-    /** The {@code T} of {@code Raw<T>}, or null for any other type. */
-    private static @Nullable Type argument(@Nullable Type type, Class<?> raw) {
-        return type instanceof ParameterizedType generic && generic.getRawType() == raw
-                ? generic.getActualTypeArguments()[0]
-                : null;
-    }
-
-    /** {@code (view, lists) -> new T(read(view, 0), read(view, 1)...)} */
+    /** {@code (view, lists) -> new T(read(view, lists), read(view, lists)...)} */
     private MethodHandle buildDecoder() throws ReflectiveOperationException {
-        Constructor<?> canonical = type.getDeclaredConstructor(
-                slots.stream().map(slot -> slot.kind.javaType).toArray(Class<?>[]::new));
-        canonical.setAccessible(true);
-        MethodHandle[] readers = new MethodHandle[slots.size()];
-        for (int i = 0; i < readers.length; i++) {
-            Slot slot = slots.get(i);
-            readers[i] = slot.kind.reader(slot.number, slot.target);
+        MethodHandle create = shape.constructor;
+        for (int i = slots.size() - 1; i >= 0; i--) {
+            create = MethodHandles.collectArguments(create, i, slots.get(i).reader());
+            if (i < slots.size() - 1) create = share(create, i);
         }
-        MethodHandle create = MethodHandles.lookup().unreflectConstructor(canonical);
-        for (int i = readers.length - 1; i >= 0; i--)
-            create = share(MethodHandles.collectArguments(create, i, readers[i]), i);
-        if (readers.length == 0) create = MethodHandles.dropArguments(create, 0, View.class, Lists.class);
+        if (slots.isEmpty()) create = MethodHandles.dropArguments(create, 0, View.class, Lists.class);
         return create.asType(MethodType.methodType(Object.class, View.class, Lists.class));
     }
 
@@ -146,89 +91,56 @@ final class RecordLayout {
                 target, target.type().dropParameterTypes(before + 2, order.length), order);
     }
 
-    private MethodHandle getter(Slot slot) throws ReflectiveOperationException {
-        Method accessor = type.getDeclaredMethod(slot.name);
-        accessor.setAccessible(true);
-        return MethodHandles.lookup().unreflect(accessor);
-    }
-
-    /** {@code value -> new Rows(new Ref[] {store(value.a())...}, new long[] {...}, new byte[][] {...})} */
+    /** {@code (record, sink) -> { store(record.a(), sink); store(record.b(), sink)... }} */
     private MethodHandle buildEncoder() throws ReflectiveOperationException {
-        MethodHandle[] rows = new MethodHandle[rowLengths.length];
-        for (Row row : Row.values()) {
-            MethodHandle[] getters = new MethodHandle[length(row)];
-            for (Slot slot : slots) {
-                if (slot.kind.row != row) continue;
-                getters[slot.number] = MethodHandles.filterReturnValue(getter(slot), slot.kind.storer());
-            }
-            Class<?> array = row.holds.arrayType();
-            MethodHandle collect = getters.length == 0
-                    ? MethodHandles.constant(array, Array.newInstance(row.holds, 0))
-                    : MethodHandles.identity(array).asCollector(array, getters.length);
-            rows[row.ordinal()] = combine(collect, type, getters);
-        }
-        MethodHandle create = MethodHandles.lookup()
-                .findConstructor(
-                        Rows.class, MethodType.methodType(void.class, Ref[].class, long[].class, byte[][].class));
-        return combine(create, type, rows).asType(MethodType.methodType(Rows.class, Object.class));
-    }
-
-    /** {@code x -> target(parts[0](x), parts[1](x)...)} */
-    private static MethodHandle combine(MethodHandle target, Class<?> x, MethodHandle[] parts) {
-        return MethodHandles.permuteArguments(
-                MethodHandles.filterArguments(target, 0, parts),
-                MethodType.methodType(target.type().returnType(), x),
-                new int[parts.length]);
-    }
-
-    int length(Row row) {
-        return rowLengths[row.ordinal()];
+        MethodHandle all = MethodHandles.empty(MethodType.methodType(void.class, Object.class, Slot.Sink.class));
+        for (int i = slots.size() - 1; i >= 0; i--)
+            all = MethodHandles.foldArguments(all, slots.get(i).storer());
+        return all;
     }
 
     Object decode(View view, Lists lists) {
         try {
             return decoder.invokeExact(view, lists);
         } catch (Throwable e) {
-            throw unchecked(e);
+            throw RecordShape.unchecked(e);
         }
     }
 
     /** The record as a new object of this type number, with its lists as parts. */
     Draft draft(Object value, int number) {
-        Draft draft = encode(value).draft(number);
-        for (int i = 0; i < listFields.length; i++) {
-            Draft list = Lists.encode(get(listGetters.get(i), value));
-            if (list != null) draft.setPart(listFields[i], list);
-        }
+        Draft draft = Draft.of(number, refCount, longCount, bytesCount);
+        store(value, new DraftSink(draft));
         return isImmutable ? draft.immutable() : draft;
     }
 
-    private static Object get(MethodHandle getter, Object value) {
+    void store(Object value, Slot.Sink sink) {
         try {
-            return getter.invokeExact(value);
+            encoder.invokeExact(value, sink);
         } catch (Throwable e) {
-            throw unchecked(e);
+            throw RecordShape.unchecked(e);
         }
     }
 
-    Rows encode(Object value) {
-        try {
-            return (Rows) encoder.invokeExact(value);
-        } catch (Throwable e) {
-            throw unchecked(e);
+    private record DraftSink(Draft draft) implements Slot.Sink {
+        @Override
+        public void setRef(int field, @Nullable Ref value) {
+            draft.setRef(field, value);
         }
-    }
 
-    /** A record's constructor and accessors can throw nothing checked. */
-    private static RuntimeException unchecked(Throwable thrown) {
-        if (thrown instanceof Error error) throw error;
-        return (RuntimeException) thrown;
-    }
+        @Override
+        public void setList(int field, Draft list) {
+            draft.setPart(field, list);
+        }
 
-    /** A record's components, as the heap keeps them. */
-    record Rows(@Nullable Ref[] refs, long[] longs, byte[][] bytes) {
-        Draft draft(int type) {
-            return Draft.of(type).refs(refs).longs(longs).bytes(bytes);
+        @Override
+        public void setLong(int field, long value) {
+            draft.setLong(field, value);
+        }
+
+        @Override
+        public void setBytes(int field, byte[] value) {
+            draft.setBytes(field, value);
         }
     }
 }

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  *
  * A later version of a program may add components at the end of a record. Older objects give null, zero or empty for
- * them, and older programs don't see them. Any other change is a {@link DeclarationException}.
+ * them, and older programs don't see them. It may also widen a number, rename a component with {@link HeapName}, or take
+ * one out with {@link Retired}. Any other change is a {@link DeclarationException}.
  */
 public final class Schema {
     private static final int[] NO_FIELDS = {};
@@ -58,7 +59,7 @@ public final class Schema {
         }
     }
 
-    /** Declares these records or sealed interfaces, and every type that their handles lead to. */
+    /** Declares these records or sealed interfaces, and every type that they hold or point to. */
     public static Schema declare(Driftwood heap, Class<?>... types) {
         Set<Class<?>> closure = new LinkedHashSet<>();
         for (Class<?> type : types) gather(type, closure);
@@ -66,7 +67,7 @@ public final class Schema {
                 closure.stream().filter(Class::isRecord).map(RecordLayout::of).toList();
         Set<String> names = new LinkedHashSet<>();
         for (RecordLayout layout : declared) {
-            String name = RecordLayout.nameOf(layout.type);
+            String name = RecordShape.nameOf(layout.type);
             if (!names.add(name)) throw new DeclarationException("two classes are both called " + name);
         }
         try (Scope scope = heap.scope()) {
@@ -80,7 +81,9 @@ public final class Schema {
     private static void gather(Class<?> type, Set<Class<?>> closure) {
         if (type == Object.class || !closure.add(type)) return;
         if (type.isSealed()) for (Class<?> permitted : type.getPermittedSubclasses()) gather(permitted, closure);
-        else for (RecordLayout.Slot slot : RecordLayout.of(type).slots) gather(slot.target(), closure);
+        else
+            for (RecordShape.Member member : RecordShape.of(type).members)
+                for (Class<?> next : member.type().leadsTo()) gather(next, closure);
     }
 
     public Driftwood heap() {
@@ -114,7 +117,7 @@ public final class Schema {
         if (layout != null && expected.isAssignableFrom(layout.type)) return expected.cast(layout.decode(view, lists));
         String found =
                 line >= 0 && line < layouts.length ? "a " + entries.get(line).name() : "of an undeclared type";
-        throw new WrongTypeException("expected a " + RecordLayout.nameOf(expected) + ", but " + view + " is " + found);
+        throw new WrongTypeException("expected a " + RecordShape.nameOf(expected) + ", but " + view + " is " + found);
     }
 
     <T> Snapshot<T> snapshot(Handle<T> object, View view, Lists missed) {
@@ -151,7 +154,7 @@ public final class Schema {
 
     /** Whether some objects of the field's type may have been made without it. */
     boolean wasAddedLater(Field<?, ?> field) {
-        return field.position
+        return field.slot.member().position()
                 >= entries.get(number(field.layout) - TypeRegistry.FIRST_NUMBER).original();
     }
 }

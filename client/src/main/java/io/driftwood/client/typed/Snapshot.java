@@ -40,21 +40,21 @@ public final class Snapshot<T> {
 
     /** What a fetched field points to, or null if it is null. */
     public <U> @Nullable Snapshot<U> follow(Field<T, Handle<U>> field) {
-        View next = view.follow(field.slot.number());
+        View next = view.follow(field.slot.refField());
         Handle<U> target = field.accessor.get(value);
         return next == null || target == null ? null : new Snapshot<>(decoder, target, next);
     }
 
     /** The elements of a fetched list. */
     public <U> Followed<Snapshot<U>> followEach(Field<T, List<Handle<U>>> field) {
-        View list = view.follow(field.slot.number());
+        View list = view.follow(field.slot.refField());
         if (list == null) return Followed.none();
         return list.followEach().map(element -> of((Class<U>) field.slot.target(), requireNonNull(element)));
     }
 
     /** The objects of a fetched chain that come after this one. */
     public Followed<Snapshot<T>> followChain(Field<T, Handle<T>> link) {
-        return view.followChain(link.slot.number()).map(next -> of(handle.type(), next));
+        return view.followChain(link.slot.refField()).map(next -> of(handle.type(), next));
     }
 
     private <U> Snapshot<U> of(Class<U> type, View found) {

@@ -1,5 +1,8 @@
 package io.driftwood.client.typed;
 
+import static io.driftwood.client.typed.Component.nameIn;
+import static io.driftwood.client.typed.Component.typeIn;
+
 import io.driftwood.client.Draft;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
@@ -26,7 +29,7 @@ final class TypeRegistry {
 
     /**
      * @param original how many fields its first declaration had, which every object of the type therefore has
-     * @param fields those of its longest declaration
+     * @param fields each as it was first declared
      */
     record Entry(String name, boolean isImmutable, int original, List<String> fields) {
         private static final String IMMUTABLE = "immutable ";
@@ -45,26 +48,46 @@ final class TypeRegistry {
             return Utf8.encode(String.join(";", parts), DeclarationException::new);
         }
 
-        /** One of the two must be the other with fields added at its end. */
+        /** One of the two must be the other with fields added at its end. A number may be wider than it first was. */
         Entry reconcile(boolean declaredImmutable, List<String> declared) {
             if (declaredImmutable != isImmutable)
                 throw conflict(
                         isImmutable
                                 ? "it is @Immutable in the heap, but not here"
                                 : "it is @Immutable here, but not in the heap");
-            for (int i = 0; i < Math.min(fields.size(), declared.size()); i++) {
-                if (!fields.get(i).equals(declared.get(i)))
-                    throw conflict("its field " + (i + 1) + " is '" + fields.get(i) + "' in the heap, but '"
-                            + declared.get(i) + "' here");
-            }
-            if (declared.size() < original)
-                throw conflict("its field '" + fields.get(declared.size()) + "' is missing");
-            return declared.size() > fields.size() ? new Entry(name, isImmutable, original, declared) : this;
+            for (int i = 0; i < Math.min(fields.size(), declared.size()); i++) checkField(i, declared);
+            if (declared.size() < original) throw missing(declared.size());
+            if (declared.size() <= fields.size()) return this;
+            List<String> longer = new ArrayList<>(fields);
+            longer.addAll(declared.subList(fields.size(), declared.size()));
+            return new Entry(name, isImmutable, original, longer);
+        }
+
+        private void checkField(int i, List<String> declared) {
+            String known = fields.get(i);
+            String wanted = declared.get(i);
+            boolean fits = SimpleTypes.widens(typeIn(known), typeIn(wanted));
+            if (fits && nameIn(known).equals(nameIn(wanted))) return;
+            if (fields.stream().skip(i + 1).anyMatch(later -> nameIn(later).equals(nameIn(wanted)))) throw missing(i);
+            String advice = fits
+                    ? "If it was renamed, mark it @HeapName(\"" + nameIn(known) + "\")"
+                    : "A number can be widened, and new fields go at the end. To replace it, " + retirement(i);
+            throw conflict(
+                    "its field " + (i + 1) + " is '" + known + "' in the heap, but '" + wanted + "' here. " + advice);
+        }
+
+        private DeclarationException missing(int i) {
+            return conflict(
+                    "its field '" + fields.get(i) + "' is missing, or out of order. To take it out, " + retirement(i));
+        }
+
+        private String retirement(int i) {
+            return "mark the record @Retired(position = " + (i + 1) + ", field = \"" + fields.get(i) + "\")";
         }
 
         private DeclarationException conflict(String how) {
             return new DeclarationException(name + " conflicts with an earlier declaration: " + how
-                    + ". Fields can only be added, at the end. The heap has " + name + "(" + String.join(", ", fields)
+                    + ". The heap has " + name + "(" + String.join(", ", fields)
                     + ")");
         }
     }
@@ -93,15 +116,14 @@ final class TypeRegistry {
     }
 
     static int indexOf(List<Entry> entries, RecordLayout layout) {
-        return entries.stream().map(Entry::name).toList().indexOf(RecordLayout.nameOf(layout.type));
+        return entries.stream().map(Entry::name).toList().indexOf(RecordShape.nameOf(layout.type));
     }
 
     private static void merge(List<Entry> entries, RecordLayout layout) {
-        List<String> fields =
-                layout.slots.stream().map(RecordLayout.Slot::declaration).toList();
+        List<String> fields = layout.shape.declarations;
         int index = indexOf(entries, layout);
         if (index < 0)
-            entries.add(new Entry(RecordLayout.nameOf(layout.type), layout.isImmutable, fields.size(), fields));
+            entries.add(new Entry(RecordShape.nameOf(layout.type), layout.isImmutable, fields.size(), fields));
         else entries.set(index, entries.get(index).reconcile(layout.isImmutable, fields));
     }
 

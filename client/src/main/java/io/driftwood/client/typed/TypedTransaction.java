@@ -5,7 +5,6 @@ import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
-import io.driftwood.client.typed.Kind.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -107,19 +106,31 @@ public final class TypedTransaction implements Context {
         Ref ref = object.ref();
         // A handle's type is only its holder's claim.
         tx.expectType(ref, schema.number(field.layout));
-        if (schema.wasAddedLater(field))
-            tx.grow(ref, field.lengthFor(Row.REFS), field.lengthFor(Row.LONGS), field.lengthFor(Row.BYTES));
-        int slot = field.slot.number();
-        switch (field.slot.kind().row) {
-            case REFS -> tx.setRef(ref, slot, field.isList() ? createList(ref, value) : Kind.toRef(value));
-            case LONGS -> tx.setLong(ref, slot, Kind.toLong(value));
-            case BYTES -> tx.setBytes(ref, slot, Kind.toBytes(value));
-        }
+        Slot slot = field.slot;
+        if (schema.wasAddedLater(field)) tx.grow(ref, slot.refField() + 1, slot.longField() + 1, slot.bytesField() + 1);
+        slot.store(value, new Writes(tx, ref));
     }
 
-    private @Nullable Ref createList(Ref holder, @Nullable Object value) {
-        Draft list = Lists.encode(value);
-        return list == null ? null : tx.create(Place.near(holder), list);
+    private record Writes(Transaction tx, Ref object) implements Slot.Sink {
+        @Override
+        public void setRef(int field, @Nullable Ref value) {
+            tx.setRef(object, field, value);
+        }
+
+        @Override
+        public void setList(int field, Draft list) {
+            tx.setRef(object, field, tx.create(Place.near(object), list));
+        }
+
+        @Override
+        public void setLong(int field, long value) {
+            tx.setLong(object, field, value);
+        }
+
+        @Override
+        public void setBytes(int field, byte[] value) {
+            tx.setBytes(object, field, value);
+        }
     }
 
     /** Sends a record through a channel if the transaction commits. Its channels and named roots must be on one shard. */

@@ -29,7 +29,7 @@ public final class Contention {
     private static final int CONFLICTS_BEFORE_CLAIMING = 4;
 
     /** A turn is a read, two writes, and the asking. Each is about as long as a round of claims. */
-    private static final int ROUNDS_PER_TURN = 4;
+    private static final long ROUNDS_PER_TURN = 4;
 
     /** The most that is assumed of an attempt's length, until there have been two. */
     private static final long FIRST_PACE_NS = 8 * MS;

@@ -1,0 +1,166 @@
+package io.driftwood.client.typed;
+
+import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.WrongTypeException;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InaccessibleObjectException;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a record class declares: every component that it has ever had, in order, and the way to take one apart and make one. */
+final class RecordShape {
+    private static final ClassValue<RecordShape> OF_CLASS = new ClassValue<>() {
+        @Override
+        protected RecordShape computeValue(Class<?> type) {
+            try {
+                return new RecordShape(type);
+            } catch (ReflectiveOperationException | InaccessibleObjectException e) {
+                throw new DeclarationException(type.getName() + " is not open to reflection: " + e.getMessage());
+            }
+        }
+    };
+
+    /** The components that it has now. */
+    final List<Member> members = new ArrayList<>();
+    /** As the heap remembers them, those that are retired included. */
+    final List<String> declarations = new ArrayList<>();
+
+    final MethodHandle constructor;
+
+    /**
+     * @param label such as {@code Port.berths}
+     * @param position among the {@link #declarations}
+     */
+    record Member(String name, String label, int position, Class<?> javaType, ValueType type, MethodHandle getter) {
+        @Nullable
+        Object valueIn(Object record) {
+            try {
+                return getter.invoke(record);
+            } catch (Throwable e) {
+                throw unchecked(e);
+            }
+        }
+
+        RuntimeException cannotStore(RuntimeException cause) {
+            return explain(new BadArgumentException(label + " cannot be stored: " + reason(cause)), cause);
+        }
+
+        RuntimeException cannotRead(RuntimeException cause) {
+            return explain(new WrongTypeException(label + " cannot be read: " + reason(cause)), cause);
+        }
+
+        /** That a scope has closed, say, has nothing to do with the field. */
+        private static RuntimeException explain(RuntimeException named, RuntimeException cause) {
+            boolean isOfTheValue = !(cause instanceof DriftwoodException)
+                    || cause instanceof BadArgumentException
+                    || cause instanceof WrongTypeException;
+            if (!isOfTheValue) return cause;
+            named.addSuppressed(cause);
+            return named;
+        }
+
+        private static @Nullable String reason(RuntimeException cause) {
+            return cause instanceof DriftwoodException ? cause.getMessage() : cause.toString();
+        }
+    }
+
+    static RecordShape of(Class<?> type) {
+        return OF_CLASS.get(type);
+    }
+
+    static String nameOf(Class<?> type) {
+        return nameOf(type, type.getName());
+    }
+
+    static String nameOf(AnnotatedElement element, String otherwise) {
+        HeapName name = element.getAnnotation(HeapName.class);
+        if (name == null) return otherwise;
+        if (name.value().matches("[\\w.$/-]+")) return name.value();
+        throw new DeclarationException("the name '" + name.value() + "' may have only letters, digits and _.$/-");
+    }
+
+    private RecordShape(Class<?> type) throws ReflectiveOperationException {
+        if (!type.isRecord())
+            throw new DeclarationException(type.getName() + " is neither a record nor a sealed interface of records");
+        List<Retired> retired = new ArrayList<>(List.of(type.getAnnotationsByType(Retired.class)));
+        retired.sort(Comparator.comparingInt(Retired::position));
+        ValueTypes types = new ValueTypes(type);
+        for (RecordComponent component : type.getRecordComponents()) {
+            takeRetired(retired);
+            add(component, types);
+        }
+        takeRetired(retired);
+        if (!retired.isEmpty())
+            throw new DeclarationException(
+                    type.getName() + " has no position " + retired.get(0).position() + " for its retired '"
+                            + retired.get(0).field() + "'");
+        Constructor<?> canonical = type.getDeclaredConstructor(
+                members.stream().map(Member::javaType).toArray(Class<?>[]::new));
+        canonical.setAccessible(true);
+        constructor = MethodHandles.lookup().unreflectConstructor(canonical).asFixedArity();
+    }
+
+    private void takeRetired(List<Retired> retired) {
+        while (!retired.isEmpty() && retired.get(0).position() == declarations.size() + 1) {
+            String field = retired.remove(0).field();
+            if (!field.matches("[^;]+ [^; ]+"))
+                throw new DeclarationException("a retired field is a type and a name, not '" + field + "'");
+            declarations.add(field);
+        }
+    }
+
+    private void add(RecordComponent component, ValueTypes types) throws ReflectiveOperationException {
+        String label = component.getDeclaringRecord().getSimpleName() + "." + component.getName();
+        ValueType type = types.of(component.getGenericType(), label);
+        Method accessor = component.getAccessor();
+        accessor.setAccessible(true);
+        MethodHandle getter = MethodHandles.lookup().unreflect(accessor);
+        members.add(new Member(component.getName(), label, declarations.size(), component.getType(), type, getter));
+        declarations.add(type.declaration() + " " + nameOf(component, component.getName()));
+    }
+
+    /** A record inside another is a list of its components' plain values, by position. */
+    List<@Nullable Object> flatten(Object record, int depth) {
+        @Nullable Object[] plain = new Object[declarations.size()];
+        for (Member member : members) {
+            try {
+                plain[member.position] = member.type.flatten(member.valueIn(record), depth + 1);
+            } catch (RuntimeException e) {
+                throw member.cannotStore(e);
+            }
+        }
+        return Arrays.asList(plain);
+    }
+
+    /** An older program wrote fewer components, and a later one may have written more. */
+    Object restore(List<?> plain) {
+        List<@Nullable Object> values = new ArrayList<>(members.size());
+        for (Member member : members) {
+            try {
+                values.add(member.type.restore(member.position < plain.size() ? plain.get(member.position) : null));
+            } catch (RuntimeException e) {
+                throw member.cannotRead(e);
+            }
+        }
+        try {
+            return constructor.invokeWithArguments(values);
+        } catch (Throwable e) {
+            throw unchecked(e);
+        }
+    }
+
+    /** A record's constructor and accessors can throw nothing checked. */
+    static RuntimeException unchecked(Throwable thrown) {
+        if (thrown instanceof Error error) throw error;
+        return (RuntimeException) thrown;
+    }
+}

@@ -1,0 +1,116 @@
+package io.driftwood.client.typed;
+
+import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.Ref;
+import io.driftwood.client.WrongTypeException;
+import io.driftwood.wire.Utf8;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The JDK's types that a record can hold and that hold no others, and which of them widen to which. */
+final class SimpleTypes {
+    /** Within each, all are stored alike, so a field can go on to any later one. */
+    private static final List<List<String>> WIDENINGS = List.of(
+            List.of("byte", "short", "int", "long"),
+            List.of("Byte", "Short", "Integer", "Long"),
+            List.of("float", "double"),
+            List.of("Float", "Double"),
+            List.of("BigInteger", "BigDecimal"));
+
+    private static final Map<Class<?>, ValueType> BY_CLASS = new HashMap<>();
+
+    static {
+        for (Class<?> plain : List.of(
+                Boolean.class,
+                Long.class,
+                Double.class,
+                byte[].class,
+                Ref.class,
+                BigDecimal.class,
+                Instant.class,
+                LocalDate.class,
+                Duration.class,
+                UUID.class)) add(plain, value -> value, plain::cast);
+        add(String.class, text -> Utf8.checkText(text, BadArgumentException::new), String.class::cast);
+        addWhole(Byte.class, Byte.MIN_VALUE, Byte.MAX_VALUE, value -> (byte) value);
+        addWhole(Short.class, Short.MIN_VALUE, Short.MAX_VALUE, value -> (short) value);
+        addWhole(Integer.class, Integer.MIN_VALUE, Integer.MAX_VALUE, value -> (int) value);
+        add(Character.class, value -> (long) value.charValue(), plain -> (char) ((Long) plain).intValue());
+        add(Float.class, Float::doubleValue, plain -> ((Double) plain).floatValue());
+        add(BigInteger.class, BigDecimal::new, plain -> ((BigDecimal) plain).toBigIntegerExact());
+        addText(LocalTime.class, LocalTime::parse);
+        addText(LocalDateTime.class, LocalDateTime::parse);
+        addText(OffsetDateTime.class, OffsetDateTime::parse);
+        addText(ZonedDateTime.class, ZonedDateTime::parse);
+        addText(ZoneId.class, ZoneId::of);
+        addPrimitive(boolean.class, false);
+        addPrimitive(byte.class, (byte) 0);
+        addPrimitive(short.class, (short) 0);
+        addPrimitive(char.class, (char) 0);
+        addPrimitive(int.class, 0);
+        addPrimitive(long.class, 0L);
+        addPrimitive(float.class, 0f);
+        addPrimitive(double.class, 0d);
+    }
+
+    private SimpleTypes() {}
+
+    static @Nullable ValueType of(Class<?> type) {
+        return BY_CLASS.get(type);
+    }
+
+    /** Whether one declaration is the other, or the other with some of its numbers made wider. */
+    static boolean widens(String from, String to) {
+        List<String> before = List.of(from.split("(?<=[<,>])|(?=[<,>])", -1));
+        List<String> after = List.of(to.split("(?<=[<,>])|(?=[<,>])", -1));
+        if (before.size() != after.size()) return false;
+        for (int i = 0; i < before.size(); i++) if (!isWider(before.get(i), after.get(i))) return false;
+        return true;
+    }
+
+    private static boolean isWider(String from, String to) {
+        return from.equals(to)
+                || WIDENINGS.stream()
+                        .anyMatch(names -> names.contains(from) && names.indexOf(to) > names.indexOf(from));
+    }
+
+    /** A later program may have widened the field. */
+    static long fitting(long value, long least, long most) {
+        if (value >= least && value <= most) return value;
+        throw new WrongTypeException("it holds " + value + ", which needs a wider type");
+    }
+
+    private static <T> void add(Class<T> type, Function<T, Object> flatten, UnaryOperator<Object> restore) {
+        BY_CLASS.put(type, ValueType.simple(type.getSimpleName(), type, flatten, restore));
+    }
+
+    private static <T extends Number> void addWhole(Class<T> type, long least, long most, LongFunction<T> narrow) {
+        add(type, Number::longValue, plain -> narrow.apply(fitting((Long) plain, least, most)));
+    }
+
+    private static <T> void addText(Class<T> type, Function<String, T> parse) {
+        add(type, Object::toString, plain -> parse.apply((String) plain));
+    }
+
+    private static void addPrimitive(Class<?> type, Object zero) {
+        ValueType boxed = Objects.requireNonNull(BY_CLASS.get(zero.getClass()));
+        BY_CLASS.put(type, new ValueType(type.getName(), zero, List.of(), boxed.flattener(), boxed.restorer()));
+    }
+}

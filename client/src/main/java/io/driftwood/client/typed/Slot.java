@@ -1,0 +1,183 @@
+package io.driftwood.client.typed;
+
+import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Ref;
+import io.driftwood.client.View;
+import io.driftwood.wire.Utf8;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One component of a record that is an object, and the way between its value and its fields. It is a record itself so that
+ * the JIT takes its own fields for constants.
+ *
+ * @param target what a handle or a list's handles point to, or else {@code Object}
+ */
+record Slot(RecordShape.Member member, Kind kind, int refField, int longField, int bytesField, Class<?> target) {
+    private static final byte[] NO_BYTES = {};
+
+    /** Where a value's fields are put. */
+    interface Sink {
+        void setRef(int field, @Nullable Ref value);
+
+        /** @param list a new object, to be made beside its holder */
+        void setList(int field, Draft list);
+
+        void setLong(int field, long value);
+
+        void setBytes(int field, byte[] value);
+    }
+
+    static Slot of(RecordShape.Member member, Component place) {
+        Kind kind = Kind.of(place.type());
+        List<Class<?>> leadsTo = member.type().leadsTo();
+        Class<?> target = leadsTo.size() == 1 ? leadsTo.get(0) : Object.class;
+        return new Slot(member, kind, place.refField(), place.longField(), place.bytesField(), target);
+    }
+
+    /** Whether equal values always have equal fields, so that a shard can compare them. */
+    boolean isComparable() {
+        return kind == Kind.VALUE
+                ? !member.type().declaration().matches(".*\\b(Set<|Map<|coded ).*")
+                : !kind.takesList();
+    }
+
+    void store(@Nullable Object value, Sink sink) {
+        switch (kind) {
+            case REFERENCE -> sink.setRef(refField, toRef(value));
+            case NUMBER -> sink.setLong(longField, toLong(value));
+            case STRING, BYTES, VALUE -> sink.setBytes(bytesField, toBytes(value));
+            case HANDLE_LIST -> storeList(handlesOf(value), sink);
+            case VALUE_WITH_HANDLES -> {
+                List<Ref> refs = new ArrayList<>();
+                sink.setBytes(bytesField, toBytes(value, refs));
+                storeList(refs, sink);
+            }
+        }
+    }
+
+    private void storeList(List<Ref> refs, Sink sink) {
+        if (refs.isEmpty()) sink.setRef(refField, null);
+        else sink.setList(refField, Lists.draft(refs));
+    }
+
+    private List<Ref> handlesOf(@Nullable Object list) {
+        if (list == null) throw refusal("a list cannot be null, only empty");
+        List<Ref> refs = new ArrayList<>(((List<?>) list).size());
+        for (Object handle : (List<?>) list) {
+            if (handle == null) throw refusal("a list of handles cannot hold null");
+            refs.add(((Handle<?>) handle).ref());
+        }
+        return refs;
+    }
+
+    static @Nullable Ref toRef(@Nullable Object value) {
+        return value instanceof Handle<?> handle ? handle.ref() : (Ref) value;
+    }
+
+    long toLong(@Nullable Object value) {
+        if (value == null) throw refusal("a " + member.javaType() + " cannot be null");
+        if (value instanceof Boolean flag) return flag ? 1 : 0;
+        if (value instanceof Character letter) return letter;
+        if (value instanceof Double || value instanceof Float)
+            return Double.doubleToLongBits(((Number) value).doubleValue());
+        return ((Number) value).longValue();
+    }
+
+    byte[] toBytes(@Nullable Object value) {
+        return toBytes(value, List.of());
+    }
+
+    private byte[] toBytes(@Nullable Object value, List<Ref> refs) {
+        if (kind == Kind.BYTES && value == null) throw refusal("a byte[] cannot be null; use Optional<byte[]>");
+        try {
+            if (kind == Kind.BYTES) return (byte[]) Objects.requireNonNull(value);
+            if (kind != Kind.STRING) return PlainValues.encode(member.type().flatten(value, 0), refs);
+            return value == null
+                    ? new byte[] {Component.NULL_STRING}
+                    : Utf8.encode((String) value, BadArgumentException::new);
+        } catch (RuntimeException e) {
+            throw member.cannotStore(e);
+        }
+    }
+
+    private RuntimeException refusal(String why) {
+        return member.cannotStore(new BadArgumentException(why));
+    }
+
+    /** An object that is older than the field gives null, zero or empty. */
+    @Nullable
+    Object read(View view, Lists lists) {
+        try {
+            return switch (kind) {
+                case REFERENCE -> readReference(view);
+                case HANDLE_LIST -> lists.decode(view, refField, target);
+                case NUMBER -> readNumber(readLong(view));
+                case STRING -> readString(view);
+                case BYTES -> readBytes(view);
+                case VALUE, VALUE_WITH_HANDLES ->
+                    member.type().restore(PlainValues.decode(readBytes(view), i -> lists.element(view, refField, i)));
+            };
+        } catch (RuntimeException e) {
+            throw member.cannotRead(e);
+        }
+    }
+
+    private @Nullable Object readReference(View view) {
+        Ref ref = refField < view.refCount() ? view.getRef(refField) : null;
+        return member.javaType() == Ref.class ? ref : Handle.ofNullable(target, ref);
+    }
+
+    long readLong(View view) {
+        return longField < view.longCount() ? view.getLong(longField) : 0;
+    }
+
+    private @Nullable Object readNumber(long bits) {
+        Class<?> type = member.javaType();
+        if (type == boolean.class) return bits != 0;
+        if (type == double.class || type == float.class) return member.type().restore(Double.longBitsToDouble(bits));
+        return member.type().restore(bits);
+    }
+
+    private @Nullable String readString(View view) {
+        if (bytesField >= view.bytesCount()) return "";
+        String text = view.getString(bytesField);
+        return text.equals("\uFFFD") && Component.isNullString(view.getBytes(bytesField)) ? null : text;
+    }
+
+    private byte[] readBytes(View view) {
+        return bytesField < view.bytesCount() ? view.getBytes(bytesField) : NO_BYTES;
+    }
+
+    /** {@code (View, Lists) -> its Java type}. The commonest primitive is not boxed on the way. */
+    MethodHandle reader() throws ReflectiveOperationException {
+        MethodHandles.Lookup lookup = MethodHandles.lookup();
+        MethodHandle read = member.javaType() == long.class
+                ? MethodHandles.dropArguments(
+                        lookup.bind(this, "readLong", MethodType.methodType(long.class, View.class)), 1, Lists.class)
+                : lookup.bind(this, "read", MethodType.methodType(Object.class, View.class, Lists.class));
+        return read.asType(read.type().changeReturnType(member.javaType()));
+    }
+
+    void storeLong(long value, Sink sink) {
+        sink.setLong(longField, value);
+    }
+
+    /** {@code (record, Sink) -> void} */
+    MethodHandle storer() throws ReflectiveOperationException {
+        Class<?> taken = member.javaType() == long.class ? long.class : Object.class;
+        MethodHandle store = MethodHandles.lookup()
+                .bind(
+                        this,
+                        taken == long.class ? "storeLong" : "store",
+                        MethodType.methodType(void.class, taken, Sink.class));
+        return MethodHandles.filterArguments(
+                store, 0, member.getter().asType(MethodType.methodType(taken, Object.class)));
+    }
+}
