@@ -52,4 +52,8 @@ as it has cores, so the round trip was 5 to 7 ms, not 2. The runs are in [result
 | a ladder | 1,000,000 | | 6.6 s | 30 s |
 | a plan on each link | 1,000,000 | | 3.2 s | 30 s |
 
+On the usual heap, the nodes' processor time is the same within about 2%. The commit that added shortcuts (a50d96b7) and its parent ran side by side three times, with `bench --plain --orders-per-node 50000 --rate 10000 --planners 1`. Replans for
+each second of the nodes' processor time were 8,946, 6,743 and 6,980 before, and 8,743, 6,760 and 6,912 after. The collector's slices took 0.048, 0.048 and 0.058 of a core before, and 0.061, 0.067 and 0.049 after.
+That is wall time on a crowded machine, so a rise of a fifth in the collector's own time is not ruled out.
+
 In the simulator, with exactly 1 ms each way, 20,000 links of each shape take 0.3 to 0.5 s.

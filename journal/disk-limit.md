@@ -26,6 +26,18 @@ Scaled down: four nodes, each on a tmpfs of its own, with 41 to 48 MB of objects
 So three times the objects kept the rate, the median and the processor time (3.7 cores against 3.8). The tails are too noisy to compare, and
 neither the highest rate nor a real device was measured.
 
+That is three times the objects *with their garbage*, which is what `memory` bounds. Three times the live data is not enough for full speed: the node then offers 1.2 times the live data, and the collector
+hardly rests. These are `bench --plain --nodes 4 --orders-per-node 50000 --node-memory 140m` for 20 s, with about 86 MB of live objects on each node, once each:
+
+| `disk` | offered a second | done | nodes' cores | p99, ms | cycles |
+|---|--:|--:|--:|--:|--:|
+| none | 20,000 | 20,004 | 4.2 | 35 | 16 |
+| 420 MB, three times `memory` | 20,000 | 20,005 | 4.0 | 39 | 15 |
+| none, on a machine with four times as much work as cores | 10,000 | 8,451 | 1.1 | | 3 |
+| 260 MB, three times the live data, at the same time | 10,000 | 9,354 | 1.5 | | 21 |
+
+Both of the last two were overloaded, so only their cycles say much. The highest rate is still not measured.
+
 ## The options
 
 Only the last two were built. The others were turned down by reasoning.

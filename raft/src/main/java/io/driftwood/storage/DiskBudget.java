@@ -23,7 +23,7 @@ public final class DiskBudget {
         URGENT
     }
 
-    /** With this many times its objects, a node runs at full speed. */
+    /** With this many times its objects, garbage included, a node runs at full speed. */
     public static final int FULL_SPEED_FACTOR = 3;
 
     /** The head, the next, and one that waits to be trimmed. */
