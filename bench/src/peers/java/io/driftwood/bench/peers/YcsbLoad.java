@@ -3,6 +3,7 @@ package io.driftwood.bench.peers;
 import io.driftwood.admin.local.ClusterPlan;
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.bench.CoreSet;
+import io.driftwood.client.Driftwood;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -65,6 +66,9 @@ final class YcsbLoad {
         load.insert(Integer.parseInt(args[3]));
         load.measure(Mix.F, Integer.parseInt(args[5]));
         for (Mix mix : Mix.values()) parent.println(load.measure(mix, Integer.parseInt(args[6])));
+        String seeds = load.properties.getProperty(DriftwoodBinding.SEEDS);
+        if (seeds != null)
+            parent.println(CollectionScans.measure(Driftwood.connect(seeds.split(",", -1)), Integer.parseInt(args[3])));
         System.exit(0);
     }
 
