@@ -50,6 +50,39 @@ class RacesTest {
     }
 
     @Test
+    void g1WhatATableLosesPassesThroughTheBarrier() {
+        long removed = rig.allocate();
+        long overwritten = rig.allocate();
+        long table = rig.results(emptyTable(new Writer().code(Op.ALLOCATE))).i64();
+        rig.setRoot(table);
+        rig.results(setEntry(table, "b", removed));
+        rig.results(setEntry(table, "c", overwritten));
+        rig.barrierOn(1);
+        rig.results(setEntry(table, "b", Refs.NULL));
+        rig.results(emptyTable(new Writer().code(Op.SET_IMAGE).i64(table)));
+        rig.trace(1);
+        sweep(1);
+        assertTrue(rig.follower.contains(removed) && rig.follower.contains(overwritten));
+        rig.barrierOn(2);
+        rig.trace(2);
+        sweep(2);
+        assertArrayEquals(new long[] {table}, rig.follower.objects());
+    }
+
+    private static Writer emptyTable(Writer out) {
+        return out.i64(ObjectLayout.header(0, 0, 1, 2))
+                .i64(0)
+                .i32(1)
+                .i32(2)
+                .u8('a')
+                .u8('z');
+    }
+
+    private static Writer setEntry(long table, String key, long value) {
+        return new Writer().code(Op.SET_ENTRY).i64(table).string(key).u8(8).i64(value);
+    }
+
+    @Test
     void g5ANewLeaderSendsWhatTheLastOneQueued() {
         long holder = rig.allocate(Rig.REMOTE);
         rig.barrierOn(1);

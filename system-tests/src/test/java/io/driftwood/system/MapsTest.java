@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.ConflictException;
+import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
@@ -395,6 +396,22 @@ class MapsTest extends SmallCluster {
             var changed = hashed("one-map", Index.of("port", Integer.class, Cargo::weight))
                     .get(0);
             assertThrows(DeclarationException.class, () -> changed.remove(scope, 1));
+        }
+    }
+
+    @Test
+    void aLeafAndAValueCanMigrate() {
+        try (HeapMap<Integer, Counter> map = HeapMap.create(schemas.getFirst(), Integer.class, Counter.class);
+                TypedScope scope = scope(0)) {
+            map.put(scope, 0, new Counter(0));
+            Ref leaf = requireNonNull(scope.raw().getRef(map.ref(), 0));
+            for (Ref moved : List.of(requireNonNull(map.handle(scope, 0)).ref(), leaf)) {
+                scope.raw().migrate(moved, Place.onShard(leaf.homeShard() % 3 + 1));
+                assertTrue(map.set(scope, 0, Counter.COUNT, moved.id()));
+                assertEquals(moved.id(), requireNonNull(map.get(scope, 0)).count());
+            }
+            for (int key = 1; key < 100; key++) map.put(scope, key, new Counter(0));
+            assertEquals(100, map.stream(scope).count());
         }
     }
 
