@@ -21,6 +21,7 @@
     <module>raft</module>
     <module>core</module>
     <module>server</module>
+    <module>embedded</module>
     <module>simulator</module>
     <module>freight</module>
     <module>torture</module>

@@ -18,6 +18,12 @@
     </dependency>
     <dependency>
       <groupId>io.driftwood</groupId>
+      <artifactId>driftwood-embedded</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.driftwood</groupId>
       <artifactId>driftwood-build</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

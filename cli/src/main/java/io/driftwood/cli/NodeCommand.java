@@ -8,6 +8,7 @@ import io.driftwood.directory.LeaseRange;
 import io.driftwood.node.NodeSettings;
 import io.driftwood.server.Server;
 import io.driftwood.server.ServerSettings;
+import io.driftwood.server.jvm.JvmTuning;
 import io.driftwood.server.jvm.MaxHeapSize;
 import io.driftwood.storage.StorageSettings;
 import io.driftwood.transport.Address;
@@ -147,7 +148,10 @@ final class NodeCommand implements Runnable {
             System.out.println(MaxHeapSize.option(withConfig().settings().maxJavaHeapBytes()));
             return;
         }
-        Server server = Server.start(withConfig().settings());
+        NodeCommand merged = withConfig();
+        ServerSettings settings = merged.settings();
+        JvmTuning.begin(settings.maxJavaHeapBytes(), merged.loopCore);
+        Server server = Server.start(settings);
         Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> die(thrown));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             server.close();
@@ -234,7 +238,6 @@ final class NodeCommand implements Runnable {
                 credentials == null ? Credentials.NONE : Credentials.ofNode(credentials),
                 insecure,
                 http,
-                loopCore,
                 node);
     }
 

@@ -2,8 +2,10 @@ package io.driftwood.heap;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteOrder;
 import java.util.Objects;
 import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
@@ -17,6 +19,13 @@ import org.agrona.UnsafeApi;
  */
 final class Memory {
     private static final boolean BIG_ENDIAN = false;
+    /** Without a node's options, as in a program's own JVM, there is only the slower way. */
+    private static final boolean IS_DIRECT =
+            Object.class.getModule().isExported("jdk.internal.misc", Memory.class.getModule());
+
+    private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final MethodHandle MALLOC =
             link("malloc", FunctionDescriptor.of(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
     private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG));
@@ -46,7 +55,8 @@ final class Memory {
 
     static long allocateZeroed(int bytes) {
         long address = allocate(bytes);
-        UnsafeApi.setMemory(address, bytes, (byte) 0);
+        if (IS_DIRECT) UnsafeApi.setMemory(address, bytes, (byte) 0);
+        else ALL.asSlice(address, bytes).fill((byte) 0);
         return address;
     }
 
@@ -59,23 +69,26 @@ final class Memory {
     }
 
     static long getLong(long address) {
-        return UnsafeApi.getLongUnaligned(null, address, BIG_ENDIAN);
+        return IS_DIRECT ? UnsafeApi.getLongUnaligned(null, address, BIG_ENDIAN) : ALL.get(LONG, address);
     }
 
     static int getInt(long address) {
-        return UnsafeApi.getIntUnaligned(null, address, BIG_ENDIAN);
+        return IS_DIRECT ? UnsafeApi.getIntUnaligned(null, address, BIG_ENDIAN) : ALL.get(INT, address);
     }
 
     static void putLong(long address, long value) {
-        UnsafeApi.putLongUnaligned(null, address, value, BIG_ENDIAN);
+        if (IS_DIRECT) UnsafeApi.putLongUnaligned(null, address, value, BIG_ENDIAN);
+        else ALL.set(LONG, address, value);
     }
 
     static void copyIn(byte[] from, int at, long address, int bytes) {
-        UnsafeApi.copyMemory(from, offset(from, at, bytes), null, address, bytes);
+        if (IS_DIRECT) UnsafeApi.copyMemory(from, offset(from, at, bytes), null, address, bytes);
+        else MemorySegment.copy(from, at, ALL, ValueLayout.JAVA_BYTE, address, bytes);
     }
 
     static void copyOut(long address, byte[] to, int at, int bytes) {
-        UnsafeApi.copyMemory(null, address, to, offset(to, at, bytes), bytes);
+        if (IS_DIRECT) UnsafeApi.copyMemory(null, address, to, offset(to, at, bytes), bytes);
+        else MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, to, at, bytes);
     }
 
     private static long offset(byte[] array, int at, int bytes) {
@@ -83,6 +96,7 @@ final class Memory {
     }
 
     static void copy(long from, long to, int bytes) {
-        UnsafeApi.copyMemory(from, to, bytes);
+        if (IS_DIRECT) UnsafeApi.copyMemory(from, to, bytes);
+        else MemorySegment.copy(ALL, from, ALL, to, bytes);
     }
 }

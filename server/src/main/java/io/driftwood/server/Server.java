@@ -4,10 +4,6 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.driftwood.node.ServerNode;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.server.disk.FileDisk;
-import io.driftwood.server.jvm.MaxHeapSize;
-import io.driftwood.server.jvm.Preloader;
-import io.driftwood.server.jvm.SoftHeapLimit;
-import io.driftwood.server.jvm.ThreadPriorities;
 import io.driftwood.shard.ShardObserver;
 import io.driftwood.transport.EventLoop;
 import java.lang.management.ManagementFactory;
@@ -28,10 +24,9 @@ public final class Server implements AutoCloseable {
     private final MemoryBudget budget = new MemoryBudget();
     private final EventLoop loop;
     private final FileDisk disk;
-    private final SoftHeapLimit softHeapLimit = new SoftHeapLimit();
+
     private @Nullable ServerNode node;
     private @Nullable Endpoints endpoints;
-    private @Nullable ThreadPriorities priorities;
 
     private Server(ServerSettings settings) {
         loop = EventLoop.forNode(settings.listen(), settings.node().address(), settings.credentials(), budget)
@@ -45,17 +40,16 @@ public final class Server implements AutoCloseable {
         try {
             server.serve(settings);
         } catch (RuntimeException e) {
-            server.release();
+            server.kill();
             throw e;
         }
         return server;
     }
 
     private void serve(ServerSettings settings) {
-        warnOfSmallJavaHeap(settings.maxJavaHeapBytes());
-        Preloader.start();
+
         var meter = new ProcessMeter(loop, disk, budget);
-        priorities = new ThreadPriorities(settings.loopCore());
+
         loop.start(() -> {
             var made = new ServerNode(settings.node(), loop, loop, disk, meter, ShardObserver.NONE);
             made.start();
@@ -73,13 +67,6 @@ public final class Server implements AutoCloseable {
             return Integer.MAX_VALUE;
         long descriptors = unix.getMaxFileDescriptorCount();
         return Math.clamp(Math.max(descriptors / 2, descriptors - FILE_DESCRIPTORS), 1, Integer.MAX_VALUE);
-    }
-
-    private static void warnOfSmallJavaHeap(long neededBytes) {
-        if (Runtime.getRuntime().maxMemory() < neededBytes)
-            LOG.warn(
-                    "with this --memory and --shards-per-node, the Java heap could run out. Start the node with `driftwood node`, or give its JVM {}",
-                    MaxHeapSize.option(neededBytes));
     }
 
     private Metrics.Observation observe(ServerNode running) {
@@ -104,14 +91,24 @@ public final class Server implements AutoCloseable {
         if (!handedOver
                 .completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS)
                 .join()) LOG.warn("stopping without having handed over every group");
-        release();
+        kill();
         LOG.info("stopped");
     }
 
-    private void release() {
+    /** For tests: returns once the node has stopped doing anything, which lasts until the future completes. */
+    public void pauseUntil(CompletableFuture<?> resumed) {
+        var paused = new CompletableFuture<Boolean>();
+        loop.execute(() -> {
+            paused.complete(true);
+            resumed.join();
+        });
+        CompletableFuture.anyOf(paused, stopped()).join();
+    }
+
+    /** Stops at once, and tells nobody. */
+    public void kill() {
         if (endpoints != null) endpoints.close();
-        if (priorities != null) priorities.close();
-        softHeapLimit.close();
+
         loop.close();
         disk.close();
         if (node != null) node.close();

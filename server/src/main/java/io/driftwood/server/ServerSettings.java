@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * @param http where to serve metrics and health checks, if anywhere
- * @param loopCore a core for the loop alone, if any
  * @param insecure whether to listen beyond loopback even without credentials
  */
 public record ServerSettings(
@@ -19,7 +18,7 @@ public record ServerSettings(
         Credentials credentials,
         boolean insecure,
         @Nullable Address http,
-        @Nullable Integer loopCore,
+
         NodeSettings node) {
 
     public ServerSettings {

@@ -47,6 +47,7 @@ class ArchitectureTest {
             Map.entry("simulator", "client gc directory heap node raft routing shard storage"),
             Map.entry("freight", "client"),
             Map.entry("torture", "client freight"),
+            Map.entry("embedded", "client node server transport"),
             Map.entry("admin", "client server transport"),
             Map.entry("bench", "admin client freight"),
             Map.entry("cli", "admin bench client directory node server simulator storage torture transport"),

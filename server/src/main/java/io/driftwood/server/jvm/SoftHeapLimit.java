@@ -9,7 +9,7 @@ import java.util.concurrent.locks.LockSupport;
  * Sizes the Java heap. Left alone, ZGC fills all that it is allowed; under a fixed soft limit, it collects without a
  * break once the live data comes near that. So the soft limit follows the live data.
  */
-public final class SoftHeapLimit implements AutoCloseable {
+final class SoftHeapLimit {
     private static final String SOFT_LIMIT = "SoftMaxHeapSize";
     private static final long SPARE_BYTES = 64 << 20;
     private static final long LOOK_EVERY_NS = 1_000_000_000;
@@ -17,10 +17,9 @@ public final class SoftHeapLimit implements AutoCloseable {
     private final HotSpotDiagnosticMXBean flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     private final long minLimitBytes =
             Long.parseLong(flags.getVMOption(SOFT_LIMIT).getValue());
-    private volatile boolean closed;
 
     /** Not by the JVM's notifications: each takes a millisecond to make, just as a pause ends and holds up the next. */
-    public SoftHeapLimit() {
+    SoftHeapLimit() {
         for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
             // Only the old generation counts: the young one is mostly what was allocated while a collection ran.
             if (pool.getName().equals("ZGC Old Generation"))
@@ -29,7 +28,7 @@ public final class SoftHeapLimit implements AutoCloseable {
     }
 
     private void follow(MemoryPoolMXBean old) {
-        for (long limitBytes = minLimitBytes; !closed; LockSupport.parkNanos(LOOK_EVERY_NS)) {
+        for (long limitBytes = minLimitBytes; ; LockSupport.parkNanos(LOOK_EVERY_NS)) {
             long wantedBytes = Math.clamp(
                     old.getCollectionUsage().getUsed() * 3 / 2 + SPARE_BYTES,
                     minLimitBytes,
@@ -37,10 +36,5 @@ public final class SoftHeapLimit implements AutoCloseable {
             if (wantedBytes != limitBytes) flags.setVMOption(SOFT_LIMIT, String.valueOf(wantedBytes));
             limitBytes = wantedBytes;
         }
-    }
-
-    @Override
-    public void close() {
-        closed = true;
     }
 }

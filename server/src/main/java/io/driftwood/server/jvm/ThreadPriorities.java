@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * On Linux, lets the threads that requests wait for go ahead of the JIT and the JVM's collector. Otherwise one that
  * wakes on a busy core waits for the scheduler's next tick, which may be 4 ms away.
  */
-public final class ThreadPriorities implements AutoCloseable {
+final class ThreadPriorities {
     private static final String LOOP = "driftwood-node";
     private static final String KEEPER = "right-of-way";
     private static final long LOOK_EVERY_NS = 500_000_000;
@@ -45,13 +45,12 @@ public final class ThreadPriorities implements AutoCloseable {
 
     private final BitSet own = new BitSet();
     private final BitSet others = new BitSet();
-    private volatile boolean closed;
 
     /**
      * @param loopCore a core for the loop alone
      * @throws IllegalArgumentException unless this process may use that core and at least one more
      */
-    public ThreadPriorities(@Nullable Integer loopCore) {
+    ThreadPriorities(@Nullable Integer loopCore) {
         if (!LinuxThreads.areVisible()) {
             if (loopCore != null)
                 throw new IllegalArgumentException("only on Linux can the loop have a core to itself");
@@ -73,7 +72,7 @@ public final class ThreadPriorities implements AutoCloseable {
 
     /** A new thread inherits its parent's cores, its slice, and for a moment its name. So each is placed twice. */
     private void keep(LinuxThreads threads) {
-        for (Set<Integer> seen = Set.of(), settled = Set.of(); !closed; rest()) {
+        for (Set<Integer> seen = Set.of(), settled = Set.of(); ; rest()) {
             Set<Integer> ids = threads.ids();
             for (int thread : ids) if (!settled.contains(thread)) place(threads, thread);
             settled = seen;
@@ -98,10 +97,5 @@ public final class ThreadPriorities implements AutoCloseable {
     private static int niceness(String name) {
         for (var kind : NICENESS.entrySet()) if (name.startsWith(kind.getKey())) return kind.getValue();
         return 0;
-    }
-
-    @Override
-    public void close() {
-        closed = true;
     }
 }

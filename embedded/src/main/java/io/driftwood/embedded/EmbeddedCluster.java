@@ -1,0 +1,218 @@
+package io.driftwood.embedded;
+
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Operator;
+import io.driftwood.client.Options;
+import io.driftwood.client.RefusedException;
+import io.driftwood.node.NodeSettings;
+import io.driftwood.server.ServerSettings;
+import io.driftwood.transport.Address;
+import io.driftwood.transport.Credentials;
+import io.driftwood.wire.ClusterStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * A cluster of production nodes in this JVM, on loopback, with its data in a temporary directory that goes when it closes.
+ *
+ * <pre>{@code
+ * try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
+ *     Driftwood heap = cluster.connect();
+ * }
+ * }</pre>
+ *
+ * It leaves the JVM as it finds it, and shares its pauses. So it gives the same answers as a real cluster, but not as quickly.
+ */
+public final class EmbeddedCluster implements AutoCloseable {
+    static final int DEFAULT_NODES = 3;
+    static final int DEFAULT_MEGABYTES = 256;
+
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final long POLL_NS = 10_000_000;
+    /** Garbage goes within three cycles that begin after it became so, and one may be under way. */
+    private static final int CYCLES_TO_COLLECT = 4;
+
+    // Below the ports that systems give to outgoing connections, so that a stopped node finds its own free again.
+    private static final int LOWEST_PORT = 21_000;
+    private static final int HIGHEST_PORT = 32_000;
+    private static final Set<Integer> PORTS_IN_USE = ConcurrentHashMap.newKeySet();
+
+    private final Path directory;
+    private final List<Integer> ports;
+    private final List<EmbeddedNode> nodes = new ArrayList<>();
+    private final List<Driftwood> clients = new CopyOnWriteArrayList<>();
+    private final Thread onExit = new Thread(this::release);
+    private final Operator operator;
+
+    private EmbeddedCluster(int size, long memoryBytes) throws IOException {
+        // Seeds take their ids from the order of their addresses.
+        ports = Stream.generate(EmbeddedCluster::freePort).limit(size).sorted().toList();
+        directory = Files.createTempDirectory("driftwood-");
+        for (String address : seeds()) {
+            String name = "node-" + (nodes.size() + 1);
+            NodeSettings node = NodeSettings.of(address, name, seeds(), memoryBytes);
+            var settings = new ServerSettings(
+                    Address.parse(address), directory.resolve(name), Credentials.NONE, false, null, node);
+            nodes.add(new EmbeddedNode(nodes.size() + 1, settings));
+        }
+        operator = Operator.connect(options());
+    }
+
+    /** Three nodes of 256 MB each. It returns when they are ready for calls. */
+    public static EmbeddedCluster start() {
+        return start(DEFAULT_NODES, DEFAULT_MEGABYTES);
+    }
+
+    /** @param megabytes what each node's objects may take. They are outside the Java heap, and take it only as they need it */
+    public static EmbeddedCluster start(int nodes, int megabytes) {
+        if (nodes < 3 || nodes > 32) throw new IllegalArgumentException("an embedded cluster has from 3 to 32 nodes");
+        if (megabytes <= 0) throw new IllegalArgumentException("a node needs some memory");
+        EmbeddedCluster cluster;
+        try {
+            cluster = new EmbeddedCluster(nodes, (long) megabytes << 20);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        Runtime.getRuntime().addShutdownHook(cluster.onExit);
+        try {
+            cluster.nodes.forEach(EmbeddedNode::start);
+            cluster.await("form", ClusterStatus::ready);
+        } catch (RuntimeException e) {
+            cluster.release();
+            throw e;
+        }
+        return cluster;
+    }
+
+    private static int freePort() {
+        for (int tries = 0; tries < 1000; tries++) {
+            int port = ThreadLocalRandom.current().nextInt(LOWEST_PORT, HIGHEST_PORT);
+            try (var _ = new ServerSocket(port, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
+                if (PORTS_IN_USE.add(port)) return port;
+            } catch (IOException taken) {
+                // Another may be free.
+            }
+        }
+        throw new IllegalStateException("cannot listen on any port from " + LOWEST_PORT + " to " + HIGHEST_PORT);
+    }
+
+    /** Each node's address, as {@code host:port}. */
+    public List<String> seeds() {
+        return ports.stream().map(port -> "127.0.0.1:" + port).toList();
+    }
+
+    public Options options() {
+        return Options.seeds(seeds());
+    }
+
+    /** A new program. It is closed with the cluster, if not before. */
+    public Driftwood connect() {
+        Driftwood client = Driftwood.connect(options());
+        clients.add(client);
+        return client;
+    }
+
+    public List<EmbeddedNode> nodes() {
+        return List.copyOf(nodes);
+    }
+
+    /** @param id from 1 */
+    public EmbeddedNode node(int id) {
+        if (id < 1 || id > nodes.size()) throw new IllegalArgumentException("the nodes are 1 to " + nodes.size());
+        return nodes.get(id - 1);
+    }
+
+    public ClusterStatus status() {
+        return operator.status();
+    }
+
+    /**
+     * Waits until all that is unreachable now has been freed. What an open scope has read or made is reachable.
+     *
+     * @return how many objects are left, those that the collections and the registry of types use included
+     */
+    public long awaitCollection() {
+        long target = await("answer", _ -> true).fullCycles() + CYCLES_TO_COLLECT;
+        await("collect", status -> {
+            if (status.fullCycles() < target) operator.collect();
+            return status.fullCycles() >= target;
+        });
+        return awaitNews("report", status -> status.shards().stream().allMatch(shard -> shard.leader() != 0))
+                .objects();
+    }
+
+    /** Starts every node that is stopped or paused, and waits until every shard has all its copies again. */
+    public void awaitSettled() {
+        nodes.forEach(EmbeddedNode::start);
+        awaitNews("settle", status -> status.ready() && status.settled());
+        for (EmbeddedNode node : nodes) node.isDisturbed = false;
+    }
+
+    /** The status is made of heartbeats, so this waits for one from each running node that came after the call. */
+    private ClusterStatus awaitNews(String what, Predicate<ClusterStatus> condition) {
+        long beganNs = System.nanoTime();
+        return await(what, status -> {
+            long waitedMs = (System.nanoTime() - beganNs - 2 * POLL_NS) / 1_000_000;
+            return condition.test(status)
+                    && status.nodes().stream()
+                            .allMatch(node -> !node(node.id()).isRunning() || node.silentMs() < waitedMs);
+        });
+    }
+
+    private ClusterStatus await(String what, Predicate<ClusterStatus> condition) {
+        for (long deadlineNs = System.nanoTime() + PATIENCE.toNanos(); ; LockSupport.parkNanos(POLL_NS)) {
+            nodes.forEach(EmbeddedNode::checkSound);
+            if (Thread.currentThread().isInterrupted()) throw new IllegalStateException("interrupted");
+            String obstacle;
+            try {
+                ClusterStatus status = status();
+                if (status.coordinator() != 0 && condition.test(status)) return status;
+                obstacle = String.join(" ", status.problems());
+            } catch (RefusedException e) {
+                obstacle = e.getMessage();
+            }
+            if (System.nanoTime() - deadlineNs > 0)
+                throw new IllegalStateException("the cluster did not " + what + " within a minute. " + obstacle);
+        }
+    }
+
+    /** @throws IllegalStateException if a node had stopped by itself */
+    @Override
+    public void close() {
+        try {
+            Runtime.getRuntime().removeShutdownHook(onExit);
+        } catch (IllegalStateException exiting) {
+            // The hook does the same.
+        }
+        release();
+        nodes.forEach(EmbeddedNode::checkSound);
+    }
+
+    private synchronized void release() {
+        if (!Files.exists(directory)) return;
+        clients.forEach(Driftwood::close);
+        operator.close();
+        nodes.forEach(EmbeddedNode::kill);
+        ports.forEach(PORTS_IN_USE::remove);
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

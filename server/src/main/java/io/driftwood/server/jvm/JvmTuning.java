@@ -1,0 +1,21 @@
+package io.driftwood.server.jvm;
+
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** What a node does to a JVM that is its own, for as long as that lives. One that shares a JVM does none of it. */
+public final class JvmTuning {
+    private JvmTuning() {}
+
+    /** @param loopCore a core for the loop alone, if any */
+    public static void begin(long neededHeapBytes, @Nullable Integer loopCore) {
+        if (Runtime.getRuntime().maxMemory() < neededHeapBytes)
+            LoggerFactory.getLogger(JvmTuning.class)
+                    .warn(
+                            "with this --memory and --shards-per-node, the Java heap could run out. Start the node with `driftwood node`, or give its JVM {}",
+                            MaxHeapSize.option(neededHeapBytes));
+        var _ = new ThreadPriorities(loopCore);
+        var _ = new SoftHeapLimit();
+        Preloader.start();
+    }
+}
