@@ -96,7 +96,7 @@ found: its symptom, cause and fix.
 | [Delivering, or writing first](deliver-or-write-first.md) | The home delivers remote objects, unless the program is busy and the network quick | Saturated on loopback, 65,700 replans a second against 74,700 |
 | [Getting the peak rate back](peak-rate.md) | Remove work from the nodes, and make no large arrays under load | Java garbage fell from 57 to 30 MB/s; the rate was not shown to be back |
 | [The benchmark](benchmark.md) | An open loop, in which misses count, audited by sums of fingerprints | The audit takes 64 KB a planner, against 800 MB |
-| [Overload](overload.md) | The client holds back new work when a queue stands, and refuses it when that grows | After a surge, p99 was normal within 3 s in two runs of three; without, within 5 s in one |
+| [Overload](overload.md) | The client holds back new work when a queue stands, and refuses it when that grows | Simulated, at twice the limit: refusals take under 50 ms, and p99 is normal within 5 s. Real runs are mixed |
 | [Simulated latency](simulated-latency.md) | Give the simulator's turns a cost, and check it against the real network | See [scaling.md](../docs/scaling.md#a-simulation-of-an-ordinary-network) |
 | [A review of the bounds](review-of-the-bounds.md) | Bound a turn by its time, not only by its bytes; fence programs outside cycles too | One burst of 6,400 small writes had stopped each node for 10 to 18 s; now the longest turn is 71 ms |
 

@@ -79,7 +79,28 @@ These planners, and not the nodes, were what was full, so the gain is in the wai
 with the limit on latency ignored, so it was slow to show as growth: in most seconds that had refusals, over 1% of them came after a second. In the run that did not
 recover, 104,000 to 139,000 a second were done afterwards, and some were refused. The highest rate was not searched for again.
 
+## The second version on real processes
+
+Four nodes and two planners had 12 cores to themselves, on a machine whose other 20 had a load average of 70 to 90. The highest rate within 10 ms could not be found: no step from 50,000 to 150,000
+a second had a p99 under 46 ms. So 200,000 were offered for 7 s, three times from a steady 100,000 and three from 60,000 ([overload.csv](../results/overload.csv), where a p99 of 60,000 ms means that over 1% were refused).
+**These runs do not show the target met.**
+
+- 47,000 to 118,000 a second were done in the surge, and refusals had a p99 of 34 to 118 ms.
+- In three runs 3,000 to 16,000 calls of the onset reached their deadlines. One planner was offered about four times what it did, so the 1.2 s that are taken for a burst were 5 s of work.
+- Three runs were still refusing 5 s after the end. But five of the six refused at the steady rate before the surge too, as the first version did in one run beside them.
+- The slowest replans were nearly always one planner's. One planner shared the core that takes all of the disk's interrupts, with six times the others' time in them. That is the likely cause, and was found too late to be proved.
+
+Where the nodes are what is full, [torture's overload](../results/torture-notes.md#overload) on the same cores kept the rate, refused within 2 ms, and recovered in 2 s.
+
+## What goes first on a node
+
+Other nodes' frames were already read in every turn, and had room kept for them in the memory budget and the log. Two things were not safe from long turns (A4). A renewal behind a program's costly
+frames was dropped with them. And a slice of collection was at most 0.3 ms however long the turn, so its share fell as the load rose; it now grows to 1.8 ms. The second has no test, and its effect was not measured.
+A renewal still waits behind its own program's bytes: a connection of its own was not built.
+
 ## Not cured
+
+A steep overload should be told from a burst sooner. A shorter allowance was not tried.
 
 Six hundred programs that each write 2 MB have one call in flight each, so no client sees a queue. That needs [a credit from the node](memory-budget.md#everything-else),
 which was not built, and the case was not measured again.
