@@ -69,7 +69,7 @@ public final class AsyncScope {
     private CompletableFuture<View> read(Ref object, int field, Path path) {
         engine.checkOwns(object);
         PathRead read = new PathRead(owner.forNext(), object, field, path, engine.deadline(timeoutNs));
-        engine.start(read, read.promise);
+        engine.start(CallListener.Kind.READ, read, read.promise);
         return read.promise;
     }
 
@@ -80,7 +80,7 @@ public final class AsyncScope {
     public CompletableFuture<Lookup> lookUp(Ref table, byte[] key, @Nullable Path path) {
         engine.checkOwns(table);
         PathRead read = new PathRead(owner.forNext(), table, key, path, engine.deadline(timeoutNs));
-        engine.start(read, read.promise);
+        engine.start(CallListener.Kind.READ, read, read.promise);
         return read.promise.thenQuietly(read::lookup);
     }
 

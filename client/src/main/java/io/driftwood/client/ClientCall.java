@@ -132,7 +132,7 @@ class ClientCall extends Request implements Runnable {
         owner.checkOpen();
         promise = outcome;
         dueNs = owner.engine.deadline(timeoutNs);
-        owner.engine.start(this, outcome);
+        owner.engine.start(writes() ? CallListener.Kind.WRITE : CallListener.Kind.READ, this, outcome);
         return outcome;
     }
 

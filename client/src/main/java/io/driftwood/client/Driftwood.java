@@ -141,6 +141,12 @@ public final class Driftwood implements AutoCloseable {
         return connection.packetsSent();
     }
 
+    /** How long ago the cluster last renewed this program's lease. While all is well, that is under a second. */
+    public Duration silence() {
+        long renewedNs = engine.program.leaseRenewedNs();
+        return Duration.ofNanos(engine.loop.nanoTime() - renewedNs);
+    }
+
     /** What the cluster's status calls this program, and an operator evicts it by. */
     public int programId() {
         return programId;

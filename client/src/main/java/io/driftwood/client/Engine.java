@@ -28,6 +28,7 @@ final class Engine implements Actor {
     final Waiters waiters;
     private final Mailbox mailbox;
     private final @Nullable Cleaner cleaner;
+    private final @Nullable CallListener listener;
     private volatile Topology topology = new Topology(ClusterMap.EMPTY);
     private volatile boolean stopped;
 
@@ -37,6 +38,7 @@ final class Engine implements Actor {
     Engine(Options options, Loop loop, Network network, Runnable wake, @Nullable Cleaner cleaner) {
         this.loop = loop;
         this.cleaner = cleaner;
+        listener = options.listener;
         mailbox = new Mailbox(wake);
         waiters = new Waiters(loop, () -> isOnLoop() && !stopped, options.spins);
         program = new ProgramProtocol(loop, network, options.seeds, map -> topology = new Topology(map));
@@ -75,6 +77,25 @@ final class Engine implements Actor {
         else if (!mailbox.post(call, MAX_WAITING_CALLS)) promise.failed(BEHIND);
         // The loop may have stopped between the check and the post. The program had ended by then, so nothing ran.
         else if (stopped) promise.failed(STOPPED);
+    }
+
+    void start(CallListener.Kind kind, Runnable call, CallFuture<?> promise) {
+        report(kind, promise);
+        start(call, promise);
+    }
+
+    /** The listener, if there is one, will be told of a call that begins now. */
+    void report(CallListener.Kind kind, CompletableFuture<?> outcome) {
+        if (listener == null) return;
+        long beganNs = loop.nanoTime();
+        var unused = outcome.handle((value, failure) -> {
+            listener.ended(kind, loop.nanoTime() - beganNs, failure);
+            return true;
+        });
+    }
+
+    boolean isListenedTo() {
+        return listener != null;
     }
 
     /** On the caller's thread. A call's wait for the loop counts, since on a busy machine that can be long. */

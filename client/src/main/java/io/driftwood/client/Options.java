@@ -6,6 +6,7 @@ import io.driftwood.wire.Utf8;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** How to connect. Each method gives a changed copy: {@code Options.seeds("10.0.0.1:7400").name("planner-3")}. */
 public final class Options {
@@ -22,6 +23,9 @@ public final class Options {
 
     Credentials credentials = Credentials.NONE;
     boolean closesAtExit = true;
+
+    @Nullable
+    CallListener listener;
     /** It takes a core for the caller and one for the loop, which should not be all that there are. */
     boolean spins = Runtime.getRuntime().availableProcessors() > 2;
 
@@ -115,6 +119,13 @@ public final class Options {
         return changed;
     }
 
+    /** Has the listener told how long each call took, and how it ended. */
+    public Options listener(CallListener listener) {
+        Options changed = copy();
+        changed.listener = listener;
+        return changed;
+    }
+
     /** Uses TLS, with the {@code program} or {@code operator} directory that {@code driftwood certs} makes. */
     public Options credentials(java.nio.file.Path directory) {
         return with(() -> Credentials.ofToken(directory));
@@ -153,6 +164,7 @@ public final class Options {
         copy.lingerNs = lingerNs;
         copy.credentials = credentials;
         copy.spins = spins;
+        copy.listener = listener;
         copy.closesAtExit = closesAtExit;
         return copy;
     }

@@ -79,7 +79,7 @@ public final class Transaction {
     private CompletableFuture<View> readCommitted(Ref object, Path path) {
         engine.checkOwns(object);
         PathRead read = new PathRead(owner, object, PathRead.ITSELF, path, deadlineNs);
-        engine.start(read, read.promise);
+        engine.start(CallListener.Kind.READ, read, read.promise);
         return read.promise.thenQuietly(this::noteReadings);
     }
 
@@ -93,7 +93,7 @@ public final class Transaction {
             return readAsync(object, Path.NONE).thenCompose(view -> readUnlessNull(view.getRef(field), path));
         boolean isUnchanged = writes.isEmpty();
         PathRead read = new PathRead(owner, object, field, isUnchanged ? path : Path.NONE, deadlineNs);
-        engine.start(read, read.promise);
+        engine.start(CallListener.Kind.READ, read, read.promise);
         CompletableFuture<@Nullable View> found = read.promise.thenQuietly(tree -> noteField(id, field, read, tree));
         return isUnchanged ? found : found.thenCompose(view -> readUnlessNull(view == null ? null : view.ref(), path));
     }
@@ -121,7 +121,7 @@ public final class Transaction {
             byte[] copy = key.clone();
             boolean isUnchanged = writes.isEmpty();
             PathRead read = new PathRead(owner, table, copy, isUnchanged ? path : null, deadlineNs);
-            engine.start(read, read.promise);
+            engine.start(CallListener.Kind.READ, read, read.promise);
             found = read.promise.thenQuietly(tree -> noteEntry(copy, read, read.lookup(tree)));
             if (isUnchanged) return found;
         }

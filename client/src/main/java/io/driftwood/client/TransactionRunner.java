@@ -31,6 +31,20 @@ final class TransactionRunner<T extends @Nullable Object> {
     /** Every attempt's body runs on the caller's thread. */
     T run(Function<Transaction, T> body) {
         engine.checkMayBlock();
+        if (!engine.isListenedTo()) return runAttempts(body);
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        engine.report(CallListener.Kind.TRANSACTION, ended);
+        try {
+            return runAttempts(body);
+        } catch (RuntimeException | Error thrown) {
+            ended.completeExceptionally(thrown);
+            throw thrown;
+        } finally {
+            ended.complete(null);
+        }
+    }
+
+    private T runAttempts(Function<Transaction, T> body) {
         while (true) {
             CompletableFuture<T> outcome = new CompletableFuture<>();
             attempt(tx -> CompletableFuture.completedFuture(body.apply(tx)), outcome);
@@ -50,10 +64,10 @@ final class TransactionRunner<T extends @Nullable Object> {
     /** The first attempt's body runs on the caller's thread, and any other on the loop. */
     CompletableFuture<T> runAsync(Function<Transaction, ? extends CompletionStage<T>> body) {
         CompletableFuture<T> outcome = new CompletableFuture<>();
+        CompletableFuture<T> last = retries ? new CompletableFuture<>() : outcome;
+        engine.report(CallListener.Kind.TRANSACTION, last);
         attempt(body, outcome);
-        if (!retries) return outcome;
-        CompletableFuture<T> last = new CompletableFuture<>();
-        retryOnConflict(body, outcome, last);
+        if (retries) retryOnConflict(body, outcome, last);
         return last;
     }
 
@@ -137,6 +151,7 @@ final class TransactionRunner<T extends @Nullable Object> {
             wanted = changes;
             CallFuture<Void> committed = new CallFuture<>();
             engine.start(
+                    CallListener.Kind.COMMIT,
                     () -> {
                         if (!tx.holdBorrowed()) committed.failed(HandleOwner.CLOSED);
                         else

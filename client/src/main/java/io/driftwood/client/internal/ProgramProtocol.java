@@ -117,6 +117,11 @@ public final class ProgramProtocol implements Actor {
         return lease.id();
     }
 
+    /** As {@link Lease#heardNs}. */
+    public long leaseRenewedNs() {
+        return lease.heardNs();
+    }
+
     /** Fails all its work, lets go of everything, and tells the directory. */
     public void close(CallFailure why, Runnable then) {
         long boundary = roots.report().boundaryToLeave();

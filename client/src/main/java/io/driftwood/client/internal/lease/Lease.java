@@ -52,6 +52,8 @@ public final class Lease {
 
     private int redirects;
 
+    private volatile long heardNs;
+
     private enum State {
         OUTSIDE,
         JOINING,
@@ -167,7 +169,14 @@ public final class Lease {
 
     /** The coordinator has answered. */
     public void heard(Link from) {
-        if (state == State.JOINED) coordinator.heard(from);
+        if (state != State.JOINED) return;
+        heardNs = loop.now();
+        coordinator.heard(from);
+    }
+
+    /** When the coordinator last answered. Any thread may ask. */
+    public long heardNs() {
+        return heardNs;
     }
 
     /** Runs the task when the directory has agreed, or has been out of reach too long; then the lease will run out. */

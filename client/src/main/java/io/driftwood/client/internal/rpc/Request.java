@@ -258,4 +258,8 @@ public abstract class Request {
         for (int i = 0; i < count; i++) if (use(i) == Use.TARGET && aim(i) == location) return heldRef(i);
         return Refs.NULL;
     }
+
+    protected final boolean writes() {
+        return writes;
+    }
 }

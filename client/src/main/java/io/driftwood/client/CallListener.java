@@ -1,0 +1,25 @@
+package io.driftwood.client;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Is told of each call's end, for metrics: see {@link Options#listener}. It mostly runs on the client's loop, so it must be
+ * quick and never block. What it throws is ignored. Waiting for a message, migrating and an operator's commands are left out.
+ */
+@FunctionalInterface
+public interface CallListener {
+    /** A call on a collection is a few of these. */
+    enum Kind {
+        /** In a transaction or not, however many shards it goes to. */
+        READ,
+        /** A plain call or a batch that changes something. */
+        WRITE,
+        /** The end of one attempt at a transaction, which may be a {@link ConflictException}. */
+        COMMIT,
+        /** All of a transaction's attempts together. It fails with whatever its body throws, too. */
+        TRANSACTION
+    }
+
+    /** @param failure null if it succeeded */
+    void ended(Kind kind, long tookNs, @Nullable Throwable failure);
+}
