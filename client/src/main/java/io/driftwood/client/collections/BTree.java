@@ -55,6 +55,11 @@ final class BTree implements AutoCloseable {
         return TreeNode.draft(type, 0, Keys.FIRST, List.of(), Keys.END);
     }
 
+    /** Whether it has a few thousand keys at most, as last heard. */
+    boolean isSmall() {
+        return rootLevel.get() < 2;
+    }
+
     <T> T await(CompletableFuture<T> future) {
         return schema.heap().await(future);
     }

@@ -21,9 +21,9 @@ enum Spread {
 
     /**
      * @param key one from the middle of the new leaf
-     * @param isNew whether it has hardly any values yet, and so loses nothing by leaving
+     * @param mayLeave whether it has hardly any values yet, or the tree is so small that its shard would get too large a share
      */
-    Place place(Driftwood heap, Ref root, Ref sibling, byte[] key, boolean isNew) {
+    Place place(Driftwood heap, Ref root, Ref sibling, byte[] key, boolean mayLeave) {
         int[] shards = heap.nodes().stream()
                 .flatMap(node -> node.shards().stream())
                 .mapToInt(id -> id)
@@ -36,7 +36,7 @@ enum Spread {
             turn = (int) ((hash * shards.length) >>> Integer.SIZE) + root.homeShard();
         } else {
             int lot = (int) ((Arrays.hashCode(key) * 0x9E3779B97F4A7C15L) >>> 33);
-            if (!isNew && lot % RUN_LEAVES != 0) return Place.near(sibling);
+            if (!mayLeave && lot % RUN_LEAVES != 0) return Place.near(sibling);
             turn = lot / RUN_LEAVES;
         }
         return Place.preferShard(shards[turn % shards.length]);

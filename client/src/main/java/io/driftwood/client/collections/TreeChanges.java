@@ -192,7 +192,7 @@ final class TreeChanges implements Deferred {
             byte[] middle = piece.entries.get(piece.entries.size() / 2).key();
             Place place = middle[0] > 0
                     ? Place.near(sibling)
-                    : tree.spread.place(tree.schema.heap(), tree.root, sibling, middle, isAppend);
+                    : tree.spread.place(tree.schema.heap(), tree.root, sibling, middle, isAppend || tree.isSmall());
             links.add(new Entry(Keys.raised(piece.low), tx.create(place, piece.draft(tree.type))));
         }
         return links;
