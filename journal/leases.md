@@ -73,3 +73,10 @@ tried on a large one. At a tenth of the time scale, on the earlier code, the fir
 - If some program dies every 30 s or oftener, one is always within its minimum, and old garbage is never freed.
 - A new coordinator starts every lease afresh, so a failover just before an early expiry puts it off by 30 s.
 - A sudden rise in the rate of growth is not foreseen.
+
+## Joining again
+
+After an expiry every call failed for ever, so a service had to be restarted, or rebuild everything that it had opened. Now the client joins again as a new program, and `Driftwood` stays the same object.
+
+The new program has a loop and sockets of its own. Reusing them would save a few milliseconds, but a reply names only its frame's number, so a late one for the old program could be taken for the new one's.
+Old handles are not revived, though many of their objects are still there: which ones would depend on timing. A collection that has a name is the exception, since its root has held it throughout. It is opened again if the name still leads to the same object.

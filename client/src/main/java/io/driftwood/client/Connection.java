@@ -78,6 +78,10 @@ final class Connection {
         closed.complete(null);
     }
 
+    boolean hasOwnLoop() {
+        return ownLoop != null;
+    }
+
     long packetsSent() {
         return ownLoop == null ? 0 : ownLoop.traffic().packetsSent();
     }

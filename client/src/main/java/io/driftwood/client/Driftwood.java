@@ -22,14 +22,12 @@ import java.util.concurrent.CompletableFuture;
  *
  * An object lives for as long as it can be reached from a named root, a ticket, or a handle in a program's open {@link
  * Scope}. There is no call to delete one. The program's lease is renewed in the background; if the program is paused
- * or cut off for longer than that, it gets {@link ExpiredException} from then on.
+ * or cut off for longer than that, it expires. Its scopes and handles then throw {@link ExpiredException} for good, but the client joins
+ * again by itself, so new scopes work, and so do schemas and the collections that were opened by name.
  */
 public final class Driftwood implements AutoCloseable {
-    private final Connection connection;
-    private final Engine engine;
+    private final Membership membership;
     private final long timeoutNs;
-    private final int programId;
-    private final Scope automatic;
 
     /**
      * A client on somebody else's loop.
@@ -39,11 +37,8 @@ public final class Driftwood implements AutoCloseable {
     public record Embedded(Actor actor, CompletableFuture<Driftwood> connected) {}
 
     private Driftwood(Connection connection, Options options) {
-        this.connection = connection;
-        engine = connection.engine;
+        membership = new Membership(connection, options);
         timeoutNs = Options.nanos(options.deadline);
-        programId = engine.program.id();
-        automatic = new Scope(HandleOwner.automatic(engine), timeoutNs);
     }
 
     /** Connects with the default options, given some nodes as {@code host:port}. */
@@ -78,83 +73,92 @@ public final class Driftwood implements AutoCloseable {
     }
 
     private static CompletableFuture<Driftwood> join(Connection connection, Options options) {
-        Engine engine = connection.engine;
-        CallFuture<Void> joined = new CallFuture<>();
+
         CompletableFuture<Driftwood> connected = new CompletableFuture<>();
-        joined.whenDone((nothing, failure) -> {
+        Membership.join(connection, options).whenDone((nothing, failure) -> {
             if (failure != null) connected.completeExceptionally(failure);
             if (failure != null || !connected.complete(new Driftwood(connection, options))) connection.close();
         });
-        long timeoutNs = Options.nanos(options.connectTimeout);
-        engine.start(() -> engine.program.join(options.name, options.leaseMs, timeoutNs, joined), joined);
         return connected;
     }
 
-    /** Opens a scope. It costs a few small objects, and asks nothing of the cluster. */
+    /** Opens a scope. It costs a few small objects, and asks nothing of the cluster. Just after an expiry it waits, up to the deadline, to rejoin. */
     public Scope scope() {
-        return new Scope(HandleOwner.scoped(engine), timeoutNs);
+        return scope(timeoutNs);
     }
 
     /** Opens a scope whose calls have a deadline of their own. */
     public Scope scope(Duration deadline) {
-        return new Scope(HandleOwner.scoped(engine), Options.nanos(Options.positive(deadline, "deadline")));
+        return scope(Options.nanos(Options.positive(deadline, "deadline")));
+    }
+
+    private Scope scope(long deadlineNs) {
+        return new Scope(HandleOwner.scoped(membership.usable(deadlineNs).engine()), deadlineNs);
+    }
+
+    private Engine engine() {
+        return membership.current().engine();
     }
 
     /**
      * The scope that never closes. Each of its handles and views is let go once the JVM has collected it, which may be
-     * long after its last use, and each costs more than in an ordinary scope.
+     * long after its last use, and each costs more than in an ordinary scope. After an expiry this gives a new one.
      */
     public Scope automatic() {
-        return automatic;
+        return membership.usable(timeoutNs).automatic();
     }
 
     /** Waits for a future that is made of this client's calls, and throws its failure as a blocking call would. */
     public <T> T await(CompletableFuture<T> future) {
-        engine.checkMayBlock();
-        return engine.await(future);
+        engine().checkMayBlock();
+        return engine().await(future);
     }
 
-    /** Completes on the client's loop after a delay, unless the client has closed by then. For pacing and for retries. */
+    /** Completes on the client's loop after a delay, or fails if the client closes or rejoins first. For pacing and for retries. */
     public CompletableFuture<Void> after(Duration delay) {
-        CallFuture<Void> promise = new CallFuture<>();
-        engine.start(() -> engine.loop.schedule(Options.nanos(delay), () -> promise.done(null)), promise);
-        return promise;
+        return engine().after(Options.nanos(delay));
     }
 
     /** The cluster's nodes, as last heard. */
     public List<Node> nodes() {
-        return engine.topology().nodes;
+        return engine().topology().nodes;
     }
 
     /** Whether a shard is as good as full while another is not, as last heard. What grows there had better be divided. */
     public boolean isRoomOnlyElsewhere(int shard) {
-        return engine.topology().isRoomOnlyElsewhere(shard);
+        return engine().topology().isRoomOnlyElsewhere(shard);
     }
 
     /** The node that should lead a shard, as last heard, or 0. */
     public int nodeOf(int shard) {
-        return engine.nodeOf(shard);
+        return engine().nodeOf(shard);
     }
 
     /** How many times it has written to a socket. Calls that are made together share these. */
     public long packetsSent() {
-        return connection.packetsSent();
+        return membership.current().connection().packetsSent();
     }
 
     /** How long ago the cluster last renewed this program's lease. While all is well, that is under a second. */
     public Duration silence() {
+        Engine engine = engine();
         long renewedNs = engine.program.leaseRenewedNs();
         return Duration.ofNanos(engine.loop.nanoTime() - renewedNs);
     }
 
-    /** What the cluster's status calls this program, and an operator evicts it by. */
+    /** What the cluster's status calls this program, and an operator evicts it by. It changes when the client rejoins. */
     public int programId() {
-        return programId;
+        return membership.current().id();
     }
 
-    /** The cluster's status, over this program's connections. Commands that change things need {@link Operator#connect}. */
+    /** The listener runs on the client's loop, each time that it has joined again after an expiry. It must not block. */
+    public void afterEachRejoin(Runnable listener) {
+        membership.afterEachRejoin(listener);
+    }
+
+    /** The cluster's status, over this program's connections, until it expires. Commands that change things need {@link Operator#connect}. */
     public Operator operator() {
-        return new Operator(connection, timeoutNs, false);
+        return new Operator(membership.usable(timeoutNs).connection(), timeoutNs, false);
     }
 
     /**
@@ -163,10 +167,10 @@ public final class Driftwood implements AutoCloseable {
      */
     @Override
     public void close() {
-        connection.close();
+        membership.close().close();
     }
 
     public CompletableFuture<Void> closeAsync() {
-        return connection.closeAsync();
+        return membership.close().closeAsync();
     }
 }

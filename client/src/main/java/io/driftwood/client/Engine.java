@@ -11,9 +11,13 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import java.lang.ref.Cleaner;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the callers' threads to the {@link ProgramProtocol}, which only the loop may touch. */
@@ -31,6 +35,13 @@ final class Engine implements Actor {
     private final @Nullable CallListener listener;
     private volatile Topology topology = new Topology(ClusterMap.EMPTY);
     private volatile boolean stopped;
+    private volatile @Nullable CallFailure expiry;
+    /** The promises of {@link #after}. Only the loop uses it. */
+    private final Set<CallFuture<Void>> timers = new LinkedHashSet<>();
+
+    // Both are set on the loop, when the program has joined.
+    Runnable onExpiry = () -> {};
+    volatile BooleanSupplier isClientClosed = () -> false;
 
     /** Only ever compared with the current thread, for which a stale value gives the same answer. */
     private @Nullable Thread loopThread;
@@ -41,7 +52,7 @@ final class Engine implements Actor {
         listener = options.listener;
         mailbox = new Mailbox(wake);
         waiters = new Waiters(loop, () -> isOnLoop() && !stopped, options.spins);
-        program = new ProgramProtocol(loop, network, options.seeds, map -> topology = new Topology(map));
+        program = new ProgramProtocol(loop, network, options.seeds, map -> topology = new Topology(map), this::expired);
     }
 
     @Override
@@ -73,10 +84,35 @@ final class Engine implements Actor {
     }
 
     void start(Runnable call, CallFuture<?> promise) {
-        if (stopped) promise.failed(STOPPED);
+        if (stopped) promise.failed(whyStopped());
         else if (!mailbox.post(call, MAX_WAITING_CALLS)) promise.failed(BEHIND);
         // The loop may have stopped between the check and the post. The program had ended by then, so nothing ran.
-        else if (stopped) promise.failed(STOPPED);
+        else if (stopped) promise.failed(whyStopped());
+    }
+
+    private void expired(CallFailure why) {
+        expiry = why;
+        onExpiry.run();
+    }
+
+    private CallFailure whyStopped() {
+        CallFailure expired = expiry;
+        return expired == null || isClientClosed.getAsBoolean() ? STOPPED : expired;
+    }
+
+    CompletableFuture<Void> after(long delayNs) {
+        CallFuture<Void> promise = new CallFuture<>();
+        start(
+                () -> {
+                    if (stopped) promise.failed(whyStopped());
+                    else timers.add(promise);
+                    loop.schedule(delayNs, () -> {
+                        timers.remove(promise);
+                        promise.done(null);
+                    });
+                },
+                promise);
+        return promise;
     }
 
     void start(CallListener.Kind kind, Runnable call, CallFuture<?> promise) {
@@ -108,6 +144,7 @@ final class Engine implements Actor {
         stopped = true;
         waiters.wake();
         mailbox.drain(Integer.MAX_VALUE);
+        for (CallFuture<Void> timer : List.copyOf(timers)) timer.failed(whyStopped());
     }
 
     void release(RootSet rootSet) {
@@ -122,8 +159,10 @@ final class Engine implements Actor {
     void checkOwns(Ref handle) {
         handle.owner.checkOpen();
         if (handle.isPending()) throw new BadArgumentException("this object's transaction or batch has not committed");
-        if (handle.owner.engine != this)
-            throw new BadArgumentException("the handle is another client's; pass it by a channel, a root or a ticket");
+        if (handle.owner.engine == this) return;
+        CallFailure expired = expiry != null ? expiry : handle.owner.engine.expiry;
+        if (expired != null) throw new ExpiredException(expired.message(), false);
+        throw new BadArgumentException("the handle is another client's; pass it by a channel, a root or a ticket");
     }
 
     boolean isOnLoop() {

@@ -26,6 +26,7 @@ public final class Options {
 
     @Nullable
     CallListener listener;
+    boolean rejoins = true;
     /** It takes a core for the caller and one for the loop, which should not be all that there are. */
     boolean spins = Runtime.getRuntime().availableProcessors() > 2;
 
@@ -69,6 +70,13 @@ public final class Options {
     public Options neverExpire() {
         Options changed = copy();
         changed.leaseMs = NEVER;
+        return changed;
+    }
+
+    /** Once the program has expired or been evicted, every call fails. Otherwise the client joins again, and only old handles are void. */
+    public Options neverRejoin() {
+        Options changed = copy();
+        changed.rejoins = false;
         return changed;
     }
 
@@ -166,6 +174,7 @@ public final class Options {
         copy.spins = spins;
         copy.listener = listener;
         copy.closesAtExit = closesAtExit;
+        copy.rejoins = rejoins;
         return copy;
     }
 

@@ -27,6 +27,11 @@ import io.driftwood.client.RefusedException;
 import io.driftwood.client.Result;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
+import io.driftwood.client.collections.HeapList;
+import io.driftwood.client.collections.HeapMap;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.TypedScope;
 import io.driftwood.wire.AdminCommand;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -34,6 +39,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -232,6 +238,43 @@ class ClientTest extends SmallCluster {
         assertThrows(ExpiredException.class, () -> scope.read(object));
         doomed.close();
         assertThrows(ClosedException.class, () -> scope.read(object));
+    }
+
+    record Visit(long count) {}
+
+    @Test
+    void anExpiredProgramJoinsAgainAndOnlyItsOldHandlesAreVoid() throws InterruptedException {
+        try (Driftwood service = connect();
+                Driftwood strict = Driftwood.connect(options().neverRejoin());
+                Operator operator = Operator.connect(options())) {
+            Schema schema = Schema.declare(service, Visit.class);
+            HeapMap<String, Visit> map = HeapMap.open(schema, "rejoining/map", String.class, Visit.class);
+            HeapList<Visit> list = HeapList.open(schema, "rejoining/list", Visit.class);
+            Semaphore rejoins = new Semaphore(0);
+            service.afterEachRejoin(rejoins::release);
+            operator.ask(AdminCommand.EVICT, String.valueOf(strict.programId()));
+            for (int round = 0; round < 2; round++) {
+                int program = service.programId();
+                TypedScope old = schema.scope();
+                map.put(old, "round " + round, new Visit(round));
+                Handle<Visit> stale = old.allocate(Visit.class, new Visit(-1));
+                list.add(old, stale);
+                CompletableFuture<Void> timer = service.after(Duration.ofDays(1));
+                operator.ask(AdminCommand.EVICT, String.valueOf(program));
+                rejoins.acquire();
+                assertTrue(service.programId() > program);
+                assertThrows(ExpiredException.class, () -> service.await(timer));
+                assertThrows(ExpiredException.class, () -> old.get(stale));
+                try (TypedScope fresh = schema.scope()) {
+                    assertThrows(ExpiredException.class, () -> fresh.get(stale));
+                    assertThrows(ExpiredException.class, () -> map.get(old, "round 0"));
+                    assertEquals(new Visit(round), map.get(fresh, "round " + round));
+                    assertEquals(round + 1, list.size(fresh));
+                }
+            }
+            cycles(2);
+            assertThrows(ExpiredException.class, () -> strict.scope().getRoot("rejoining/map"));
+        }
     }
 
     @Test

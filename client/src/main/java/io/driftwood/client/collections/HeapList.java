@@ -53,7 +53,7 @@ public final class HeapList<T> implements AutoCloseable {
     private final Schema schema;
     private final Driftwood heap;
     private final Class<T> type;
-    private final ListPages pages;
+    private final Reopening<ListPages> opened;
     private final int pageSize;
 
     // A list never shrinks, so each of these stays true.
@@ -63,28 +63,39 @@ public final class HeapList<T> implements AutoCloseable {
     /** The first page that is not full, at the instant when it held {@code used}. */
     private record End(int page, int used) {}
 
-    private HeapList(Schema schema, Class<T> type, Function<TypedScope, Ref> locate) {
+    private HeapList(Schema schema, @Nullable String name, Class<T> type, Function<TypedScope, Ref> locate) {
         this.schema = schema;
         this.heap = schema.heap();
         this.type = type;
         try (TypedScope scope = schema.scope()) {
-            View header = scope.raw().read(locate.apply(scope));
-            pages = new ListPages(heap, header);
-            fullPages.set((int) header.getLong(FULL_PAGES));
+            opened = new Reopening<>(heap, name, locate.apply(scope), this::open, ListPages::close);
         }
-        pageSize = pages.pageSize;
-        knownSize = new AtomicLong(pages.initialSize);
+        pageSize = pages().pageSize;
+        knownSize = new AtomicLong(pages().initialSize);
+    }
+
+    private ListPages open(Ref found) {
+        try (Scope scope = heap.scope()) {
+            View header = scope.read(found);
+            ListPages pages = new ListPages(heap, header);
+            fullPages.accumulateAndGet((int) header.getLong(FULL_PAGES), Math::max);
+            return pages;
+        }
+    }
+
+    private ListPages pages() {
+        return opened.get();
     }
 
     /** The list under a named root, which is made if there is none. Any number of programs may do this at once. */
     public static <T> HeapList<T> open(Schema schema, String name, Class<T> type) {
         return new HeapList<>(
-                schema, type, scope -> Parts.openRoot(scope, name, ListPages.header(0, DEFAULT_PAGE_SIZE)));
+                schema, name, type, scope -> Parts.openRoot(scope, name, ListPages.header(0, DEFAULT_PAGE_SIZE)));
     }
 
     /** A list that was {@link #create created}, by its {@link #ref}. */
     public static <T> HeapList<T> open(Schema schema, Ref list, Class<T> type) {
-        return new HeapList<>(schema, type, scope -> list);
+        return new HeapList<>(schema, null, type, scope -> list);
     }
 
     /** An empty list with no name. Store its {@link #ref} in a record, or it is garbage once it is closed. */
@@ -99,12 +110,12 @@ public final class HeapList<T> implements AutoCloseable {
         if (pageSize > MAX_PAGE_SIZE) throw new BadArgumentException(Limit.LIST_PAGE_ELEMENTS.exceededBy(pageSize));
         if (size > (long) pageSize * MAX_PAGES)
             throw new BadArgumentException(Limit.LIST_PAGES.exceededBy((size - 1) / pageSize + 1));
-        return new HeapList<>(schema, type, scope -> Parts.make(scope, ListPages.header(size, pageSize)));
+        return new HeapList<>(schema, null, type, scope -> Parts.make(scope, ListPages.header(size, pageSize)));
     }
 
-    /** The list itself, to store in a field. The handle lasts until {@link #close}. */
+    /** The list itself, to store in a field. The handle lasts until {@link #close}, or an expiry. */
     public Ref ref() {
-        return pages.header();
+        return pages().header();
     }
 
     public int pageSize() {
@@ -152,7 +163,7 @@ public final class HeapList<T> implements AutoCloseable {
     /** In a scope, setting null needs no room. */
     public void set(Context context, long index, @Nullable Handle<T> element) {
         if (pageOf(context, index) == null && element == null) return;
-        Ref page = pages.make(pageNumber(index));
+        Ref page = pages().make(pageNumber(index));
         if (context instanceof TypedScope scope) scope.raw().setRef(page, offset(index), Handle.refOf(element));
         else ((TypedTransaction) context).raw().setRef(page, offset(index), Handle.refOf(element));
     }
@@ -162,7 +173,7 @@ public final class HeapList<T> implements AutoCloseable {
         if (context instanceof TypedScope scope) {
             // A page that has not been made holds only nulls, and is made only to store something.
             if (pageOf(scope, index) == null && (expected != null || element == null)) return expected == null;
-            Ref page = pages.make(pageNumber(index));
+            Ref page = pages().make(pageNumber(index));
             return scope.raw().compareAndSetRef(page, offset(index), Handle.refOf(expected), Handle.refOf(element));
         }
         boolean matches = Objects.equals(handle(context, index), expected);
@@ -180,7 +191,7 @@ public final class HeapList<T> implements AutoCloseable {
                 set(context, from + done, elements.get(done++));
                 continue;
             }
-            Ref page = pages.make(pageNumber(from + done));
+            Ref page = pages().make(pageNumber(from + done));
             Batch batch = scope.raw().batch();
             for (int at = offset(from + done); at < pageSize && done < elements.size(); at++)
                 batch.setRef(page, at, elements.get(done++).ref());
@@ -226,16 +237,16 @@ public final class HeapList<T> implements AutoCloseable {
         if (end.used == 0 && end.page > 0) {
             // Only a hint, and true whenever it lands, so nobody waits for it.
             try (Scope scope = heap.scope()) {
-                var unused = scope.async().setLong(pages.header(), FULL_PAGES, fullPages.get());
+                var unused = scope.async().setLong(pages().header(), FULL_PAGES, fullPages.get());
             }
         }
         return end;
     }
 
     private long append(Scope scope, End end, MapWriter.Value<T> element) {
-        Ref page = pages.make(end.page);
+        Ref page = pages().make(end.page);
         Batch batch = scope.batch().expectLong(page, USED, end.used);
-        if (end.page == 0) batch.grow(page, pages.fieldsFor(0, end.used), 1, 0);
+        if (end.page == 0) batch.grow(page, pages().fieldsFor(0, end.used), 1, 0);
         T record = element.record();
         Ref stored = record != null ? batch.allocate(schema.encode(record)) : Handle.refOf(element.handle());
         batch.setRef(page, end.used, stored).setLong(page, USED, end.used + 1L);
@@ -243,8 +254,8 @@ public final class HeapList<T> implements AutoCloseable {
     }
 
     private long append(Transaction tx, End end, MapWriter.Value<T> element) {
-        Ref page = pages.make(end.page);
-        if (end.page == 0 && Integer.bitCount(end.used) == 1) tx.grow(page, pages.fieldsFor(0, end.used), 1, 0);
+        Ref page = pages().make(end.page);
+        if (end.page == 0 && Integer.bitCount(end.used) == 1) tx.grow(page, pages().fieldsFor(0, end.used), 1, 0);
         T record = element.record();
         Ref stored =
                 record != null ? tx.create(Place.near(page), schema.encode(record)) : Handle.refOf(element.handle());
@@ -259,14 +270,14 @@ public final class HeapList<T> implements AutoCloseable {
      */
     public Stream<HeapEntry<Long, T>> stream(Context context) {
         Source source = new Source(context);
-        return new ListScan<>(heap, pages, type, size(context), () -> source).stream();
+        return new ListScan<>(heap, pages(), type, size(context), () -> source).stream();
     }
 
     /** As {@link #stream}, for a list of any size, since an element's handles last only for its visit. */
     public void forEach(Consumer<HeapEntry<Long, T>> action) {
         try (TypedScope scope = schema.scope();
                 ListScan<T> scan =
-                        new ListScan<>(heap, pages, type, size(scope), () -> new Source(schema.scope(), true))) {
+                        new ListScan<>(heap, pages(), type, size(scope), () -> new Source(schema.scope(), true))) {
             scan.stream().forEach(action);
         }
     }
@@ -274,23 +285,23 @@ public final class HeapList<T> implements AutoCloseable {
     /** The page that holds an index, made if need be. Allocate an element near it, and one request reads both. */
     public Ref pageNear(long index) {
         if (!isInside(index)) Objects.checkIndex(index, knownSize.get());
-        return pages.make(pageNumber(index));
+        return pages().make(pageNumber(index));
     }
 
     /** Learns where every page is, so that no later call has to. Returns how many objects the list itself is made of. */
     public long findPages() {
-        return pages.findAll();
+        return pages().findAll();
     }
 
     @Override
     public void close() {
-        pages.close();
+        opened.close();
     }
 
     private End end(Scope scope) {
         for (int number = fullPages.get(); number < MAX_PAGES; number = fullPages.get()) {
-            Ref page = pages.find(number);
-            int used = page == null ? pages.initiallyUsed(number) : (int) scope.getLong(page, USED);
+            Ref page = pages().find(number);
+            int used = page == null ? pages().initiallyUsed(number) : (int) scope.getLong(page, USED);
             if (used < pageSize) return new End(number, used);
             fullPages.accumulateAndGet(Math.max(number + 1, (int) scope.getLong(ref(), FULL_PAGES)), Math::max);
         }
@@ -301,7 +312,7 @@ public final class HeapList<T> implements AutoCloseable {
     private End end(TypedTransaction tx) {
         try (Scope scope = heap.scope(new Source(tx).deadline())) {
             for (int number = end(scope).page; number < MAX_PAGES; number++) {
-                int used = (int) tx.raw().read(pages.make(number)).getLong(USED);
+                int used = (int) tx.raw().read(pages().make(number)).getLong(USED);
                 if (used < pageSize) return new End(number, used);
             }
             return new End(MAX_PAGES, 0);
@@ -323,7 +334,7 @@ public final class HeapList<T> implements AutoCloseable {
     /** For a transaction the page is made if there is none, since its absence could not be validated. */
     private @Nullable Ref pageOf(Context context, long index) {
         checkIndex(context, index);
-        return context instanceof TypedScope ? pages.find(pageNumber(index)) : pages.make(pageNumber(index));
+        return context instanceof TypedScope ? pages().find(pageNumber(index)) : pages().make(pageNumber(index));
     }
 
     private void checkIndex(Context context, long index) {

@@ -58,12 +58,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     private final Schema schema;
     private final Class<V> type;
     private final Path valuePath;
-    private final Scope kept;
-    private final Ref header;
-    private final BTree tree;
-    private final Merger merger;
-    private final Indexes<V> indexes;
-    private final MapWriter<V> writer;
+    private final Spread spread;
+    private final Reopening<Opened<V>> opened;
 
     /** Where a tree's key has the user's: after the level, and the hash if there is one. */
     private final int keyAt;
@@ -71,44 +67,80 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     /** Finds a map's header, or makes it. */
     interface Locator {
         Ref locate(TypedScope scope, Draft empty);
+
+        default @Nullable String name() {
+            return null;
+        }
+    }
+
+    private record Named(String name) implements Locator {
+        @Override
+        public Ref locate(TypedScope scope, Draft empty) {
+            return Parts.openRoot(scope, name, empty);
+        }
+    }
+
+    /** All that holds handles. */
+    private record Opened<V>(
+            Scope kept, Ref header, BTree tree, Merger merger, Indexes<V> indexes, MapWriter<V> writer) {
+        void close() {
+            tree.close();
+            indexes.close();
+            kept.close();
+        }
     }
 
     HeapMap(Schema schema, Locator where, Spread spread, Class<K> keyType, Class<V> type, List<Index<V, ?>> declared) {
         this.schema = schema;
         this.type = type;
+        this.spread = spread;
         codec = KeyCodec.of(keyType);
         valuePath = Fetch.<V>alone().path(type);
         keyAt = spread == Spread.BY_HASH ? 1 + Integer.BYTES : 1;
-        kept = schema.heap().scope();
         String declaration = (spread == Spread.BY_HASH ? "HeapMap by " : "HeapSortedMap by ") + codec.name();
         try (TypedScope scope = schema.scope()) {
             Draft empty = Draft.of(Parts.MAP, 1, 1, 1)
                     .setBytes(0, declaration.getBytes(StandardCharsets.UTF_8))
                     .setPart(0, BTree.empty(Parts.MAP_NODE));
-            View view = scope.raw().read(where.locate(scope, empty));
+            Ref header = where.locate(scope, empty);
+            opened = new Reopening<>(
+                    schema.heap(), where.name(), header, found -> open(found, declaration, declared), Opened::close);
+        }
+    }
+
+    private Opened<V> open(Ref found, String declaration, List<Index<V, ?>> declared) {
+        Scope kept = schema.heap().scope();
+        Runnable undo = kept::close;
+        try (TypedScope scope = schema.scope()) {
+            View view = scope.raw().read(found);
             Parts.expect(view, view.type() == Parts.MAP && view.longCount() == 1 && view.bytesCount() > 0, "a map");
             if (!view.getString(0).equals(declaration))
                 throw new DeclarationException("expected a " + declaration + ", but found a " + view.getString(0));
-            header = kept.keep(view.ref());
-            tree = new BTree(schema, kept.keep(Objects.requireNonNull(view.getRef(0))), Parts.MAP_NODE, spread);
-            merger = new Merger(tree);
-            indexes = new Indexes<>(schema, kept, header, tree, type, declared);
-            writer = new MapWriter<>(merger, indexes, type);
-            begin(scope, view);
+            Ref header = kept.keep(view.ref());
+            BTree tree = new BTree(schema, kept.keep(Objects.requireNonNull(view.getRef(0))), Parts.MAP_NODE, spread);
+            Merger merger = new Merger(tree);
+            Indexes<V> indexes = new Indexes<>(schema, kept, header, tree, type, declared);
+            Opened<V> parts = new Opened<>(kept, header, tree, merger, indexes, new MapWriter<>(merger, indexes, type));
+            undo = parts::close;
+            tree.await(tree.readLevel(new Source(scope)));
+            indexes.open(view);
+            return parts;
         } catch (RuntimeException e) {
-            kept.close();
+            undo.run();
             throw e;
         }
     }
 
-    private void begin(TypedScope scope, View header) {
-        try {
-            tree.await(tree.readLevel(new Source(scope)));
-            indexes.open(header);
-        } catch (RuntimeException e) {
-            close();
-            throw e;
-        }
+    private MapWriter<V> writer() {
+        return opened.get().writer;
+    }
+
+    private Merger merger() {
+        return opened.get().merger;
+    }
+
+    private BTree tree() {
+        return opened.get().tree;
     }
 
     /**
@@ -136,12 +168,12 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     }
 
     static Locator named(String name) {
-        return (scope, empty) -> Parts.openRoot(scope, name, empty);
+        return new Named(name);
     }
 
-    /** The map itself, to store in a field. The handle lasts until {@link #close}. */
+    /** The map itself, to store in a field. The handle lasts until {@link #close}, or an expiry. */
     public final Ref ref() {
-        return header;
+        return opened.get().header;
     }
 
     /** A copy of the key's value, or null if it has none. */
@@ -168,33 +200,34 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     private Lookup lookUp(Context context, K key, @Nullable Path path) {
         byte[] bytes = encode(key);
         if (context instanceof TypedTransaction tx)
-            return tree.await(TreeChanges.of(merger, tx).lookUp(bytes, path));
-        return tree.await(tree.lookUp(new Source(context), bytes, path));
+            return tree().await(TreeChanges.of(merger(), tx).lookUp(bytes, path));
+        return tree().await(tree().lookUp(new Source(context), bytes, path));
     }
 
     /** Makes an object of the value, beside the key, so that one request reads both. Returns the one that it replaced. */
     public final @Nullable Handle<V> put(Context context, K key, V value) {
-        return writer.write(context, encode(key), MapWriter.ALWAYS, MapWriter.Value.of(value));
+        return writer().write(context, encode(key), MapWriter.ALWAYS, MapWriter.Value.of(value));
     }
 
     /** The same for an object that exists. If it is on another shard than the key, reading it takes a second request. */
     public final @Nullable Handle<V> put(Context context, K key, Handle<V> value) {
-        return writer.write(context, encode(key), MapWriter.ALWAYS, MapWriter.Value.at(Objects.requireNonNull(value)));
+        return writer().write(
+                        context, encode(key), MapWriter.ALWAYS, MapWriter.Value.at(Objects.requireNonNull(value)));
     }
 
     /** Returns the value that was there, or null if this one went in. */
     public final @Nullable Handle<V> putIfAbsent(Context context, K key, V value) {
-        return writer.write(context, encode(key), MapWriter.IF_ABSENT, MapWriter.Value.of(value));
+        return writer().write(context, encode(key), MapWriter.IF_ABSENT, MapWriter.Value.of(value));
     }
 
     public final @Nullable Handle<V> putIfAbsent(Context context, K key, Handle<V> value) {
-        return writer.write(
-                context, encode(key), MapWriter.IF_ABSENT, MapWriter.Value.at(Objects.requireNonNull(value)));
+        return writer().write(
+                        context, encode(key), MapWriter.IF_ABSENT, MapWriter.Value.at(Objects.requireNonNull(value)));
     }
 
     /** Returns the value that was there. */
     public final @Nullable Handle<V> remove(Context context, K key) {
-        return writer.write(context, encode(key), MapWriter.ALWAYS, MapWriter.Value.at(null));
+        return writer().write(context, encode(key), MapWriter.ALWAYS, MapWriter.Value.at(null));
     }
 
     /** Null, as either value, means that the key is absent. */
@@ -202,7 +235,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
             Context context, K key, @Nullable Handle<V> expected, @Nullable Handle<V> value) {
         MapWriter.Condition condition = new MapWriter.Condition(true, Handle.refOf(expected));
         try {
-            return Objects.equals(writer.write(context, encode(key), condition, MapWriter.Value.at(value)), expected);
+            return Objects.equals(writer().write(context, encode(key), condition, MapWriter.Value.at(value)), expected);
         } catch (OutcomeUnknownException e) {
             throw e.map(found -> Objects.equals(found, expected));
         }
@@ -227,7 +260,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         if (context instanceof TypedScope scope) {
             byte[] bytes = encode(key);
             Batch batch = scope.raw().batch();
-            Ref leaf = tree.await(tree.route(new Source(scope), bytes)).node();
+            Ref leaf = tree().await(tree().route(new Source(scope), bytes)).node();
             Handle<V> found = Handle.of(type, batch.lookUp(leaf, bytes));
             try {
                 return Parts.decide(() -> scope.set(batch, found, field, value), () -> true);
@@ -246,7 +279,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     public final long size(Context context) {
         Source source = new Source(context);
         Supplier<Source> sources = context instanceof TypedScope ? () -> scopeForPage(source.deadline()) : () -> source;
-        try (Scan scan = new Scan(tree, sources, Scan.Bounds.ALL, null, ownChanges(merger, context))) {
+        try (Scan scan = new Scan(tree(), sources, Scan.Bounds.ALL, null, ownChanges(merger(), context))) {
             return scan.stream().count();
         }
     }
@@ -260,17 +293,18 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     }
 
     final Stream<HeapEntry<K, V>> stream(Context context, Scan.Bounds bounds) {
-        return scan(merger, context, bounds, valuePath).map(item -> entry(item, 0));
+        return scan(merger(), context, bounds, valuePath).map(item -> entry(item, 0));
     }
 
     /** As {@link #stream}, without reading the values. */
     public final Stream<K> keys(Context context) {
-        return scan(merger, context, Scan.Bounds.ALL, null).map(item -> codec.read(item.key(), keyAt));
+        return scan(merger(), context, Scan.Bounds.ALL, null).map(item -> codec.read(item.key(), keyAt));
     }
 
     /** As {@link #stream}, for a map of any size, since an entry's handles last only for its visit. */
     public final void forEach(Consumer<HeapEntry<K, V>> action) {
-        try (Scan scan = new Scan(tree, () -> scopeForPage(kept.deadline()), Scan.Bounds.ALL, valuePath, NO_CHANGES)) {
+        try (Scan scan = new Scan(
+                tree(), () -> scopeForPage(opened.get().kept.deadline()), Scan.Bounds.ALL, valuePath, NO_CHANGES)) {
             scan.stream().forEach(item -> action.accept(entry(item, 0)));
         }
     }
@@ -282,20 +316,18 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** The same for a range of keys, in their order. An entry comes once for each of its keys that is in the range. */
     public final <I> Stream<HeapEntry<K, V>> find(Context context, Index<V, I> index, Range<I> range) {
-        return scan(indexes.ready(index), context, range.encode(index.codec), valuePath)
+        return scan(opened.get().indexes.ready(index), context, range.encode(index.codec), valuePath)
                 .map(item -> entry(item, Index.inMapAt(item.key())));
     }
 
     /** Removes an index from the heap, for every program, and returns whether there was one. If it fails, call it again. */
     public final boolean dropIndex(String name) {
-        return Parts.reshape(() -> indexes.drop(name));
+        return Parts.reshape(() -> opened.get().indexes.drop(name));
     }
 
     @Override
     public final void close() {
-        tree.close();
-        indexes.close();
-        kept.close();
+        opened.close();
     }
 
     private static Stream<Scan.Item> scan(Merger of, Context context, Scan.Bounds bounds, @Nullable Path valuePath) {
@@ -312,7 +344,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     }
 
     private HeapEntry<K, V> entry(Scan.Item item, int treeKeyAt) {
-        View value = tree.await(Objects.requireNonNull(item.value()));
+        View value = tree().await(Objects.requireNonNull(item.value()));
         return item.source().entry(codec.read(item.key(), treeKeyAt + keyAt), value, type);
     }
 
@@ -321,13 +353,13 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         out.reserve(keyAt);
         codec.write(key, out);
         byte[] bytes = out.toArray();
-        if (tree.spread == Spread.BY_HASH) ByteBuffer.wrap(bytes).putInt(1, hash(bytes));
+        if (spread == Spread.BY_HASH) ByteBuffer.wrap(bytes).putInt(1, hash(bytes));
         return bytes;
     }
 
     /** Part of the stored format: it can never change. Keys that collide only lie side by side. */
     private int hash(byte[] key) {
-        long hash = tree.root.id();
+        long hash = tree().root.id();
         for (int i = keyAt; i < key.length; i++) {
             hash = (hash ^ (key[i] & 0xFF)) * 0x9E3779B97F4A7C15L;
             hash ^= hash >>> 29;

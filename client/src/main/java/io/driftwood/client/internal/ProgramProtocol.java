@@ -77,13 +77,20 @@ public final class ProgramProtocol implements Actor {
     private final ChannelTable channels;
     private final Lease lease;
     private final Consumer<ClusterMap> onMap;
+    private final Consumer<CallFailure> onExpiry;
 
     private final ReplyMessage reply = new ReplyMessage();
     private final ProvisionalReplyMessage provisionalReply = new ProvisionalReplyMessage();
     private final TermCheckReplyMessage termCheckReply = new TermCheckReplyMessage();
 
-    public ProgramProtocol(Loop platform, Network network, List<String> seeds, Consumer<ClusterMap> onMap) {
+    public ProgramProtocol(
+            Loop platform,
+            Network network,
+            List<String> seeds,
+            Consumer<ClusterMap> onMap,
+            Consumer<CallFailure> onExpiry) {
         this.onMap = onMap;
+        this.onExpiry = onExpiry;
         loop = new ProgramLoop(platform);
         var encoder = new MessageEncoder();
 
@@ -317,6 +324,7 @@ public final class ProgramProtocol implements Actor {
         if (message.program() != id() || id() == 0) return;
         CallFailure why =
                 new CallFailure(CallFailure.Kind.EXPIRED, "program " + id() + " has expired, and its handles are void");
+        if (isRunning()) onExpiry.accept(why);
         end(why);
         lease.expired(why);
     }

@@ -52,6 +52,7 @@ public record ClusterAccess(List<String> seeds, String operatorCredentials, Stri
 
     private Options options(String credentials) {
         Options options = Options.seeds(seeds)
+                .neverRejoin()
                 .deadline(Duration.ofMillis(OutcomeCheck.DEADLINE_MS))
                 .connectTimeout(Duration.ofSeconds(10));
         return credentials.isEmpty() ? options : options.credentials(Path.of(credentials));

@@ -1,0 +1,130 @@
+package io.driftwood.client;
+
+import io.driftwood.platform.Link;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Which program a client is to its cluster. When that one expires (T3), it joins as another. The new one shares nothing
+ * with the old, not even a socket, so no late reply to the one can be taken for a reply to the other.
+ */
+final class Membership {
+    private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
+    private static final Executor LATER = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+
+    private final Options options;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private volatile Joined current;
+    /** Not done while a successor is being sought. */
+    private volatile CompletableFuture<Void> rejoined = CompletableFuture.completedFuture(null);
+
+    private @Nullable Connection joining;
+    private volatile boolean closed;
+
+    record Joined(Connection connection, int id, Scope automatic) {
+        Engine engine() {
+            return connection.engine;
+        }
+    }
+
+    /** On the connection's loop, once it has joined. */
+    Membership(Connection first, Options options) {
+        this.options = options;
+        current = adopt(first);
+    }
+
+    static CallFuture<Void> join(Connection connection, Options options) {
+        Engine engine = connection.engine;
+        CallFuture<Void> joined = new CallFuture<>();
+        long timeoutNs = Options.nanos(options.connectTimeout);
+        engine.start(() -> engine.program.join(options.name, options.leaseMs, timeoutNs, joined), joined);
+        return joined;
+    }
+
+    private Joined adopt(Connection connection) {
+        Engine engine = connection.engine;
+        engine.isClientClosed = () -> closed;
+        if (options.rejoins && connection.hasOwnLoop()) engine.onExpiry = this::expired;
+        Scope automatic = new Scope(HandleOwner.automatic(engine), Options.nanos(options.deadline));
+        return new Joined(connection, engine.program.id(), automatic);
+    }
+
+    /** The latest to have joined, even if it has expired since. */
+    Joined current() {
+        return current;
+    }
+
+    /** The same, but it waits for a successor if it may, so that a caller who has just been told of the expiry can simply start again. */
+    Joined usable(long timeoutNs) {
+        CompletableFuture<Void> pending = rejoined;
+        if (!pending.isDone() && !isOnAnyLoop())
+            pending.copy()
+                    .completeOnTimeout(null, timeoutNs, TimeUnit.NANOSECONDS)
+                    .join();
+        return current;
+    }
+
+    private synchronized boolean isOnAnyLoop() {
+        return current.engine().isOnLoop() || (joining != null && joining.engine.isOnLoop());
+    }
+
+    void afterEachRejoin(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    /** On the old loop, before any of its calls has failed. */
+    private synchronized void expired() {
+        if (closed) return;
+        LOG.warn("program {} has expired, and its handles are void. Joining again", current.id);
+        rejoined = new CompletableFuture<>();
+        var unused = current.connection.closeAsync();
+        tryToRejoin();
+    }
+
+    private synchronized void tryToRejoin() {
+        if (closed) return;
+        try {
+            Connection next = Connection.open(options, Link.Role.PROGRAM);
+            joining = next;
+            join(next, options).whenDone((nothing, failure) -> {
+                if (failure == null) succeedWith(next);
+                else tryLater(next, failure);
+            });
+        } catch (RuntimeException e) {
+            tryLater(null, e);
+        }
+    }
+
+    private void tryLater(@Nullable Connection failed, Throwable why) {
+        if (closed) return;
+        LOG.warn("could not join again, and will go on trying: {}", why.getMessage());
+        if (failed != null) {
+            var unused = failed.closeAsync();
+        }
+        LATER.execute(this::tryToRejoin);
+    }
+
+    private void succeedWith(Connection next) {
+        synchronized (this) {
+            if (closed) return;
+            current = adopt(next);
+            joining = null;
+            rejoined.complete(null);
+        }
+        LOG.info("joined again, as program {}", current.id);
+        listeners.forEach(Runnable::run);
+    }
+
+    /** Returns the connection to wait for. */
+    synchronized Connection close() {
+        closed = true;
+        rejoined.complete(null);
+        return joining == null ? current.connection : joining;
+    }
+}
