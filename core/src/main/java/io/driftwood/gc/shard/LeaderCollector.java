@@ -26,8 +26,11 @@ import java.util.function.Consumer;
 
 /** The collector's work that only a shard's leader does. It lasts for one term. */
 public final class LeaderCollector implements GcCommandHandler, SatbBarrier.Listener {
-    /** With two or three references in an object, the heap is marked by the time that it has grown by a ninth. */
-    private static final long WORK_PER_ALLOCATION = 30;
+    /** With two or three references in an object, the heap is marked by the time that it has grown by a seventh. */
+    private static final long WORK_PER_ALLOCATION = 22;
+
+    /** A mark that is behind makes up so many slices at most. */
+    private static final long MAX_OWED_SLICES = 16;
 
     /** However little is allocated, a busy loop gives collection about a tenth of its time. */
     private static final long NS_PER_MIN_WORK = 400;
@@ -55,6 +58,9 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     private long sliceEndNs;
     private boolean wasWorking;
     private long allocatedAtSlice;
+
+    /** Marking that was due, and did not fit in its turn. Allocation comes in bursts, and to forget it would let garbage grow. */
+    private long owed;
 
     LeaderCollector(
             Heap heap,
@@ -175,16 +181,18 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     public boolean slice() {
         long startNs = loop.nanoTime();
         long startCpuNs = loop.cpuTime(startNs);
-        long due = Math.max(
-                WORK_PER_ALLOCATION * (heap.allocated() - allocatedAtSlice), (startNs - sliceEndNs) / NS_PER_MIN_WORK);
+        long due = owed
+                + Math.max(
+                        WORK_PER_ALLOCATION * (heap.allocated() - allocatedAtSlice),
+                        (startNs - sliceEndNs) / NS_PER_MIN_WORK);
         // A loop that had work did not sleep, so all the time since was its turn.
         int slices = wasWorking ? Math.clamp((startNs - sliceEndNs) / TURN_NS_PER_SLICE, 1, MAX_SLICES_IN_ONE) : 1;
         int budget = Math.clamp(due, Math.ceilDiv(sliceWork, 32), slices * sliceWork);
         allocatedAtSlice = heap.allocated();
         boolean worked = step(budget, startNs);
-        for (int left = budget - STEP_WORK;
-                left > 0 && worked && goesOn(startNs + slices * SLICE_NS);
-                left -= STEP_WORK) step(left, startNs);
+        int left = budget - STEP_WORK;
+        for (; left > 0 && worked && goesOn(startNs + slices * SLICE_NS); left -= STEP_WORK) step(left, startNs);
+        owed = state.phase() == Phase.TRACING ? Math.clamp(due - budget + left, 0, MAX_OWED_SLICES * sliceWork) : 0;
         wasWorking = worked;
         sliceEndNs = worked ? loop.nanoTime() : startNs;
         if (worked) counters.slice(startNs, sliceEndNs, loop.cpuTime(sliceEndNs) - startCpuNs);
