@@ -26,6 +26,7 @@ public final class Options {
 
     @Nullable
     CallListener listener;
+
     boolean rejoins = true;
     /** It takes a core for the caller and one for the loop, which should not be all that there are. */
     boolean spins = Runtime.getRuntime().availableProcessors() > 2;

@@ -240,6 +240,26 @@ class ClientTest extends SmallCluster {
         assertThrows(ClosedException.class, () -> scope.read(object));
     }
 
+    @Test
+    void aBatchThatAMigrationHasSplitIsAConflictAndNotAMistake() {
+        try (Scope scope = heap.scope()) {
+            Ref one = scope.allocate(Place.onNode(1), Draft.of().longs(0));
+            Ref beside = scope.allocate(Place.onNode(1), Draft.of().longs(0));
+            Ref far = scope.allocate(Place.onNode(2), Draft.of().longs(0));
+            assertThrows(BadArgumentException.class, () -> setBoth(scope, one, far));
+            setBoth(scope, one, beside);
+            other.automatic().migrate(other.automatic().redeem(scope.issueTicket(beside, PATIENCE)), Place.onNode(3));
+            assertThrows(ConflictException.class, () -> setBoth(scope, one, beside));
+        }
+    }
+
+    private static void setBoth(Scope scope, Ref one, Ref other) {
+        Batch batch = scope.batch();
+        batch.setLong(one, 0, 1);
+        batch.setLong(other, 0, 1);
+        batch.commit();
+    }
+
     record Visit(long count) {}
 
     @Test

@@ -168,7 +168,7 @@ public final class Dispatcher implements OutcomeHandler {
     /** The targets seem to be on different shards. They may have migrated to one, so find out before saying so. */
     private void gather(Request request) {
         if (request.located) {
-            fail(request, CallFailure.badArgument("the objects that a batch works on must be on one shard"));
+            fail(request, whyApart(request));
             return;
         }
         request.located = true;
@@ -197,6 +197,18 @@ public final class Dispatcher implements OutcomeHandler {
             }
         };
         for (long target : targets) locate(target, request.deadlineNs, all);
+    }
+
+    /** If one has migrated, they may well have been together when the caller looked. */
+    private CallFailure whyApart(Request request) {
+        for (int i = 0; i < request.refCount(); i++) {
+            long home = request.heldRef(i);
+            if (request.use(i) == Use.TARGET && forwarding.locationOf(home) != home)
+                return new CallFailure(
+                        Kind.CONFLICT,
+                        Refs.format(home) + " has migrated, and the batch's objects are not on one shard");
+        }
+        return CallFailure.badArgument("the objects that a batch works on must be on one shard");
     }
 
     /** Follows forwarders to where the object is, leaves a hint, and gives the reference that it has there. */
