@@ -97,11 +97,11 @@ class MapsTest extends SmallCluster {
                 default -> sorted("model-3", Cargo.BY_PORT, Cargo.BY_DIGIT);
             };
             SplittableRandom seeds = new SplittableRandom(kind);
-            TreeMap<Integer, Cargo> model = new TreeMap<>();
+            Map<Integer, Cargo> model = new TreeMap<>();
             for (int round = 0; round < 60; round++) {
                 int program = seeds.nextInt(2);
                 long seed = seeds.nextLong();
-                TreeMap<Integer, Cargo> before = model;
+                Map<Integer, Cargo> before = model;
                 try (TypedScope scope = scope(program)) {
                     var map = maps.get(program);
                     model = round % 3 == 0
@@ -131,7 +131,7 @@ class MapsTest extends SmallCluster {
             this.isIndexed = isIndexed;
         }
 
-        TreeMap<Integer, Cargo> run(int steps) {
+        Map<Integer, Cargo> run(int steps) {
             for (; steps > 0; steps--)
                 step(random.nextInt(KEYS), random.nextInt(context instanceof TypedScope ? 4 : 250));
             return model;
@@ -240,8 +240,8 @@ class MapsTest extends SmallCluster {
         AtomicInteger next = new AtomicInteger(100);
         List<Consumer<TypedTransaction>> readsOfTheNext = List.of(
                 tx -> mine.get(tx, next.get()),
-                tx -> mine.stream(tx, Range.atLeast(next.get())).findAny(),
-                tx -> mine.find(tx, Cargo.BY_PORT, next.get()).findAny(),
+                tx -> assertEquals(0, mine.stream(tx, Range.atLeast(next.get())).count()),
+                tx -> assertEquals(0, mine.find(tx, Cargo.BY_PORT, next.get()).count()),
                 mine::size);
         try (TypedScope scope = scope(0);
                 TypedScope theirs = scope(1)) {
