@@ -83,12 +83,21 @@ recover, 104,000 to 139,000 a second were done afterwards, and some were refused
 
 Four nodes and two planners had 12 cores to themselves, on a machine whose other 20 had a load average of 70 to 90. The highest rate within 10 ms could not be found: no step from 50,000 to 150,000
 a second had a p99 under 46 ms. So 200,000 were offered for 7 s, three times from a steady 100,000 and three from 60,000 ([overload.csv](../results/overload.csv), where a p99 of 60,000 ms means that over 1% were refused).
-**These runs do not show the target met.**
+**These six do not show the target met.**
 
 - 47,000 to 118,000 a second were done in the surge, and refusals had a p99 of 34 to 118 ms.
 - In three runs 3,000 to 16,000 calls of the onset reached their deadlines. One planner was offered about four times what it did, so the 1.2 s that are taken for a burst were 5 s of work.
 - Three runs were still refusing 5 s after the end. But five of the six refused at the steady rate before the surge too, as the first version did in one run beside them.
-- The slowest replans were nearly always one planner's. One planner shared the core that takes all of the disk's interrupts, with six times the others' time in them. That is the likely cause, and was found too late to be proved.
+- The slowest replans were nearly always one planner's. One planner shared the core that takes all of the disk's interrupts, with six times the others' time in them.
+
+Three more runs left that core out, from a steady 100,000. None refused in the 7 s before the surge, so it was very likely the cause. The second was the slowest throughout, and missed the 80% in three seconds of seven.
+
+| | |
+|---|---|
+| done each second of the surge, on average | 140,000; 82,000; 137,000 |
+| in its worst second | 94,000; 49,000; 105,000 |
+| p99 of refusals, ms | 23; 33; 23 |
+| p99 before, and in the fifth second after, ms | 16 and 12; 34 and 22; 21 and 12 |
 
 Where the nodes are what is full, [torture's overload](../results/torture-notes.md#overload) on the same cores kept the rate, refused within 2 ms, and recovered in 2 s.
 
