@@ -81,20 +81,18 @@ final class ClientReadQuorum {
 
     /**
      * Asks about a frame that is leaving now, and says whether an answer can be expected. It asks the followers to which
-     * a packet is going anyway. Failing that it asks one, unless packets are dear, as they are for a busy
-     * program on a slow network: the leader's probes take a second round trip, but share theirs.
+     * a packet is going anyway, and failing that one. Where packets are dear, the question shares a link's turn (N2).
      */
-    boolean ask(long number, Link leader, boolean isBusy) {
+    boolean ask(long number, Link leader) {
         follow(locator.members());
         Member spare = null;
         boolean expected = false;
         for (int i = 0; i < members.size(); i++) {
             Member member = members.get(i);
-            boolean rides = isSendingTo.test(member.node);
-            if (member.link == leader || (!rides && isBusy && locator.isFar())) continue;
+            if (member.link == leader) continue;
             if (!isPrompt(member)) {
                 if (member.asked == 0 || loop.now() - member.askedNs > RETRY_NS) ask(member, number);
-            } else if (rides) {
+            } else if (isSendingTo.test(member.node)) {
                 ask(member, number);
                 expected = true;
             } else if (spare == null) {

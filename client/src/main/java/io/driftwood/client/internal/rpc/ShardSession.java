@@ -284,7 +284,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
 
     private MessageType readType(RequestFrame frame, Link to) {
         if (frame.readsImmutable) return MessageType.IMMUTABLE_READ;
-        boolean isProvisional = frame.sendings == 0 && readQuorum.ask(frame.number, to, sessions.pacer.isBusy());
+        boolean isProvisional = frame.sendings == 0 && readQuorum.ask(frame.number, to);
         return isProvisional ? MessageType.PROVISIONAL_READ : MessageType.READ;
     }
 
