@@ -41,7 +41,7 @@ final class Connection {
                 engine.program.close(new CallFailure(CallFailure.Kind.BAD_ARGUMENT, address + ": " + reason), () -> {});
         });
         loop.pollWhile(engine.waiters::isWorthPolling);
-        loop.spaceTurns(() -> engine.program.turnSpacingNs(options.lingerNs)).start(() -> engine);
+        loop.spaceTurns(() -> engine.program.isBusy() ? options.lingerNs : 0).start(() -> engine);
         Connection connection = new Connection(engine, loop);
         var unused = loop.stopped().whenComplete((nothing, thrown) -> connection.stopped(thrown));
         if (role == Link.Role.PROGRAM && options.closesAtExit) connection.closeAtExit();

@@ -19,7 +19,7 @@ public final class Options {
     Duration deadline = Duration.ofSeconds(5);
     Duration connectTimeout = Duration.ofSeconds(30);
     /** Negative unless it has been chosen. */
-    long lingerNs = -1;
+    long lingerNs;
 
     Credentials credentials = Credentials.NONE;
     boolean closesAtExit = true;
@@ -107,8 +107,8 @@ public final class Options {
 
     /**
      * While many calls are in flight, packets leave at most this often, so that more calls share each. That saves CPU
-     * here and on the nodes, and adds up to this much to a call. A program with few calls in flight never waits. Unless
-     * this is set, it is a part of the measured round trip: nothing if that is short, and at most 0.4 ms.
+     * here and on the nodes, and adds up to this much to a call. A program with few calls in flight never waits. The
+     * default is none: on a slow network, calls share packets in any case.
      */
     public Options linger(Duration linger) {
         if (linger.isNegative() || linger.compareTo(MAX_LINGER) > 0)

@@ -142,8 +142,8 @@ public final class ProgramProtocol implements Actor {
     }
 
     /** How long after this turn began the next is best begun. It is advice, for whoever runs the loop. */
-    public long turnSpacingNs(long lingerNs) {
-        return sessions.turnSpacingNs(lingerNs);
+    public boolean isBusy() {
+        return sessions.isBusy();
     }
 
     public void readClock() {

@@ -84,7 +84,7 @@ public final class Dispatcher implements OutcomeHandler {
     /** I4: whether the shard is far away. A busy program is short of packets and processor time, and this would cost both. */
     public boolean isWorthPassingOn(long ref) {
         ShardSession session = sessions.find(Refs.shard(ref));
-        return session != null && session.locator.isFar() && !sessions.pacer.isBusy();
+        return session != null && session.locator.isFar() && !sessions.isBusy();
     }
 
     private boolean admit(Request request, long deadlineNs) {

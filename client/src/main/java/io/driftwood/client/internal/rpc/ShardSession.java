@@ -260,7 +260,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
                 && bytes + queue.element().ops.length() <= FRAME_BYTES);
         queuedBytes -= bytes;
         frames.add(frame);
-        sessions.pacer.sent(frame.requests.size());
+        sessions.inFlight.sent(frame.requests.size());
         requestsInFlight += frame.requests.size();
         if (writing) {
             writesInFlight++;
@@ -378,9 +378,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
         frame.answeredNs = loop.now();
         progressOf(frame).answered(frame, loop.now());
         if (frame.sendings != 1) return; // Karn's algorithm: the reply may be to any of the sendings.
-        long roundTripNs = loop.now() - frame.sentNs;
-        sessions.pacer.measured(roundTripNs);
-        locator.measured(roundTripNs);
+        locator.measured(loop.now() - frame.sentNs);
     }
 
     private AnswerProgress progressOf(RequestFrame frame) {
@@ -427,7 +425,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
 
     private void remove(RequestFrame frame) {
         Invariants.check(frames.remove(frame), "R5: a frame is resolved once");
-        sessions.pacer.resolved(frame.requests.size());
+        sessions.inFlight.resolved(frame.requests.size());
         requestsInFlight -= frame.requests.size();
         if (frame.writes) writesInFlight--;
     }

@@ -44,7 +44,7 @@ public final class ShardSessions {
 
     public final KnownShortages shortages;
 
-    final BatchPacer pacer = new BatchPacer();
+    final RequestsInFlight inFlight = new RequestsInFlight();
     final Backlog backlog;
 
     /** For one request's part of a reply. */
@@ -72,9 +72,9 @@ public final class ShardSessions {
         return Objects.requireNonNull(handler);
     }
 
-    /** Whether the program had many requests in flight when it last sent some. */
-    public boolean isBusy() {
-        return pacer.wasBusy();
+    /** Whether one more request would seldom cost a packet. */
+    public boolean sharePackets() {
+        return inFlight.sharePackets(byShard.all().size());
     }
 
     /** Opens one if need be. */
@@ -90,9 +90,9 @@ public final class ShardSessions {
         return byShard.find(shard);
     }
 
-    /** See {@link BatchPacer}. */
-    public long turnSpacingNs(long lingerNs) {
-        return pacer.spacingNs(lingerNs);
+    /** Whether the program has many requests in flight. */
+    public boolean isBusy() {
+        return inFlight.isBusy();
     }
 
     void flushSoon(ShardSession session) {

@@ -1,0 +1,33 @@
+package io.driftwood.client.internal.rpc;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+
+class RequestsInFlightTest {
+    private final RequestsInFlight inFlight = new RequestsInFlight();
+
+    @Test
+    void aProgramWithFewIsNotBusy() {
+        inFlight.sent(100);
+        assertTrue(inFlight.isBusy());
+        inFlight.resolved(90);
+        assertFalse(inFlight.isBusy());
+    }
+
+    @Test
+    void theyShareFromTheRepliesUntilTheNextSending() {
+        inFlight.sent(100);
+        inFlight.resolved(100);
+        assertTrue(inFlight.sharePackets(4));
+        inFlight.sent(1);
+        assertFalse(inFlight.sharePackets(4));
+    }
+
+    @Test
+    void spreadOverManyShardsTheyShareNothing() {
+        inFlight.sent(100);
+        assertFalse(inFlight.sharePackets(100));
+    }
+}
