@@ -1,5 +1,6 @@
 package io.driftwood.node;
 
+import io.driftwood.platform.ForwardingLink;
 import io.driftwood.platform.Grouping;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Network;
@@ -62,7 +63,7 @@ final class ClusterIdFilter implements Network {
         return Bytes.i64(frame.array(), at + length);
     }
 
-    private final class TaggedLink implements Link {
+    private final class TaggedLink implements ForwardingLink {
         private final Link link;
 
         TaggedLink(Link link) {
@@ -94,18 +95,8 @@ final class ClusterIdFilter implements Network {
         }
 
         @Override
-        public Role role() {
-            return link.role();
-        }
-
-        @Override
-        public boolean isConnected() {
-            return link.isConnected();
-        }
-
-        @Override
-        public int queuedBytes() {
-            return link.queuedBytes();
+        public Link next() {
+            return link;
         }
     }
 }

@@ -19,6 +19,7 @@ import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.platform.ForwardingLink;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.Credentials;
 import io.driftwood.transport.EventLoop;
@@ -53,7 +54,7 @@ class LateOutcomesTest extends SmallCluster {
     private TypedScope scope;
 
     /** Loses the writes to some shards. Reads get through, so no write is refused. */
-    private final class Lossy implements Link {
+    private final class Lossy implements ForwardingLink {
         private final Link link;
 
         Lossy(Link link) {
@@ -75,18 +76,8 @@ class LateOutcomesTest extends SmallCluster {
         }
 
         @Override
-        public Role role() {
-            return link.role();
-        }
-
-        @Override
-        public boolean isConnected() {
-            return link.isConnected();
-        }
-
-        @Override
-        public int queuedBytes() {
-            return link.queuedBytes();
+        public Link next() {
+            return link;
         }
     }
 

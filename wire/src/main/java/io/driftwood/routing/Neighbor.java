@@ -1,5 +1,6 @@
 package io.driftwood.routing;
 
+import io.driftwood.platform.ForwardingLink;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RoundTrip;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One of the platform's links, whose frames wait for its turn (N2). If we dialed it, pings go with them, to time it and
  * to notice its silence (N4). A link that is not in use is not pinged.
  */
-final class Neighbor implements Link {
+final class Neighbor implements ForwardingLink {
     /** So much is worth a packet of its own. */
     private static final int FULL_BYTES = 32 << 10;
 
@@ -184,23 +185,8 @@ final class Neighbor implements Link {
     }
 
     @Override
-    public Role role() {
-        return link.role();
-    }
-
-    @Override
-    public String token() {
-        return link.token();
-    }
-
-    @Override
-    public boolean isConnected() {
-        return link.isConnected();
-    }
-
-    @Override
-    public int queuedBytes() {
-        return link.queuedBytes();
+    public Link next() {
+        return link;
     }
 
     @Override

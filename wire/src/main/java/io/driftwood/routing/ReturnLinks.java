@@ -1,5 +1,6 @@
 package io.driftwood.routing;
 
+import io.driftwood.platform.ForwardingLink;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.message.RelayedMessage;
 import io.driftwood.wire.message.UnreachableMessage;
@@ -35,7 +36,7 @@ final class ReturnLinks {
         return link;
     }
 
-    private final class ReturnLink implements Link {
+    private final class ReturnLink implements ForwardingLink {
         final int party;
         Neighbor relay;
         int relayNode;
@@ -71,13 +72,8 @@ final class ReturnLinks {
         }
 
         @Override
-        public boolean isConnected() {
-            return relay.isConnected();
-        }
-
-        @Override
-        public int queuedBytes() {
-            return relay.queuedBytes();
+        public Link next() {
+            return relay;
         }
     }
 }

@@ -1,11 +1,12 @@
 package io.driftwood.routing;
 
+import io.driftwood.platform.ForwardingLink;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /** The link to a node, as the protocols see it. It stays the same object while {@link RouteTable} changes its route. */
-final class RoutedLink implements Link {
+final class RoutedLink implements ForwardingLink {
     final String address;
     final Neighbor direct;
 
@@ -68,23 +69,9 @@ final class RoutedLink implements Link {
         bytes += length;
     }
 
-    @Override
-    public Role role() {
-        return Role.NODE;
-    }
-
     /** N5: a relay is kept only while it reaches the node, so a write to a dead one can still be refused (R6). */
     @Override
-    public boolean isConnected() {
-        return firstHop().isConnected();
-    }
-
-    @Override
-    public int queuedBytes() {
-        return firstHop().queuedBytes();
-    }
-
-    private Neighbor firstHop() {
+    public Link next() {
         return relay == null ? direct : relay;
     }
 

@@ -141,7 +141,7 @@ public final class ProgramProtocol implements Actor {
         return loop.now();
     }
 
-    /** How long after this turn began the next is best begun. It is advice, for whoever runs the loop. */
+    /** Whether it has many requests in flight, and so may gain by lingering between turns. */
     public boolean isBusy() {
         return sessions.isBusy();
     }

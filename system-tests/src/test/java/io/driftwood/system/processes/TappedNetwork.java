@@ -1,6 +1,7 @@
 package io.driftwood.system.processes;
 
 import io.driftwood.platform.Actor;
+import io.driftwood.platform.ForwardingLink;
 import io.driftwood.platform.Grouping;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Network;
@@ -32,25 +33,15 @@ final class TappedNetwork implements Network {
 
     @Override
     public Link link(String address) {
-        return tapped.computeIfAbsent(real.link(address), link -> new Link() {
+        return tapped.computeIfAbsent(real.link(address), link -> new ForwardingLink() {
             @Override
             public boolean send(byte[] frame, int offset, int length) {
                 return !tap.passes(address, MessageType.of(frame[offset]), length) || link.send(frame, offset, length);
             }
 
             @Override
-            public Role role() {
-                return link.role();
-            }
-
-            @Override
-            public boolean isConnected() {
-                return link.isConnected();
-            }
-
-            @Override
-            public int queuedBytes() {
-                return link.queuedBytes();
+            public Link next() {
+                return link;
             }
         });
     }

@@ -72,7 +72,8 @@ public final class Committer {
         this.roots = roots;
         this.pools = pools;
         // A delivery saves a round, and costs a pass through a second log (journal/deliver-or-write-first.md).
-        postingPays = home -> !sessions.sharePackets() || sessions.get(home).locator.isFar();
+        postingPays =
+                home -> !sessions.sharePackets() || sessions.get(home).locator.isFar();
     }
 
     /**

@@ -1,0 +1,27 @@
+package io.driftwood.platform;
+
+/** A link that does something to its frames and hands them to another, whose peer and state it reports as its own. */
+public interface ForwardingLink extends Link {
+    /** The link that its frames go to now. */
+    Link next();
+
+    @Override
+    default Role role() {
+        return next().role();
+    }
+
+    @Override
+    default String token() {
+        return next().token();
+    }
+
+    @Override
+    default boolean isConnected() {
+        return next().isConnected();
+    }
+
+    @Override
+    default int queuedBytes() {
+        return next().queuedBytes();
+    }
+}
