@@ -16,16 +16,23 @@ import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.TableLayout;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Changes one entry of a map. A plain call first tries a single batch, which does if the map has no index, and the leaf is
- * where it was and has room. All else is a transaction.
+ * Changes one entry of a map. A plain call first tries a single batch, which does if the map has no index, and the leaf
+ * has room. All else is a transaction.
  */
 final class MapWriter<V> {
     static final Condition ALWAYS = new Condition(false, null);
     static final Condition IF_ABSENT = new Condition(true, null);
+
+    /** After so many, a call turns to a transaction, which takes its turn if it keeps losing. */
+    private static final int MAX_BATCHES = 8;
 
     private final BTree tree;
     private final Merger merger;
@@ -33,7 +40,14 @@ final class MapWriter<V> {
     private final Class<V> type;
     private final Path valuePath;
 
-    record Condition(boolean applies, @Nullable Ref expected) {}
+    /** By leaf. There is at most one for each thread. */
+    private final Map<Long, CompletableFuture<Boolean>> splitting = new ConcurrentHashMap<>();
+
+    record Condition(boolean applies, @Nullable Ref expected) {
+        boolean holdsFor(Lookup found) {
+            return !applies || Objects.equals(found.value(), expected);
+        }
+    }
 
     /** A record to make an object of, or an object, or neither, which removes the entry. */
     record Value<V>(@Nullable V record, @Nullable Handle<V> handle) {
@@ -63,17 +77,40 @@ final class MapWriter<V> {
     Handle<V> write(Context context, byte[] key, Condition condition, Value<V> value) {
         if (context instanceof TypedTransaction tx) return change(tx, key, condition, value);
         TypedScope scope = (TypedScope) context;
-        if (indexes.areNone()) {
+        for (int tries = 0; tries < MAX_BATCHES && indexes.areNone(); tries++) {
             Ref leaf = tree.await(tree.route(new Source(scope), key)).node();
+            if (isCramped(leaf) && !value.isRemoval()) break;
             try {
-                if (value.isRemoval() || !isCramped(leaf)) return writeAtOnce(scope, leaf, key, condition, value);
+                return writeAtOnce(scope, leaf, key, condition, value);
             } catch (ConflictException staleOrFullOrUnexpected) {
-                // A transaction can tell which.
+                Lookup found = tree.await(tree.lookUp(new Source(scope), key, null));
+                if (!condition.holdsFor(found)) return Handle.ofNullable(type, found.value());
+                if (found.tag() != indexes.plainTag()) break;
+                if (found.entries() < BTree.CAPACITY) continue;
+                CompletableFuture<Boolean> mine = new CompletableFuture<>();
+                CompletableFuture<Boolean> theirs =
+                        splitting.putIfAbsent(found.table().id(), mine);
+                if (theirs == null) return split(scope, found.table(), key, condition, value);
+                long patienceNs = scope.raw().deadline().toNanos() / MAX_BATCHES;
+                tree.await(theirs.copy().completeOnTimeout(false, patienceNs, TimeUnit.NANOSECONDS));
             } catch (HeapFullException e) {
                 // The shard may have filled up since the cluster's map was last heard.
                 if (!isCramped(leaf)) throw e;
             }
         }
+        return transact(scope, key, condition, value);
+    }
+
+    /** A write to a full leaf splits it. This program's other writers wait, since they could only get in the way. */
+    private @Nullable Handle<V> split(TypedScope scope, Ref leaf, byte[] key, Condition condition, Value<V> value) {
+        try {
+            return transact(scope, key, condition, value);
+        } finally {
+            Objects.requireNonNull(splitting.remove(leaf.id())).complete(true);
+        }
+    }
+
+    private @Nullable Handle<V> transact(TypedScope scope, byte[] key, Condition condition, Value<V> value) {
         try {
             return scope.transact(tx -> change(tx, key, condition, value));
         } catch (HeapFullException e) {
@@ -106,7 +143,7 @@ final class MapWriter<V> {
         TreeChanges changes = TreeChanges.of(merger, tx);
         Lookup found = tree.await(changes.lookUp(key, indexes.areNone() ? null : valuePath));
         Handle<V> old = Handle.ofNullable(type, found.value());
-        if (condition.applies && !Objects.equals(found.value(), condition.expected)) return old;
+        if (!condition.holdsFor(found)) return old;
         List<Indexes.Kept<V>> kept = indexes.of(found.tag());
         Ref next = value.record != null
                 ? tx.raw().create(Place.near(found.table()), tree.schema.encode(value.record))
