@@ -17,4 +17,9 @@ public record ChangeSet(List<Access> reads, List<Access> writes, List<NewObject>
      * @param image may hold names
      */
     public record NewObject(@Nullable Where place, byte[] image) {}
+
+    boolean sends() {
+        for (int i = 0; i < writes.size(); i++) if (writes.get(i) instanceof Access.Send) return true;
+        return false;
+    }
 }

@@ -145,7 +145,9 @@ public final class Committer {
 
         void start(boolean posting) {
             mayPost = posting;
-            CallFailure wrong = rootSet.isReleased() ? CLOSED : plan.route(mayPost ? postingPays : home -> false);
+            // A message starts more work, which waits for every round of this.
+            IntPredicate postsAt = !mayPost ? home -> false : changes.sends() ? home -> true : postingPays;
+            CallFailure wrong = rootSet.isReleased() ? CLOSED : plan.route(postsAt);
             if (wrong != null) failed(wrong);
             else pools.reserve(plan.blanksWanted(), rootSet, deadlineNs, this);
         }
