@@ -326,16 +326,19 @@ public final class Heap {
         return slots.liveCount();
     }
 
+    public long blanks() {
+        return (long) slots.liveCount() - pages.usedCells();
+    }
+
     public long allocated() {
         return allocated;
     }
 
     /** What the shard takes. It is the same on every member, so a limit on it refuses the same requests on each. */
     public long bytes() {
-        long blanks = (long) slots.liveCount() - pages.usedCells();
         return pages.usedBytes()
                 + (long) Slots.BYTES * slots.liveCount()
-                + ObjectLayout.BLANK_BYTES * blanks
+                + ObjectLayout.BLANK_BYTES * blanks()
                 + extraBytes;
     }
 

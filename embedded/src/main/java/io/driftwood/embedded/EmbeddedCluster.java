@@ -8,7 +8,9 @@ import io.driftwood.node.NodeSettings;
 import io.driftwood.server.ServerSettings;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.Credentials;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.ShardStats;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -17,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -153,7 +156,22 @@ public final class EmbeddedCluster implements AutoCloseable {
             return status.fullCycles() >= target;
         });
         return awaitNews("report", status -> status.shards().stream().allMatch(shard -> shard.leader() != 0))
-                .objects();
+                .shards()
+                .stream()
+                .mapToLong(EmbeddedCluster::objectsIn)
+                .sum();
+    }
+
+    /** Without the blanks, which programs reserve for their next transactions and give up when they please. */
+    private static long objectsIn(ClusterStatus.Group shard) {
+        ShardStats stats = Collections.max(shard.members(), Comparator.comparingLong(ClusterStatus.Member::applied))
+                .stats();
+        return stats.objects() - stats.blanks();
+    }
+
+    /** Ends the program's lease, as a long silence would. Its client learns of that within a second, and joins again. */
+    public void expire(Driftwood program) {
+        operator.ask(AdminCommand.EVICT, String.valueOf(program.programId()));
     }
 
     /** Starts every node that is stopped or paused, and waits until every shard has all its copies again. */
@@ -189,6 +207,12 @@ public final class EmbeddedCluster implements AutoCloseable {
             if (System.nanoTime() - deadlineNs > 0)
                 throw new IllegalStateException("the cluster did not " + what + " within a minute. " + obstacle);
         }
+    }
+
+    /** It will not close by itself when the JVM exits. For one that a shutdown hook of your own uses, and then closes. */
+    public EmbeddedCluster stayOpenAtExit() {
+        Runtime.getRuntime().removeShutdownHook(onExit);
+        return this;
     }
 
     /** @throws IllegalStateException if a node had stopped by itself */

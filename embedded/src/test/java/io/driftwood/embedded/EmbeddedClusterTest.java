@@ -48,6 +48,19 @@ class EmbeddedClusterTest {
     }
 
     @Test
+    void whatAProgramHasOnlyReservedIsNotCounted(EmbeddedCluster cluster, Driftwood heap) {
+        long before = cluster.awaitCollection();
+        try (Scope scope = heap.scope(PATIENCE)) {
+            Ref one = scope.allocate(Place.onNode(1), Draft.of(0, 1, 0, 0));
+            scope.transact(tx -> {
+                tx.setRef(one, 0, tx.create(Place.onNode(2), Draft.of()));
+                return true;
+            });
+            assertEquals(before + 2, cluster.awaitCollection());
+        }
+    }
+
+    @Test
     void aCounterOutlivesEachKindOfFault(EmbeddedCluster cluster, Driftwood heap) {
         List<Consumer<EmbeddedNode>> faults = List.of(EmbeddedNode::stop, EmbeddedNode::kill, EmbeddedNode::pause);
         try (Scope scope = heap.scope(PATIENCE)) {

@@ -186,7 +186,7 @@ public record ClusterStatus(
 
     /** @param applied the index of the latest log entry that it has applied */
     public record Member(int node, MemberState state, long term, long applied, ShardStats stats) {
-        public static final ShardStats NO_STATS = new ShardStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        public static final ShardStats NO_STATS = new ShardStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
         public void write(Writer out) {
             out.i32(node).code(state).i64(term).i64(applied);

@@ -15,6 +15,7 @@ package io.driftwood.wire;
  * @param recentSliceCpuNs the same, of the last few seconds
  * @param slowSlices slices that took over 5 ms
  * @param refusedAllocations requests that found it full, since this member was loaded
+ * @param blanks those of the objects that programs have reserved, and not yet filled
  */
 public record ShardStats(
         long objects,
@@ -32,7 +33,8 @@ public record ShardStats(
         long longestSliceCpuNs,
         long recentSliceCpuNs,
         long slowSlices,
-        long refusedAllocations) {
+        long refusedAllocations,
+        long blanks) {
     public void write(Writer out) {
         out.i64(objects)
                 .i64(bytes)
@@ -49,12 +51,13 @@ public record ShardStats(
                 .i64(longestSliceCpuNs)
                 .i64(recentSliceCpuNs)
                 .i64(slowSlices)
-                .i64(refusedAllocations);
+                .i64(refusedAllocations)
+                .i64(blanks);
     }
 
     public static ShardStats read(Reader in) {
         return new ShardStats(
                 in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(),
-                in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
+                in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
     }
 }

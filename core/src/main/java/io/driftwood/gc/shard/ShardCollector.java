@@ -245,7 +245,8 @@ public final class ShardCollector {
                 counters.sliceCpu.everNs(),
                 counters.sliceCpu.recentNs(context.loop().nanoTime()),
                 counters.slowSlices,
-                refusedAllocations);
+                refusedAllocations,
+                heap.blanks());
     }
 
     public void write(ChunkedBuffer out) {
