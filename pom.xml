@@ -22,6 +22,7 @@
     <module>core</module>
     <module>server</module>
     <module>embedded</module>
+    <module>spring-boot-starter</module>
     <module>simulator</module>
     <module>freight</module>
     <module>torture</module>
@@ -38,6 +39,9 @@
     <errorprone.exceptions/>
     <!-- ./driftwood builds elsewhere, so that its unchecked classes are never taken for checked ones. -->
     <output>target</output>
+    <!-- Only what programs depend on is released. The other modules go inside those jars. -->
+    <maven.deploy.skip>true</maven.deploy.skip>
+    <maven.javadoc.skip>${maven.deploy.skip}</maven.javadoc.skip>
   </properties>
 
   <dependencyManagement>
@@ -141,6 +145,7 @@
           <java>
             <includes>
               <include>src/*/java/**/*.java</include>
+              <include>examples/*/src/*/java/**/*.java</include>
             </includes>
             <palantirJavaFormat>
               <version>2.103.0</version>
@@ -204,6 +209,66 @@
     <profile>
       <id>release</id>
       <build>
+        <pluginManagement>
+          <plugins>
+            <!-- A program has its own versions of our libraries, so ours go inside our jars, under other names. -->
+            <plugin>
+              <artifactId>maven-shade-plugin</artifactId>
+              <version>3.6.2</version>
+              <executions>
+                <execution>
+                  <goals>
+                    <goal>shade</goal>
+                  </goals>
+                </execution>
+              </executions>
+              <configuration>
+                <createSourcesJar>true</createSourcesJar>
+                <shadeSourcesContent>true</shadeSourcesContent>
+                <dependencyReducedPomLocation>${project.build.directory}/shaded-pom.xml</dependencyReducedPomLocation>
+                <relocations>
+                  <relocation>
+                    <pattern>io.netty</pattern>
+                    <shadedPattern>io.driftwood.shaded.io.netty</shadedPattern>
+                  </relocation>
+                </relocations>
+                <filters>
+                  <filter>
+                    <artifact>*:*</artifact>
+                    <excludes>
+                      <exclude>**/module-info.*</exclude>
+                      <exclude>META-INF/INDEX.LIST</exclude>
+                      <exclude>META-INF/io.netty.versions.properties</exclude>
+                      <exclude>META-INF/native-image/**</exclude>
+                      <exclude>META-INF/services/reactor.*</exclude>
+                    </excludes>
+                  </filter>
+                </filters>
+              </configuration>
+            </plugin>
+            <!-- A released pom has no parent, and says only what a program needs. -->
+            <plugin>
+              <groupId>org.codehaus.mojo</groupId>
+              <artifactId>flatten-maven-plugin</artifactId>
+              <version>1.7.3</version>
+              <executions>
+                <execution>
+                  <phase>verify</phase>
+                  <goals>
+                    <goal>flatten</goal>
+                  </goals>
+                </execution>
+              </executions>
+              <configuration>
+                <flattenMode>ossrh</flattenMode>
+                <pomElements>
+                  <profiles>remove</profiles>
+                </pomElements>
+                <outputDirectory>${project.build.directory}</outputDirectory>
+              </configuration>
+            </plugin>
+          </plugins>
+        </pluginManagement>
         <plugins>
           <plugin>
             <artifactId>maven-source-plugin</artifactId>

@@ -49,4 +49,65 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>release</id>
+      <properties>
+        <maven.deploy.skip>false</maven.deploy.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-shade-plugin</artifactId>
+            <configuration>
+              <!-- The client's jar has the wire, the transport and Netty. -->
+              <artifactSet>
+                <includes>
+                  <include>io.driftwood:driftwood-server</include>
+                  <include>io.driftwood:driftwood-core</include>
+                  <include>io.driftwood:driftwood-raft</include>
+                  <include>io.microraft:*</include>
+                  <include>org.agrona:*</include>
+                </includes>
+              </artifactSet>
+              <relocations combine.children="append">
+                <relocation>
+                  <pattern>io.microraft</pattern>
+                  <shadedPattern>io.driftwood.shaded.io.microraft</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.agrona</pattern>
+                  <shadedPattern>io.driftwood.shaded.org.agrona</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.slf4j.LoggerFactory</pattern>
+                  <shadedPattern>io.driftwood.embedded.NodeLoggers</shadedPattern>
+                </relocation>
+              </relocations>
+              <!-- NodeLoggers alone needs the real factory, so it goes in as it was compiled. -->
+              <filters combine.children="append">
+                <filter>
+                  <artifact>io.driftwood:driftwood-embedded</artifact>
+                  <excludes>
+                    <exclude>io/driftwood/embedded/NodeLoggers.class</exclude>
+                  </excludes>
+                </filter>
+              </filters>
+              <transformers>
+                <transformer implementation="org.apache.maven.plugins.shade.resource.IncludeResourceTransformer">
+                  <resource>io/driftwood/embedded/NodeLoggers.class</resource>
+                  <file>${project.build.outputDirectory}/io/driftwood/embedded/NodeLoggers.class</file>
+                </transformer>
+              </transformers>
+            </configuration>
+          </plugin>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>flatten-maven-plugin</artifactId>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

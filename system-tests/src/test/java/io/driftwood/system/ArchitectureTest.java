@@ -48,6 +48,7 @@ class ArchitectureTest {
             Map.entry("freight", "client"),
             Map.entry("torture", "client freight"),
             Map.entry("embedded", "client node server transport"),
+            Map.entry("spring", "client embedded"),
             Map.entry("admin", "client server transport"),
             Map.entry("bench", "admin client freight"),
             Map.entry("cli", "admin bench client directory node server simulator storage torture transport"),

@@ -1,0 +1,65 @@
+package io.driftwood.spring;
+
+import io.driftwood.client.CallListener;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Options;
+import io.driftwood.embedded.EmbeddedCluster;
+import java.util.List;
+import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
+import org.springframework.boot.context.properties.EnableConfigurationProperties;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Configuration;
+import org.springframework.core.env.Environment;
+
+/** One {@link Driftwood} for the application. A bean of its own, of that type or of {@link Options}, takes the place of ours. */
+@AutoConfiguration
+@ConditionalOnMissingBean(Driftwood.class)
+@EnableConfigurationProperties(DriftwoodProperties.class)
+public final class DriftwoodAutoConfiguration {
+    @Bean
+    @ConditionalOnMissingBean
+    Options driftwoodOptions(DriftwoodProperties properties, Environment environment) {
+        // A test that has asked for a cluster of its own must never reach the real one.
+        if (properties.embedded().enabled())
+            throw new IllegalStateException(
+                    "driftwood.embedded.enabled needs io.driftwood:driftwood-embedded on the class path");
+        return properties.applyTo(properties.cluster(), applicationName(environment));
+    }
+
+    /** Spring closes it, after the web server has finished its requests. The client's own hook would not wait for that. */
+    @Bean
+    Driftwood driftwood(Options options, ObjectProvider<CallListener> provided) {
+        List<CallListener> listeners = provided.orderedStream().toList();
+        CallListener all = (kind, tookNs, failure) -> {
+            for (CallListener listener : listeners) listener.ended(kind, tookNs, failure);
+        };
+        return Driftwood.connect((listeners.isEmpty() ? options : options.listener(all)).stayOpenAtExit());
+    }
+
+    private static String applicationName(Environment environment) {
+        return environment.getProperty("spring.application.name", "application");
+    }
+
+    /** It has to be asked for: a service that fell back on it would lose everything at its next restart. */
+    @Configuration(proxyBeanMethods = false)
+    @ConditionalOnBooleanProperty("driftwood.embedded.enabled")
+    @ConditionalOnClass(EmbeddedCluster.class)
+    static final class InThisJvm {
+        @Bean
+        EmbeddedCluster driftwoodCluster(DriftwoodProperties properties) {
+            return EmbeddedCluster.start(
+                            properties.embedded().nodes(), properties.embedded().megabytes())
+                    .stayOpenAtExit();
+        }
+
+        @Bean
+        @ConditionalOnMissingBean
+        Options driftwoodOptions(EmbeddedCluster cluster, DriftwoodProperties properties, Environment environment) {
+            return properties.applyTo(cluster.options(), applicationName(environment));
+        }
+    }
+}

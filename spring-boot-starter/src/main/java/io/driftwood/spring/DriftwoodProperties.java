@@ -1,0 +1,81 @@
+package io.driftwood.spring;
+
+import io.driftwood.client.Options;
+import java.io.File;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.springframework.boot.context.properties.ConfigurationProperties;
+import org.springframework.boot.context.properties.bind.DefaultValue;
+import org.springframework.boot.context.properties.source.MutuallyExclusiveConfigurationPropertiesException;
+
+/**
+ * The client's {@link Options}, as properties.
+ *
+ * @param seeds Nodes to ask for the cluster's map, each as host:port. Any one that is up will do.
+ * @param name What the cluster's status calls this program. By default, the application's name.
+ * @param deadline How long a call may take before it is refused or its outcome is unknown.
+ * @param connectTimeout How long the application waits for the cluster when it starts.
+ * @param lease Exactly how long the program may be silent before it expires. By default, the cluster decides.
+ * @param linger How long calls may wait to share a packet while many are in flight. By default, a part of the round trip.
+ * @param spin Whether a thread that is alone in making quick calls may stay awake between them, which halves their time.
+ * @param credentials The "program" directory that "driftwood certs" makes. It turns on TLS.
+ * @param authority The text of the cluster's ca.pem. With a token, it stands for a directory of credentials.
+ * @param token The program's token, to go with the authority.
+ */
+@ConfigurationProperties("driftwood")
+public record DriftwoodProperties(
+        @DefaultValue List<String> seeds,
+        @Nullable String name,
+        @DefaultValue("5s") Duration deadline,
+        @DefaultValue("30s") Duration connectTimeout,
+        @Nullable Duration lease,
+        @Nullable Duration linger,
+        @DefaultValue("true") boolean spin,
+        @Nullable File credentials,
+        @Nullable String authority,
+        @Nullable String token,
+        @DefaultValue Embedded embedded) {
+
+    /**
+     * @param enabled Whether to start a cluster in this JVM, and use it whatever the seeds and credentials are. Its data goes when the application stops.
+     * @param nodes How many nodes the embedded cluster has.
+     * @param megabytes What each embedded node's objects may take.
+     */
+    public record Embedded(
+            @DefaultValue("false") boolean enabled,
+            @DefaultValue("3") int nodes,
+            @DefaultValue("256") int megabytes) {}
+
+    /** For the cluster that the properties name. */
+    Options cluster() {
+        if (seeds.isEmpty())
+            throw new IllegalStateException("set driftwood.seeds to some nodes of the cluster, as host:port,"
+                    + " or in a test set driftwood.embedded.enabled=true");
+        MutuallyExclusiveConfigurationPropertiesException.throwIfMultipleNonNullValuesIn(given -> {
+            given.put("driftwood.credentials", credentials);
+            given.put("driftwood.token", token);
+        });
+        if ((authority == null) != (token == null))
+            throw new IllegalStateException("driftwood.authority and driftwood.token must be set together");
+        Options options = Options.seeds(seeds);
+        if (authority != null && token != null) return options.credentials(authority, token);
+        return credentials == null ? options : options.credentials(credentials.toPath());
+    }
+
+    /** Adds what holds for any cluster. */
+    Options applyTo(Options cluster, String applicationName) {
+        Options options = cluster.name(name == null ? applicationName : name)
+                .deadline(deadline)
+                .connectTimeout(connectTimeout);
+        if (lease != null) options = options.lease(lease);
+        if (linger != null) options = options.linger(linger);
+        return spin ? options : options.neverSpin();
+    }
+
+    /** Without the token. */
+    @Override
+    public String toString() {
+        return "DriftwoodProperties" + seeds;
+    }
+}

@@ -1,0 +1,172 @@
+package io.driftwood.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.driftwood.client.ConflictException;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Operator;
+import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
+import io.driftwood.client.Scope;
+import io.driftwood.embedded.EmbeddedCluster;
+import io.driftwood.embedded.EmbeddedNode;
+import io.driftwood.embedded.WithDriftwood;
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Reader;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.springframework.boot.actuate.health.HealthIndicator;
+import org.springframework.boot.autoconfigure.AutoConfigurations;
+import org.springframework.boot.test.context.FilteredClassLoader;
+import org.springframework.boot.test.context.runner.ApplicationContextRunner;
+import org.springframework.context.ApplicationContext;
+
+/** Under Boot 3.5. The example tests the released jar under that and Boot 4. */
+@WithDriftwood
+@Timeout(120)
+class StarterTest {
+    private final EmbeddedCluster cluster;
+    private final ApplicationContextRunner bare = new ApplicationContextRunner()
+            .withConfiguration(AutoConfigurations.of(
+                    DriftwoodAutoConfiguration.class,
+                    DriftwoodHealthAutoConfiguration.class,
+                    DriftwoodMetricsAutoConfiguration.class));
+    private final ApplicationContextRunner seeded;
+
+    StarterTest(EmbeddedCluster cluster) {
+        this.cluster = cluster;
+        seeded = bare.withPropertyValues(
+                "driftwood.seeds=" + String.join(",", cluster.seeds()), "driftwood.deadline=1m");
+    }
+
+    @Test
+    void itNeedsNeitherActuatorNorMicrometerNorTheEmbeddedCluster() {
+        seeded.withClassLoader(new FilteredClassLoader(
+                        HealthIndicator.class.getName(), "io.micrometer", "io.driftwood.embedded"))
+                .run(context -> assertThat(context)
+                        .hasSingleBean(Driftwood.class)
+                        .doesNotHaveBean("driftwoodHealthIndicator")
+                        .doesNotHaveBean("driftwoodCallMetrics"));
+    }
+
+    @Test
+    void itNeverFallsBackOnAnotherCluster() {
+        bare.run(context -> assertThat(context).getFailure().hasMessageContaining("set driftwood.seeds"));
+        seeded.withPropertyValues("driftwood.embedded.enabled=true")
+                .withClassLoader(new FilteredClassLoader("io.driftwood.embedded"))
+                .run(context -> assertThat(context).getFailure().hasMessageContaining("driftwood-embedded"));
+    }
+
+    @Test
+    void halfOfTheCredentialsIsAnError() {
+        seeded.withPropertyValues("driftwood.token=secret")
+                .run(context -> assertThat(context).getFailure().hasMessageContaining("must be set together"));
+    }
+
+    @Test
+    void theApplicationsOwnConnectionIsKept(Driftwood own) {
+        bare.withBean(Driftwood.class, () -> own).run(context -> {
+            assertThat(context).getBean(Driftwood.class).isSameAs(own);
+            assertThat(context).hasSingleBean(HealthIndicator.class).hasSingleBean(ConnectionMetrics.class);
+        });
+    }
+
+    @Test
+    void theProgramHasTheApplicationsNameAndLeavesWithIt() {
+        seeded.withPropertyValues("spring.application.name=billing", "management.health.driftwood.enabled=false")
+                .run(context -> {
+                    assertThat(context).doesNotHaveBean(HealthIndicator.class);
+                    assertThat(programs()).contains("billing");
+                });
+        assertThat(programs()).doesNotContain("billing");
+    }
+
+    private List<String> programs() {
+        try (var operator = Operator.connect(cluster.options())) {
+            return Reader.of(operator.ask(AdminCommand.PROGRAMS)).list(ClusterStatus.Program::read).stream()
+                    .map(ClusterStatus.Program::name)
+                    .toList();
+        }
+    }
+
+    @Test
+    void eachCallIsCountedOnceByItsKindAndOutcome() {
+        seeded.run(context -> {
+            MeterRegistry registry = bind(context);
+            try (Scope scope = context.getBean(Driftwood.class).scope()) {
+                Ref counter = scope.allocate(Draft.of().longs(0));
+                AtomicBoolean isFirst = new AtomicBoolean(true);
+                scope.transact(tx -> {
+                    long seen = tx.read(counter).getLong(0);
+                    if (isFirst.getAndSet(false)) scope.getAndAdd(counter, 0, 1);
+                    tx.setLong(counter, 0, seen + 1);
+                    return seen;
+                });
+                assertThatThrownBy(() -> scope.transactOnce(tx -> {
+                            tx.setLong(counter, 0, tx.read(counter).getLong(0) + 1);
+                            return scope.getAndAdd(counter, 0, 1);
+                        }))
+                        .isInstanceOf(ConflictException.class);
+            }
+            cluster.nodes().forEach(EmbeddedNode::pause);
+            try (Scope scope = context.getBean(Driftwood.class).scope(Duration.ofMillis(100))) {
+                assertThatThrownBy(() -> scope.getRoot("any")).isInstanceOf(RefusedException.class);
+            }
+            assertThat(registry.get("driftwood.connection.silence").timeGauge().value())
+                    .isPositive();
+            cluster.awaitSettled();
+            // A caller may be woken before the listener has been told, but the loop has done that by its next turn.
+            context.getBean(Driftwood.class).after(Duration.ZERO).join();
+
+            assertThat(registry.get("driftwood.calls").timers())
+                    .map(timer ->
+                            timer.getId().getTag("kind") + " " + timer.getId().getTag("outcome") + " " + timer.count())
+                    .containsExactlyInAnyOrder(
+                            "read ok 3",
+                            "read refused 1",
+                            "write ok 3",
+                            "commit ok 1",
+                            "commit conflict 2",
+                            "transaction ok 1",
+                            "transaction conflict 1");
+        });
+    }
+
+    @Test
+    void theOneBeanOutlivesAnExpiry() {
+        seeded.run(context -> {
+            MeterRegistry registry = bind(context);
+            Driftwood heap = context.getBean(Driftwood.class);
+            CountDownLatch rejoined = new CountDownLatch(1);
+            heap.afterEachRejoin(rejoined::countDown);
+            cluster.expire(heap);
+            rejoined.await();
+
+            assertThat(registry.get("driftwood.connection.rejoins")
+                            .functionCounter()
+                            .count())
+                    .isOne();
+            assertThat(context.getBean(HealthIndicator.class).health().getDetails())
+                    .containsEntry("program", heap.programId());
+            try (Scope scope = heap.scope()) {
+                assertThat(scope.getRoot("none")).isNull();
+            }
+        });
+    }
+
+    private static MeterRegistry bind(ApplicationContext context) {
+        MeterRegistry registry = new SimpleMeterRegistry();
+        context.getBeanProvider(MeterBinder.class).forEach(binder -> binder.bindTo(registry));
+        return registry;
+    }
+}
