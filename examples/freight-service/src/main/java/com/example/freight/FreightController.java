@@ -1,0 +1,87 @@
+package com.example.freight;
+
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.ExpiredException;
+import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.RefusedException;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import org.springframework.http.HttpStatus;
+import org.springframework.http.ProblemDetail;
+import org.springframework.http.ResponseEntity;
+import org.springframework.web.bind.annotation.DeleteMapping;
+import org.springframework.web.bind.annotation.ExceptionHandler;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.PostMapping;
+import org.springframework.web.bind.annotation.PutMapping;
+import org.springframework.web.bind.annotation.RequestBody;
+import org.springframework.web.bind.annotation.RequestParam;
+import org.springframework.web.bind.annotation.ResponseStatus;
+import org.springframework.web.bind.annotation.RestController;
+
+@RestController
+class FreightController {
+    private final Timetable timetable;
+    private final Shipments shipments;
+
+    FreightController(Timetable timetable, Shipments shipments) {
+        this.timetable = timetable;
+        this.shipments = shipments;
+    }
+
+    @PostMapping("/sailings")
+    @ResponseStatus(HttpStatus.CREATED)
+    void addSailing(@RequestBody Sailing sailing) {
+        if (!timetable.add(sailing)) throw new RejectedException(sailing.departure() + " is taken");
+    }
+
+    @GetMapping("/terminals/{terminal}/sailings")
+    List<Sailing> departures(@PathVariable String terminal, @RequestParam Instant from, @RequestParam Instant until) {
+        return timetable.departures(terminal, from, until);
+    }
+
+    @GetMapping("/terminals/{terminal}/shipments")
+    List<Shipment> through(@PathVariable String terminal) {
+        return shipments.through(terminal);
+    }
+
+    @PutMapping("/shipments/{id}")
+    Shipment book(@PathVariable UUID id, @RequestBody Booking booking) {
+        return shipments.book(id, booking);
+    }
+
+    @GetMapping("/shipments/{id}")
+    ResponseEntity<Shipment> find(@PathVariable UUID id) {
+        return ResponseEntity.of(shipments.find(id));
+    }
+
+    @DeleteMapping("/shipments/{id}")
+    @ResponseStatus(HttpStatus.NO_CONTENT)
+    void cancel(@PathVariable UUID id) {
+        shipments.cancel(id);
+    }
+
+    @PostMapping("/shipments/{id}/scans")
+    @ResponseStatus(HttpStatus.NO_CONTENT)
+    void record(@PathVariable UUID id, @RequestBody Scan scan) {
+        shipments.record(id, scan);
+    }
+
+    @GetMapping("/shipments/{id}/scans")
+    List<Scan> history(@PathVariable UUID id) {
+        return shipments.history(id);
+    }
+
+    @ExceptionHandler
+    ProblemDetail rejected(RejectedException e) {
+        return ProblemDetail.forStatusAndDetail(HttpStatus.CONFLICT, e.getMessage());
+    }
+
+    /** The cluster is out of reach, or too busy. Any of our requests can safely be made again. */
+    @ExceptionHandler({RefusedException.class, OutcomeUnknownException.class, ExpiredException.class})
+    ProblemDetail unavailable(DriftwoodException e) {
+        return ProblemDetail.forStatusAndDetail(HttpStatus.SERVICE_UNAVAILABLE, e.getMessage());
+    }
+}

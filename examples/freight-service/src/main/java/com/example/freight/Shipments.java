@@ -1,0 +1,120 @@
+package com.example.freight;
+
+import io.driftwood.client.collections.HeapEntry;
+import io.driftwood.client.collections.HeapMap;
+import io.driftwood.client.typed.Fetch;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Schema;
+import io.driftwood.client.typed.Snapshot;
+import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.TypedTransaction;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.springframework.stereotype.Service;
+
+/**
+ * The shipments, in a map with an index. Each change is one transaction, and does no harm if it is asked for twice. So a
+ * caller who has had no answer, because a node failed or for any other reason, can simply ask again.
+ */
+@Service
+class Shipments implements AutoCloseable {
+    private static final Fetch<Shipment> HISTORY = Fetch.of(Shipment.LATEST, Fetch.chain(Event.PREVIOUS));
+
+    private final Schema schema;
+    private final Timetable timetable;
+    private final HeapMap<UUID, Shipment> shipments;
+
+    Shipments(Schema schema, Timetable timetable) {
+        this.schema = schema;
+        this.timetable = timetable;
+        shipments = HeapMap.open(schema, "shipments", UUID.class, Shipment.class, Shipment.BY_TERMINAL);
+    }
+
+    /** Takes slots on every leg, or on none. The caller chooses the id. */
+    Shipment book(UUID id, Booking booking) {
+        try (TypedScope scope = schema.scope()) {
+            return scope.transact(tx -> {
+                Shipment shipment = shipments.get(tx, id);
+                if (shipment == null) {
+                    shipment = reserve(tx, id, booking);
+                    shipments.put(tx, id, shipment);
+                }
+                if (!shipment.booking().equals(booking)) throw new RejectedException(id + " is another booking");
+                return shipment;
+            });
+        }
+    }
+
+    private Shipment reserve(TypedTransaction tx, UUID id, Booking booking) {
+        List<Shipment.Leg> legs = new ArrayList<>();
+        BigDecimal price = BigDecimal.ZERO;
+        for (Departure departure : booking.departures()) {
+            Sailing sailing = timetable.reserve(tx, departure, booking.containers());
+            legs.add(new Shipment.Leg(departure.terminal(), sailing.to()));
+            price = price.add(sailing.pricePerSlot().multiply(BigDecimal.valueOf(booking.containers())));
+        }
+        return new Shipment(id, booking, legs, price, Shipment.Status.BOOKED, null);
+    }
+
+    /** Gives its slots back. Its history and its place in the index go with it. */
+    void cancel(UUID id) {
+        try (TypedScope scope = schema.scope()) {
+            scope.update(tx -> {
+                Handle<Shipment> removed = shipments.remove(tx, id);
+                if (removed == null) return;
+                Booking booking = tx.get(removed).booking();
+                for (Departure departure : booking.departures()) timetable.release(tx, departure, booking.containers());
+            });
+        }
+    }
+
+    /** A scan that is no later than the latest is ignored. */
+    void record(UUID id, Scan scan) {
+        try (TypedScope scope = schema.scope()) {
+            scope.update(tx -> {
+                Shipment shipment = shipments.get(tx, id);
+                if (shipment == null) throw new RejectedException(id + " is not booked");
+                Handle<Event> latest = shipment.latest();
+                if (latest != null && !scan.at().isAfter(tx.get(latest).scan().at())) return;
+                shipments.put(tx, id, shipment.after(scan, tx.create(new Event(scan, latest))));
+            });
+        }
+    }
+
+    Optional<Shipment> find(UUID id) {
+        try (TypedScope scope = schema.scope()) {
+            return Optional.ofNullable(shipments.get(scope, id));
+        }
+    }
+
+    /** It reads those that it finds, and no others. */
+    List<Shipment> through(String terminal) {
+        try (TypedScope scope = schema.scope()) {
+            return shipments
+                    .find(scope, Shipment.BY_TERMINAL, terminal)
+                    .map(HeapEntry::value)
+                    .toList();
+        }
+    }
+
+    /** Latest first. The nodes follow the chain, so this does not take a request for each link. */
+    List<Scan> history(UUID id) {
+        try (TypedScope scope = schema.scope()) {
+            Snapshot<Shipment> shipment = shipments.read(scope, id, HISTORY);
+            if (shipment == null || shipment.value().latest() == null) return List.of();
+            Snapshot<Event> latest = shipment.follow(Shipment.LATEST);
+            return Stream.concat(Stream.of(latest), latest.followChain(Event.PREVIOUS).stream())
+                    .map(event -> event.value().scan())
+                    .toList();
+        }
+    }
+
+    @Override
+    public void close() {
+        shipments.close();
+    }
+}

@@ -1,0 +1,93 @@
+package com.example.freight;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.springframework.boot.test.context.SpringBootTest.WebEnvironment.RANDOM_PORT;
+import static org.springframework.http.MediaType.APPLICATION_JSON;
+
+import io.driftwood.client.Driftwood;
+import io.driftwood.embedded.EmbeddedCluster;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.boot.test.context.SpringBootTest;
+import org.springframework.boot.test.web.server.LocalServerPort;
+import org.springframework.web.client.HttpClientErrorException;
+import org.springframework.web.client.HttpServerErrorException;
+import org.springframework.web.client.RestClient;
+
+/** The whole service, over HTTP. One property gives it a cluster inside this JVM. */
+@SpringBootTest(webEnvironment = RANDOM_PORT, properties = "driftwood.embedded.enabled=true")
+class FreightApplicationTest {
+    private final UUID id = UUID.randomUUID();
+    private final RestClient http;
+
+    FreightApplicationTest(@LocalServerPort int port) {
+        http = RestClient.create("http://localhost:" + port);
+    }
+
+    @Test
+    void aShipmentIsBookedFoundAndCancelled() {
+        book("Hull", "Rotterdam");
+        assertThat(get("/terminals/Rotterdam/shipments")).contains(id.toString(), "\"price\":499.00", "BOOKED");
+        assertThat(get("/terminals/Hull/sailings?from=2030-01-07T00:00:00Z&until=2030-01-08T00:00:00Z"))
+                .contains("\"freeSlots\":8");
+
+        http.delete().uri("/shipments/" + id).retrieve().toBodilessEntity();
+        assertThatThrownBy(() -> get("/shipments/" + id)).isInstanceOf(HttpClientErrorException.NotFound.class);
+    }
+
+    @Test
+    void callsAreMeasured() {
+        book("Cork", "Brest");
+        assertThat(get("/actuator/metrics/driftwood.calls?tag=kind:transaction&tag=outcome:ok"))
+                .contains("TOTAL_TIME");
+        assertThat(get("/actuator/metrics/driftwood.connection.nodes")).contains("\"value\":3.0");
+    }
+
+    @Test
+    void itIsUnavailableOnlyWhileMostNodesAreDown(@Autowired EmbeddedCluster cluster) {
+        book("Genoa", "Tunis");
+        cluster.node(1).stop();
+        assertThat(get("/actuator/health/driftwood")).contains("UP");
+
+        cluster.node(2).kill();
+        assertThatThrownBy(() -> get("/actuator/health/driftwood")).hasMessageContaining("DOWN");
+        assertThatThrownBy(() -> get("/shipments/" + id))
+                .isInstanceOf(HttpServerErrorException.ServiceUnavailable.class);
+
+        cluster.awaitSettled();
+        assertThat(get("/actuator/health/driftwood")).contains("UP");
+        assertThat(get("/shipments/" + id)).contains("Tunis");
+    }
+
+    @Test
+    void itGoesOnAfterItsLeaseHasRunOut(@Autowired EmbeddedCluster cluster, @Autowired Driftwood heap)
+            throws Exception {
+        book("Riga", "Kiel");
+        CountDownLatch rejoined = new CountDownLatch(1);
+        heap.afterEachRejoin(rejoined::countDown);
+
+        cluster.expire(heap);
+        rejoined.await();
+        assertThat(get("/terminals/Kiel/shipments")).contains(id.toString());
+    }
+
+    private void book(String from, String to) {
+        String departure = """
+                {"terminal": "%s", "at": "2030-01-07T06:00:00Z"}""".formatted(from);
+        send(http.post().uri("/sailings"), """
+                {"departure": %s, "to": "%s", "takes": "PT20H", "pricePerSlot": 249.50, "freeSlots": 10}""".formatted(departure, to));
+        send(http.put().uri("/shipments/" + id), """
+                {"customer": "Acme", "containers": 2, "departures": [%s]}""".formatted(departure));
+    }
+
+    private static void send(RestClient.RequestBodySpec request, String json) {
+        request.contentType(APPLICATION_JSON).body(json).retrieve().toBodilessEntity();
+    }
+
+    private String get(String path) {
+        return http.get().uri(path).retrieve().body(String.class);
+    }
+}
