@@ -10,6 +10,7 @@ import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.MemoryDisk;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -63,10 +64,12 @@ class ReplicationTest {
         long last = status(1).lastIndex();
         assertTrue(last > status(1).appliedIndex());
         TestNode node = cluster.node(1);
+        byte[] solid = new byte[20_000];
+        Arrays.fill(solid, (byte) 1); // Zeros would be packed, and stay under the bound with no trimming.
         for (int i = 0; i < 100; i++) {
             node.deliver(_ -> {
                 GroupLog other = node.storage().group(7);
-                other.append(1, 1, 0, new byte[20_000], 0, 20_000);
+                other.append(1, 1, 0, solid, 0, solid.length);
                 other.drop();
             });
             cluster.run(100);

@@ -45,6 +45,8 @@ final class Rig {
         var random = new SplittableRandom(group * 1_000_003L + index);
         byte[] bytes = new byte[random.nextInt(300)];
         random.nextBytes(bytes);
+        // So that some are packed.
+        if (index % 2 == 0) for (int i = 0; i < bytes.length; i++) bytes[i] = (byte) Math.max(0, bytes[i]);
         return bytes;
     }
 
