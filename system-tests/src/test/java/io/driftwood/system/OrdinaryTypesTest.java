@@ -255,6 +255,26 @@ class OrdinaryTypesTest extends SmallCluster {
         }
     }
 
+    @HeapName("Manifest")
+    record OldManifest(long number) {}
+
+    @HeapName("Manifest")
+    record NewManifest(long number, List<String> notes) {
+        static final Field<NewManifest, List<String>> NOTES = Field.of(NewManifest::notes);
+    }
+
+    @Test
+    void anObjectThatIsOlderThanItsListCanBeComparedWithWhatItReadsAs() {
+        try (TypedScope old = Schema.declare(heap, OldManifest.class).scope();
+                TypedScope later = Schema.declare(other, NewManifest.class).scope()) {
+            var manifest = share(old, old.allocate(OldManifest.class, new OldManifest(1)), later, NewManifest.class);
+            assertTrue(later.compareAndSet(
+                    manifest, NewManifest.NOTES, later.get(manifest).notes(), List.of("wet")));
+            assertTrue(later.compareAndSet(manifest, NewManifest.NOTES, List.of("wet"), List.of()));
+            assertEquals(List.of(), later.get(manifest).notes());
+        }
+    }
+
     @Test
     void aChangeThatWouldDoHarmSaysWhatToWrite() {
         @HeapName("Crane")

@@ -62,7 +62,10 @@ public record Component(String name, String type, int refField, int longField, i
         return switch (Kind.of(type)) {
             case STRING -> isNullString(bytes) ? null : new String(bytes, StandardCharsets.UTF_8);
             case BYTES -> bytes;
-            default -> PlainValues.decode(bytes, index -> "#" + index);
+            default ->
+                bytes.length == 0 && type.matches("(List|Set|Map)<.*")
+                        ? List.of()
+                        : PlainValues.decode(bytes, index -> "#" + index);
         };
     }
 

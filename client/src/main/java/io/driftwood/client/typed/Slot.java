@@ -98,6 +98,8 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
         if (kind == Kind.BYTES && value == null) throw refusal("a byte[] cannot be null; use Optional<byte[]>");
         try {
             if (kind == Kind.BYTES) return (byte[]) Objects.requireNonNull(value);
+            // An empty list is stored as an object that is older than the field has it, so that the two compare equal.
+            if (value != null && value.equals(member.type().absent())) return NO_BYTES;
             if (kind != Kind.STRING) return PlainValues.encode(member.type().flatten(value, 0), refs);
             return value == null
                     ? new byte[] {Component.NULL_STRING}
