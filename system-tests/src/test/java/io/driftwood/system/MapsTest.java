@@ -1,6 +1,7 @@
 package io.driftwood.system;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -260,6 +261,52 @@ class MapsTest extends SmallCluster {
                 return null;
             });
             assertEquals(6, mine.size(scope));
+        }
+    }
+
+    /** The Halloween problem: each change moves its entry ahead of the search. */
+    @Test
+    void aStreamDoesNotMeetWhatItsTransactionWritesMeanwhile() {
+        var map = sorted("halloween", Cargo.BY_PORT).get(0);
+        try (TypedScope scope = scope(0)) {
+            scope.update(tx -> IntStream.range(0, 200).forEach(key -> map.put(tx, key, new Cargo(key, 0))));
+            scope.update(tx -> map.find(tx, Cargo.BY_PORT, Range.below(200))
+                    .forEach(each -> map.update(
+                            tx, each.key(), old -> new Cargo(requireNonNull(old).port + 100, old.weight + 1))));
+            assertEquals(
+                    Set.of(1),
+                    map.stream(scope).map(each -> each.value().weight).collect(toSet()));
+            scope.update(tx ->
+                    map.stream(tx).limit(1000).forEach(each -> map.put(tx, each.key() + 200, each.handle())));
+            assertEquals(400, map.size(scope));
+        }
+    }
+
+    @Test
+    void aLoadIsTriedAgainIfTheRootSplitsUnderIt() {
+        var maps = sorted("loaded");
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        try (TypedScope scope = scope(0);
+                TypedScope theirs = scope(1)) {
+            scope.update(tx -> {
+                maps.get(0).put(tx, 0, new Cargo(0, 0));
+                if (isFirst.getAndSet(false))
+                    for (int key = 1; key < 100; key++) maps.get(1).put(theirs, key, new Cargo(0, 0));
+                for (int key = 100; key < 200; key++) maps.get(0).put(tx, key, new Cargo(0, 0));
+            });
+            assertEquals(200, maps.get(0).size(scope));
+        }
+    }
+
+    @Test
+    void aProgramThatOnlyReadsFindsAnIndexThatWasBuiltAgain() {
+        var reader = hashed("rebuilt", Cargo.BY_PORT).get(0);
+        try (TypedScope scope = scope(0)) {
+            reader.put(scope, 1, new Cargo(7, 0));
+            assertTrue(hashed("rebuilt").get(1).dropIndex("port"));
+            assertThrows(DeclarationException.class, () -> contents(reader.find(scope, Cargo.BY_PORT, 7)));
+            hashed("rebuilt", Cargo.BY_PORT).forEach(HeapMap::close);
+            assertEquals(Map.of(1, new Cargo(7, 0)), contents(reader.find(scope, Cargo.BY_PORT, 7)));
         }
     }
 

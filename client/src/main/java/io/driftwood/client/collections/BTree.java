@@ -41,6 +41,10 @@ final class BTree implements AutoCloseable {
     final Ref root;
     final int type;
     final Spread spread;
+
+    /** B7: a search has met one, so another index may have this one's name by now. */
+    volatile boolean hasDroppedLeaf;
+
     private final BranchCache cache = new BranchCache();
     private final AtomicInteger rootLevel = new AtomicInteger();
 

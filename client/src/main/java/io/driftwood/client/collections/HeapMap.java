@@ -279,7 +279,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     public final long size(Context context) {
         Source source = new Source(context);
         Supplier<Source> sources = context instanceof TypedScope ? () -> scopeForPage(source.deadline()) : () -> source;
-        try (Scan scan = new Scan(tree(), sources, Scan.Bounds.ALL, null, ownChanges(merger(), context))) {
+        Scan.Bounds all = Scan.Bounds.ALL;
+        try (Scan scan = new Scan(tree(), sources, all, null, ownChanges(merger(), context, all))) {
             return scan.stream().count();
         }
     }
@@ -332,11 +333,11 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     private static Stream<Scan.Item> scan(Merger of, Context context, Scan.Bounds bounds, @Nullable Path valuePath) {
         Source source = new Source(context);
-        return new Scan(of.tree, () -> source, bounds, valuePath, ownChanges(of, context)).stream();
+        return new Scan(of.tree, () -> source, bounds, valuePath, ownChanges(of, context, bounds)).stream();
     }
 
-    private static NavigableMap<byte[], TreeChanges.Change> ownChanges(Merger of, Context context) {
-        return context instanceof TypedTransaction tx ? TreeChanges.of(of, tx).known() : NO_CHANGES;
+    private static NavigableMap<byte[], TreeChanges.Change> ownChanges(Merger of, Context context, Scan.Bounds bounds) {
+        return context instanceof TypedTransaction tx ? TreeChanges.of(of, tx).madeSoFar(bounds) : NO_CHANGES;
     }
 
     private Source scopeForPage(Duration deadline) {

@@ -148,7 +148,8 @@ final class Indexes<V> implements AutoCloseable {
     Merger ready(Index<V, ?> index) {
         if (!declared.containsKey(index.name))
             throw new DeclarationException("the map was not opened with the index " + index);
-        if (!isReady(named(index.name))) reload();
+        Stored known = named(index.name);
+        if (known == null || known.merger == null || !isReady(known) || known.merger.tree.hasDroppedLeaf) reload();
         Stored found = named(index.name);
         if (found == null || found.merger == null || !isReady(found))
             throw new DeclarationException("the index " + index + " has not been built, or has been dropped");

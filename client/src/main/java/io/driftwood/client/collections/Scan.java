@@ -86,8 +86,10 @@ final class Scan implements AutoCloseable {
             current = pending.source;
             TreeNode leaf = tree.await(pending.leaf);
             if (leaf.covers(next)) {
-                if (tree.type == Parts.INDEX_NODE && leaf.tag() == Indexes.DROPPED)
+                if (tree.type == Parts.INDEX_NODE && leaf.tag() == Indexes.DROPPED) {
+                    tree.hasDroppedLeaf = true;
                     throw new DeclarationException("the index has been dropped");
+                }
                 passed++;
                 return items(pending.source, leaf);
             }
@@ -123,11 +125,11 @@ final class Scan implements AutoCloseable {
         List<Item> items = new ArrayList<>(leaf.size());
         for (int i = 0; i < leaf.size(); i++) {
             byte[] key = leaf.key(i);
-            if (isWanted(key, start) && !isChanged(ownChanges.get(key)))
+            if (isWanted(key, start) && !ownChanges.containsKey(key))
                 items.add(new Item(source, key, valuePath == null ? null : source.value(leaf.page(), i, valuePath)));
         }
         for (Change own : ownChanges.subMap(leaf.low(), leaf.high()).values()) {
-            if (own.value() != null && isChanged(own) && isWanted(own.key(), start))
+            if (own.value() != null && isWanted(own.key(), start))
                 items.add(new Item(source, own.key(), valuePath == null ? null : source.read(own.value(), valuePath)));
         }
         if (!ownChanges.isEmpty()) items.sort((a, b) -> Keys.ORDER.compare(a.key, b.key));
@@ -138,10 +140,6 @@ final class Scan implements AutoCloseable {
     /** A leaf that has merged with the last one has keys that were passed already. */
     private boolean isWanted(byte[] key, byte[] start) {
         return bounds.contains(key) && !(bounds.isDescending ? Keys.isBelow(start, key) : Keys.isBelow(key, start));
-    }
-
-    private static boolean isChanged(@Nullable Change own) {
-        return own != null && own.isChange();
     }
 
     @Override

@@ -92,8 +92,13 @@ final class TreeChanges implements Deferred {
         known.put(key, new Change(key, Objects.requireNonNull(known.get(key)).found, value));
     }
 
-    NavigableMap<byte[], Change> known() {
-        return known;
+    /** A copy, or a body that moved each entry ahead of its own stream would meet it again (the Halloween problem). */
+    NavigableMap<byte[], Change> madeSoFar(Scan.Bounds bounds) {
+        NavigableMap<byte[], Change> made = new TreeMap<>(Keys.ORDER);
+        if (!Keys.isBelow(bounds.from(), bounds.to())) return made;
+        for (Change change : known.subMap(bounds.from(), bounds.to()).values())
+            if (change.isChange()) made.put(change.key, change);
+        return made;
     }
 
     /** For when the heap has no room for a split: a value that is only replaced then breaks B3 instead. */
@@ -117,6 +122,9 @@ final class TreeChanges implements Deferred {
         for (Change change : changes)
             byNode.computeIfAbsent(change.found.table(), node -> new ArrayList<>())
                     .add(change);
+        // The root is alone at its level. Were it written as a child, it could not then be searched as the parent.
+        if (byNode.size() > 1 && byNode.containsKey(tree.root))
+            throw new ConflictException("the root was split since a key was looked up");
         return Parts.all(byNode.values().stream().map(this::writeNode))
                 .thenCompose(
                         links -> Parts.all(links.stream().flatMap(List::stream).map(this::inParent)))
