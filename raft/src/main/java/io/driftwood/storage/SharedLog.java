@@ -33,6 +33,7 @@ final class SharedLog {
     private final FilePool files;
     private final SegmentPreallocator next;
     private final DiskHealth health;
+    private final Linger linger;
     private final LogFormat format = new LogFormat();
     private final Packer packer = new Packer();
     private final Reader plain = new Reader();
@@ -41,6 +42,7 @@ final class SharedLog {
     private final ArrayDeque<WriteBuffer> spareBatches = new ArrayDeque<>();
     private final PriorityQueue<Waiter> waiters = new PriorityQueue<>();
     private final Disk.Completion onWritten = this::written;
+    private final Runnable onAlarm = () -> hasAlarm = false;
 
     private Segment head;
     /** The last pending batch, while it takes more records. */
@@ -58,6 +60,7 @@ final class SharedLog {
     private long syncs;
     private long writtenBytes;
     private boolean writing;
+    private boolean hasAlarm;
 
     /** Goes on in a new segment, so that a torn tail is never written over. */
     SharedLog(DiskBudget budget, Loop loop, FilePool files, DiskHealth health, LogRecovery.Result found) {
@@ -66,6 +69,7 @@ final class SharedLog {
         this.budget = budget;
         this.files = files;
         this.health = health;
+        linger = new Linger(disk.blockBytes());
         next = new SegmentPreallocator(disk, files, budget.settings());
         for (Segment segment : found.segments()) segments.put(segment.sequence(), segment);
         position = found.end();
@@ -143,11 +147,23 @@ final class SharedLog {
     }
 
     void flush() {
-        if (!writing && !pending.isEmpty()) writeFirst();
+        if (!writing && !pending.isEmpty() && !lingers()) writeFirst();
         if (writing) next.keepAheadOf(Segment.offsetOf(position), budget.segmentBytes());
     }
 
+    /** A write costs a whole block and a sync, however little it holds. So one that would be mostly padding may wait. */
+    private boolean lingers() {
+        WriteBuffer batch = pending.getFirst();
+        if (batch != open || batch.length >= disk.blockBytes() / 4 * 3) return false;
+        long leftNs = linger.leftNs(loop.nanoTime());
+        if (leftNs <= 0) return false;
+        if (!hasAlarm) loop.schedule(leftNs, onAlarm);
+        hasAlarm = true;
+        return true;
+    }
+
     private void writeFirst() {
+        linger.writing(pending.getFirst().length, loop.nanoTime());
         WriteBuffer batch = pending.getFirst();
         if (batch == open) seal(batch);
         writing = true;
@@ -170,6 +186,7 @@ final class SharedLog {
         syncs++;
         if (spareBatches.size() < SPARE_BATCHES) spareBatches.addLast(batch);
         writing = false;
+        linger.written(!pending.isEmpty());
         runWaiters();
     }
 
