@@ -37,12 +37,6 @@ final class ThreadPriorities {
     private static final Map<String, Integer> NICENESS =
             Map.of("driftwood-aside", 3, "disk-bulk", 3, "ZWorker", 3, "C1 Compiler", 10, "C2 Compiler", 10);
 
-    /**
-     * Linux ends a slice only at a tick, or when a thread wakes. While the loop waits for a lock or in a pause, nothing
-     * else wakes on the other core, and the thread that it waits for would queue there for a tick for each one ahead.
-     */
-    private static final long NUDGE_EVERY_NS = 1_000_000;
-
     private final BitSet own = new BitSet();
     private final BitSet others = new BitSet();
 
@@ -72,17 +66,12 @@ final class ThreadPriorities {
 
     /** A new thread inherits its parent's cores, its slice, and for a moment its name. So each is placed twice. */
     private void keep(LinuxThreads threads) {
-        for (Set<Integer> seen = Set.of(), settled = Set.of(); ; rest()) {
+        for (Set<Integer> seen = Set.of(), settled = Set.of(); ; LockSupport.parkNanos(LOOK_EVERY_NS)) {
             Set<Integer> ids = threads.ids();
             for (int thread : ids) if (!settled.contains(thread)) place(threads, thread);
             settled = seen;
             seen = ids;
         }
-    }
-
-    private void rest() {
-        long stepNs = own.isEmpty() ? LOOK_EVERY_NS : NUDGE_EVERY_NS;
-        for (long restedNs = 0; restedNs < LOOK_EVERY_NS; restedNs += stepNs) LockSupport.parkNanos(stepNs);
     }
 
     private void place(LinuxThreads threads, int thread) {
