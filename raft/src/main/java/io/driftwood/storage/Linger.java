@@ -2,11 +2,11 @@ package io.driftwood.storage;
 
 /**
  * How long a small batch waits for more, as by PostgreSQL's {@code commit_delay}. It waits only if more is likely to come:
- * others have lately been writing at the same time, and fast enough to fill half a block meanwhile.
+ * others have lately been writing at the same time, and fast enough to fill a block meanwhile.
  */
 final class Linger {
     /** From the start of the write before. */
-    private static final long MAX_NS = 750_000;
+    private static final long MAX_NS = 1_000_000;
 
     private static final int RECENT_WRITES = 16;
 
@@ -33,7 +33,7 @@ final class Linger {
     }
 
     long leftNs(long nowNs) {
-        boolean isWorthIt = Integer.bitCount(overlaps) >= 3 && 2 * recentBytes * MAX_NS >= blockBytes * recentNs;
+        boolean isWorthIt = Integer.bitCount(overlaps) >= 3 && recentBytes * MAX_NS >= blockBytes * recentNs;
         return isWorthIt ? beganNs + MAX_NS - nowNs : 0;
     }
 }

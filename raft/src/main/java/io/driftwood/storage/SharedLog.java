@@ -60,6 +60,7 @@ final class SharedLog {
     private long syncs;
     private long writtenBytes;
     private boolean writing;
+    private boolean isLingering;
     private boolean hasAlarm;
 
     /** Goes on in a new segment, so that a torn tail is never written over. */
@@ -112,13 +113,14 @@ final class SharedLog {
         openingBytes = Segment.offsetOf(position);
     }
 
-    /** Returns the record's position. Records added with no {@link #advance} or flush between them are atomic. */
+    /** Returns the record's position. Records added with no {@link #advance} or flush between them are atomic, except that a batch may end before an {@code ENTRY}. */
     long add(int type, int kind, int group, long index, long term, byte[] payload, int offset, int length) {
         Invariants.check(length <= LogFormat.MAX_PAYLOAD_BYTES, "a record fits the log");
-        WriteBuffer batch = open != null ? open : openBatch(head);
         Reader stored =
                 type == LogFormat.ENTRY ? packer.pack(payload, offset, length) : plain.wrap(payload, offset, length);
         int storedBytes = stored.remaining();
+        if (type == LogFormat.ENTRY && open != null && wouldSpill(open, RECORD_HEADER_BYTES + storedBytes)) seal(open);
+        WriteBuffer batch = open != null ? open : openBatch(head);
         int at = batch.reserve(RECORD_HEADER_BYTES + storedBytes);
         LogFormat.putRecordHeader(batch.buffer, at, type, kind, group, index, term);
         if (storedBytes < length) LogFormat.markPacked(batch.buffer, at);
@@ -128,6 +130,12 @@ final class SharedLog {
         pendingBytes += RECORD_HEADER_BYTES + length;
         position = batch.end();
         return head.position(batch.offset + at);
+    }
+
+    /** Whether a batch that has lingered to fill a block would now begin another. It is better written as it is. */
+    private boolean wouldSpill(WriteBuffer batch, int recordBytes) {
+        int blockBytes = disk.blockBytes();
+        return isLingering && batch.length + recordBytes > blockBytes && recordBytes < blockBytes / 2;
     }
 
     private WriteBuffer openBatch(Segment segment) {
@@ -144,17 +152,19 @@ final class SharedLog {
         FileFormat.zero(batch.buffer, batch.length, batch.paddedLength());
         nextOffset = batch.offset + batch.paddedLength();
         open = null;
+        isLingering = false;
     }
 
     void flush() {
-        if (!writing && !pending.isEmpty() && !lingers()) writeFirst();
+        isLingering = !writing && !pending.isEmpty() && lingers();
+        if (!writing && !pending.isEmpty() && !isLingering) writeFirst();
         if (writing) next.keepAheadOf(Segment.offsetOf(position), budget.segmentBytes());
     }
 
     /** A write costs a whole block and a sync, however little it holds. So one that would be mostly padding may wait. */
     private boolean lingers() {
         WriteBuffer batch = pending.getFirst();
-        if (batch != open || batch.length >= disk.blockBytes() / 4 * 3) return false;
+        if (batch != open || batch.length >= disk.blockBytes() / 16 * 15) return false;
         long leftNs = linger.leftNs(loop.nanoTime());
         if (leftNs <= 0) return false;
         if (!hasAlarm) loop.schedule(leftNs, onAlarm);

@@ -16,6 +16,7 @@ public final class MemoryDisk implements Disk {
     private static final byte[] EMPTY = {};
 
     private final Loop loop;
+    private final int blockBytes;
     private final TreeMap<String, byte[]> files = new TreeMap<>();
     int reads;
 
@@ -23,12 +24,17 @@ public final class MemoryDisk implements Disk {
     public boolean unreadable;
 
     public MemoryDisk(Loop loop) {
+        this(loop, 64);
+    }
+
+    MemoryDisk(Loop loop, int blockBytes) {
+        this.blockBytes = blockBytes;
         this.loop = loop;
     }
 
     /** What a process on another loop would find after a crash now. */
     public MemoryDisk copy(Loop newLoop) {
-        var copy = new MemoryDisk(newLoop);
+        var copy = new MemoryDisk(newLoop, blockBytes);
         files.forEach((name, bytes) -> copy.files.put(name, bytes.clone()));
         return copy;
     }
@@ -40,7 +46,7 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public int blockBytes() {
-        return 64;
+        return blockBytes;
     }
 
     @Override
