@@ -19,6 +19,14 @@ final class Checkpointer {
     /** With this much copied on write and waiting in memory, a checkpoint goes twice as fast; and so on. */
     private static final int HURRY_BYTES = 8 << 20;
 
+    /**
+     * A member's log may have one entry more for so much state, which costs 2% more memory. Otherwise a stream of small
+     * entries would have a large state written again and again (journal/disk-bytes.md).
+     */
+    private static final int STATE_BYTES_PER_ENTRY = 768;
+
+    private static final int MAX_EARNED_ENTRIES = 1 << 20;
+
     private static final int MAX_REPEAT_BYTES = 32 << 20;
 
     private final RaftContext context;
@@ -73,11 +81,12 @@ final class Checkpointer {
     /**
      * Starts a checkpoint if one is due, and trims the log.
      *
-     * @param maxEntries this member's share of the node's memory for indexes of logs
+     * @param entryShare this member's share of the node's memory for indexes of logs; a large state earns it more
      * @param squeezed the node's log is too long, and this group holds its oldest part
      * @param wantedIndex a follower that is answering still needs the entries after this one
      */
-    void review(StateMachine machine, long appliedIndex, int maxEntries, boolean squeezed, long wantedIndex) {
+    void review(StateMachine machine, long appliedIndex, int entryShare, boolean squeezed, long wantedIndex) {
+        int maxEntries = entryShare + (int) Math.min(machine.sizeBytes() / STATE_BYTES_PER_ENTRY, MAX_EARNED_ENTRIES);
         long thresholdBytes = thresholdBytes(machine);
         long from = log.checkpointIndex();
         boolean isLarge = machine.sizeBytes() > context.settings().checkpointLogBytes();
@@ -110,7 +119,7 @@ final class Checkpointer {
         if (squeezed && appliedIndex == from && log.baseIndex() == from) repeatUncommitted();
         // Some log is kept behind the checkpoint, so that a member that was away briefly needs no whole copy.
         long spare = squeezed ? from : keeping(thresholdBytes / 2, maxEntries / 2);
-        long forFollowers = Math.max(wantedIndex, keeping(3 * thresholdBytes, 2 * maxEntries));
+        long forFollowers = Math.max(wantedIndex, keeping(3 * thresholdBytes, maxEntries + entryShare));
         // A follower that is waiting for room itself would otherwise keep its leader from ever making any.
         if (squeezed && budget.pressure() == DiskBudget.Pressure.URGENT) forFollowers = from;
         log.release(Math.min(from, Math.min(spare, forFollowers)));

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * All of one node's members: a multi-Raft, whose groups share a log, a clock and their packets. It is used on the node's loop.
  */
 public final class Replication {
-    /** How many entries the node's logs may have between checkpoints, at 16 bytes of heap each. */
+    /** How many entries the node's logs may have between checkpoints, at 16 bytes of heap each, if its states are small. */
     private static final int MAX_ENTRIES = 1 << 19;
 
     private static final long WORK_NS = 500_000;

@@ -21,6 +21,9 @@ public final class MaxHeapSize {
     /** Twelve bitmaps over all the slots that a shard can have. */
     private static final long MAX_BITMAPS_BYTES = 96 * MIB;
 
+    /** The million entries of its log's index that a large member can earn. */
+    private static final long MAX_INDEX_BYTES = 16 * MIB;
+
     private MaxHeapSize() {}
 
     public static long bytes(long memoryLimitBytes, int shardsPerNode) {
@@ -30,7 +33,9 @@ public final class MaxHeapSize {
         long bitmapBytes = Math.min(memoryLimitBytes / 64 * 12, members * MAX_BITMAPS_BYTES);
         // An object of just over 8 KiB has a page to itself.
         long pageTableBytes = memoryLimitBytes / 64;
-        long needed = NODE_BYTES + members * MEMBER_BYTES + bitmapBytes + pageTableBytes;
+        // An entry takes 16 bytes, and is earned by 768 of state.
+        long indexBytes = Math.min(memoryLimitBytes / 48, members * MAX_INDEX_BYTES);
+        long needed = NODE_BYTES + members * MEMBER_BYTES + bitmapBytes + pageTableBytes + indexBytes;
         return Math.max(MIN_BYTES, Math.ceilDiv(needed, MIB) * MIB);
     }
 
