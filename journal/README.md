@@ -31,7 +31,7 @@ found: its symptom, cause and fix.
 
 | entry | decision | what decided it |
 |---|---|---|
-| [The replication engine](replication-engine.md) | MicroRaft decides votes, log matching and commitment | It alone runs on our loop and clock; 236 µs of CPU an entry, against 484 and 1,033 |
+| [The replication engine](replication-engine.md) | MicroRaft decides votes and log matching | It alone runs on our loop and clock; 236 µs of CPU an entry, against 484 and 1,033 |
 | [Raft as a module](raft-module.md) | Three roles, a class for each message, and MicroRaft behind one package | All 3,000 seeds ran frame for frame as before |
 | [Restart safety](restart-safety.md) | A restarted member joins as a new one | Trusting the disk lost writes in 20 seeds of 300 |
 | [Read errors](read-errors.md) | Retry every I/O error, and keep a damaged copy's files until it is replaced | Two seconds without a file descriptor deleted every copy of every shard |

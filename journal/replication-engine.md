@@ -1,6 +1,6 @@
 # The replication engine
 
-**Decision.** MicroRaft 0.9, pinned, decides votes, log matching and commitment. Pacing, timers, reads, checkpoints
+**Decision.** MicroRaft 0.9, pinned, decides votes and log matching, and [at first](java-garbage.md) commitment. Pacing, timers, reads, checkpoints
 and the order of membership changes are ours. SOFAJRaft is the fallback.
 
 ## The problem

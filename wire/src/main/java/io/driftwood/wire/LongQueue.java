@@ -3,9 +3,11 @@ package io.driftwood.wire;
 import static io.driftwood.wire.Invariants.check;
 
 import java.nio.LongBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Longs at positions that only grow, and that stay the same when earlier ones are dropped. They lie in small chunks:
@@ -21,6 +23,16 @@ public final class LongQueue {
 
     private long start;
     private long end;
+
+    /** Chunks that have been dropped, if they are used again. */
+    private @Nullable ArrayDeque<long[]> spare;
+
+    /** One that makes no garbage once it has been as long as it gets, and so can't lend its {@link #chunks}. */
+    public static LongQueue reusing() {
+        var queue = new LongQueue();
+        queue.spare = new ArrayDeque<>();
+        return queue;
+    }
 
     public long start() {
         return start;
@@ -42,6 +54,7 @@ public final class LongQueue {
 
     /** All of it, uncopied. Only {@link #set}, or adding after {@link #dropFrom}, can change what these show. */
     public List<LongBuffer> chunks() {
+        check(spare == null, "chunks that are lent are not used again");
         List<LongBuffer> all = new ArrayList<>();
         for (long at = start; at < end; at = (at | IN_CHUNK) + 1) {
             int count = (int) (Math.min(end, (at | IN_CHUNK) + 1) - at);
@@ -57,7 +70,8 @@ public final class LongQueue {
 
     public void add(long value) {
         if ((end >>> CHUNK_BITS) - (start >>> CHUNK_BITS) == chunks.length) grow();
-        if (chunks[place(end)] == NO_CHUNK) chunks[place(end)] = new long[IN_CHUNK + 1];
+        if (chunks[place(end)] == NO_CHUNK)
+            chunks[place(end)] = spare == null || spare.isEmpty() ? new long[IN_CHUNK + 1] : spare.pop();
         set(end++, value);
     }
 
@@ -75,7 +89,10 @@ public final class LongQueue {
 
     public void dropBefore(long position) {
         check(position <= end, "only what is in a queue is dropped");
-        for (long at = start & ~IN_CHUNK; at + IN_CHUNK < position; at += IN_CHUNK + 1) chunks[place(at)] = NO_CHUNK;
+        for (long at = start & ~IN_CHUNK; at + IN_CHUNK < position; at += IN_CHUNK + 1) {
+            if (spare != null) spare.push(chunks[place(at)]);
+            chunks[place(at)] = NO_CHUNK;
+        }
         start = Math.max(start, position);
     }
 

@@ -5,10 +5,10 @@ import java.util.TreeMap;
 
 /** What is known of each entry of a log without reading it, in 16 bytes: its term, tag, length and handle. */
 final class EntryIndex {
-    private final LongQueue handles = new LongQueue();
+    private final LongQueue handles = LongQueue.reusing();
 
     /** The bytes of all entries up to and including this one, above its tag. */
-    private final LongQueue sizesAndTags = new LongQueue();
+    private final LongQueue sizesAndTags = LongQueue.reusing();
 
     private final TreeMap<Long, Integer> termsFrom = new TreeMap<>();
     private long lastTermFrom;

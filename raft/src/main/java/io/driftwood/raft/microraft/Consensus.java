@@ -35,8 +35,9 @@ import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One member's MicroRaft, which makes Raft's decisions: who gets a vote, who leads, which entries match or give way,
- * and what is committed. What to send and when is decided outside, and so is all that touches a clock, a disk or the
+ * One member's MicroRaft, which makes Raft's decisions: who gets a vote, who leads, and which entries match or give way.
+ * The two steps that come with every entry, extending the log and counting who has it, go round its handlers.
+ * What to send and when is decided outside, and so is all that touches a clock, a disk or the
  * state machine (journal/replication-engine.md). It holds no more than the end of the log.
  */
 public final class Consensus {
@@ -72,6 +73,7 @@ public final class Consensus {
     private RaftState state;
     private @Nullable Configuration configuration;
     private List<RaftEndpoint> members = List.of();
+    private List<RaftEndpoint> voters = List.of();
     private long configurationVersion;
     private long droppedMessages;
 
@@ -178,7 +180,7 @@ public final class Consensus {
         configuration = next;
         if (next.voters().isEmpty()) return;
         members = endpoints(next.members());
-        List<RaftEndpoint> voters = endpoints(next.voters());
+        voters = endpoints(next.voters());
         // Set twice, so that MicroRaft has it both as committed and as pending. While a change is pending it commits on
         // a full majority (R1); otherwise two of four would do.
         for (int pass = 0; pass < 2; pass++) {
@@ -292,10 +294,7 @@ public final class Consensus {
         raft.leaderHeartbeatReceived();
         window.appendEntries(entries);
         long committed = Math.min(append.commitIndex(), append.previousIndex() + entries.size());
-        if (committed > state.commitIndex()) {
-            state.commitIndex(committed);
-            raft.applyLogEntries();
-        }
+        if (committed > state.commitIndex()) commit(committed);
         settle();
         output.appendAccepted(header.from(), header.term(), log.lastIndex());
         return true;
@@ -343,16 +342,37 @@ public final class Consensus {
         return null;
     }
 
-    /** Each count that MicroRaft takes makes garbage, so it is asked only when enough members have something new. */
+    /**
+     * Raft's rule: the latest entry that a majority has is committed, if it is of this term. MicroRaft's own count makes
+     * garbage, which came to a quarter of a node's (journal/java-garbage.md). {@code CommitTest} holds the two to the
+     * same results.
+     */
     private void advanceCommitIndex() {
-        LeaderState leader = Objects.requireNonNull(state.leaderState());
-        int ahead = leader.flushedLogIndex() > state.commitIndex() ? 1 : 0;
-        for (int i = 0; i < members.size(); i++) {
-            FollowerState follower = leader.getFollowerStateOrNull(members.get(i));
-            if (follower != null && follower.matchIndex() > state.commitIndex()) ahead++;
+        long agreed = state.commitIndex();
+        for (int i = 0; i < voters.size(); i++) {
+            long index = matchIndex(voters.get(i));
+            if (index > agreed && votersWith(index) >= state.logReplicationQuorumSize()) agreed = index;
         }
-        if (ahead >= state.logReplicationQuorumSize()) raft.tryAdvanceCommitIndex();
+        if (agreed > state.commitIndex() && log.termAt(agreed) == state.term()) commit(agreed);
         settle();
+    }
+
+    private int votersWith(long index) {
+        int count = 0;
+        for (int i = 0; i < voters.size(); i++) if (matchIndex(voters.get(i)) >= index) count++;
+        return count;
+    }
+
+    private long matchIndex(RaftEndpoint voter) {
+        LeaderState leader = Objects.requireNonNull(state.leaderState());
+        return voter.equals(self)
+                ? leader.flushedLogIndex()
+                : leader.getFollowerState(voter).matchIndex();
+    }
+
+    private void commit(long index) {
+        state.commitIndex(index);
+        raft.applyLogEntries();
     }
 
     /** Takes a message of an election. */

@@ -74,11 +74,8 @@ public final class TurnClock {
     }
 
     public void endTurn() {
-        if (wantedNs >= alarmNs) return;
-        long dueNs = wantedNs;
-        alarmNs = dueNs;
-        loop.schedule(dueNs - nowNs, () -> {
-            if (alarmNs == dueNs) alarmNs = Long.MAX_VALUE;
-        });
+        if (nowNs < alarmNs && alarmNs <= wantedNs) return;
+        alarmNs = wantedNs;
+        loop.schedule(alarmNs - nowNs, () -> {});
     }
 }
