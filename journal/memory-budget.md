@@ -70,8 +70,9 @@ No fixed size can do, since the bitmaps have a bit for each slot. Moving them of
 | 48 a member | Roots, tickets and sessions at their limits (14 measured, with compressed pointers, which ZGC lacks), the remote SATB queue (16), and buffers |
 | 12 bits a slot | Bitmaps. A slot counts at least 8 bytes, and a shard has at most 2^26. In the middle of a mark, 4 bits were measured |
 | a 64th of `memory` | The table of pages |
+| a 48th of `memory`, and at most 16 a member | The [longer index](disk-bytes.md) of a large member's log |
 
-That is 1,000 MiB, as before, for `--memory 1g`, and 4,080 for `48g`. It is a sum of worst cases, checked part by part and never all at once. From 1 GiB ZGC doubles its
+That is 1,000 MiB, as before, for `--memory 1g`, and 4,384 for `48g`. It is a sum of worst cases, checked part by part and never all at once. From 1 GiB ZGC doubles its
 pages for large arrays; [a node then collects more often](peak-rate.md), and what that does to latency has not been measured alone.
 
 ## The same attacks, afterwards

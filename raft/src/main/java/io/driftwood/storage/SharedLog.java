@@ -42,7 +42,7 @@ final class SharedLog {
     private final ArrayDeque<WriteBuffer> spareBatches = new ArrayDeque<>();
     private final PriorityQueue<Waiter> waiters = new PriorityQueue<>();
     private final Disk.Completion onWritten = this::written;
-    private final Runnable onAlarm = () -> hasAlarm = false;
+    private final Runnable onAlarm = this::alarmed;
 
     private Segment head;
     /** The last pending batch, while it takes more records. */
@@ -170,6 +170,11 @@ final class SharedLog {
         if (!hasAlarm) loop.schedule(leftNs, onAlarm);
         hasAlarm = true;
         return true;
+    }
+
+    /** The turn that this makes ends in a flush. */
+    private void alarmed() {
+        hasAlarm = false;
     }
 
     private void writeFirst() {
