@@ -56,7 +56,6 @@ final class Leader implements Role {
     private long waitingSinceNs;
     private long appendedNs;
     private final SendSpacing spacing = new SendSpacing();
-    private long quickestTripNs;
     private boolean late;
 
     /** A configuration whose commitment the log does not show yet, or 0. */
@@ -122,7 +121,7 @@ final class Leader implements Role {
 
     /** Spacing out full entries too would hold a group to one for each round trip, however much it had to write. */
     boolean canPropose(boolean full) {
-        int window = full || spacing.allows(context.nowNs(), gapNs()) ? settings.entriesInFlight() : 1;
+        int window = full || spacing.allows(context.nowNs(), readIndex.spacingNs()) ? settings.entriesInFlight() : 1;
         return serving != null
                 && transferee == null
                 && (log.lastIndex() - log.commitIndex() < window || isSlowToCommit())
@@ -141,16 +140,10 @@ final class Leader implements Role {
                 && context.clock().reached(appendedNs + SLOW_ENTRY_GAP_NS);
     }
 
-    /** A follower syncs only about twice while an entry commits, so more than a few entries in that time gain nothing. */
-    private long gapNs() {
-        context.clock().look();
-        return Math.max(readIndex.spacingNs(), quickestTripNs / 3);
-    }
-
     void append(int kind, byte[] bytes, int length) {
         appendedNs = context.nowNs();
         if (log.commitIndex() == log.lastIndex()) waitingSinceNs = context.nowNs();
-        spacing.sent(context.nowNs(), gapNs());
+        spacing.sent(context.nowNs(), readIndex.spacingNs());
         check(log.term() == term, "a leader appends only in its own term");
         consensus.propose(EntryTag.of(kind, log.lastIndex() + 1 - log.commitIndex()), bytes, length);
     }
@@ -307,7 +300,6 @@ final class Leader implements Role {
             if (progress.isVoter() && progress.roundTripNs() > 0)
                 quickestNs = Math.min(quickestNs, progress.roundTripNs());
         }
-        quickestTripNs = quickestNs < Long.MAX_VALUE / 4 ? quickestNs : 0;
         // If even the quickest takes longer than the bound, everything is late, and a congested network gets it all
         // twice.
         boolean isCongested = !readIndex.isNear() && quickestNs < Long.MAX_VALUE / 4;
