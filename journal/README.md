@@ -95,6 +95,7 @@ found: its symptom, cause and fix.
 | [The replan's round trips](replan-round-trips.md) | A plain transaction, and no waiting to save packets while idle | 4.4 round trips, from 8; the rate on one machine fell by a fifth |
 | [Delivering, or writing first](deliver-or-write-first.md) | The home delivers remote objects, unless the program is busy and the network quick | Saturated on loopback, 65,700 replans a second against 74,700 |
 | [Getting the peak rate back](peak-rate.md) | Remove work from the nodes, and make no large arrays under load | Java garbage fell from 57 to 30 MB/s; the rate was not shown to be back |
+| [What a replan costs a shard](shard-cost.md) | Trim each object's work, let a mark make up for long turns, and build no young cycles | With no collector at all the median falls by only a quarter; a hand-off takes 1.1 to 1.2 times a replan, from 1.55 |
 | [The benchmark](benchmark.md) | An open loop, in which misses count, audited by sums of fingerprints | The audit takes 64 KB a planner, against 800 MB |
 | [Overload](overload.md) | The client holds back new work when a queue stands, and refuses it when that grows | Simulated, at twice the limit: refusals take under 50 ms, and p99 is normal within 5 s. Real runs are mixed |
 | [Simulated latency](simulated-latency.md) | Give the simulator's turns a cost, and check it against the real network | See [scaling.md](../docs/scaling.md#a-simulation-of-an-ordinary-network) |

@@ -694,3 +694,7 @@ Each was found by reading, and shown by a test before it was mended (`MapsTest`,
 - **`compareAndSet` of a list never matched an object that was older than the field.** That reads as empty but has no bytes, and an empty list had two. A loop around it would never end. Empty collections now take no bytes.
 
 The same review found that packing had blunted a test: `ReplicationTest` wrote 2 MB of zeros to see the log trimmed to 300 KB, and those pack to 250 KB. It now writes ones, and the storage tests' entries are packed half of the time.
+## A mark lost its pace in bursts
+
+At the highest rates stored objects came within 2% of their bound. Marking that was due but did not fit in a turn's slice was forgotten, and a few long turns hold much of the allocation. It is now owed
+([shard-cost.md](shard-cost.md#the-marks-pace), `MarkPaceTest`).

@@ -22,3 +22,5 @@ on loopback, where most tests run.
 
 **On a slow network** only delivering was measured in the present client: 4.4 round trips for a nearly idle replan. The planner that wrote first took 7.3 to 8.6
 on the same machines, but it also confirmed every read. By counting, writing first accounts for two of those. Neither was compared under load there.
+
+**Two later exceptions** are in [shard-cost.md](shard-cost.md): a transaction that sends a message is delivered however busy the program, and one with over 16 KiB of remote objects never is.

@@ -111,6 +111,6 @@ So the disk is nearly all of the miss, and it stalls without Driftwood too, if l
 ## What is in sight
 
 - **The profile is flat.** At 140,000/s the loop gives a quarter to sending, and a sixth each to applying, collection and reads. Marking in the order of slots might save 3%.
-- **Marking adds half to a replan's latency**, for half of the time. Most garbage here is young, so cycles that marked only young objects could halve that. It would change the protocol, and was not built.
+- **Marking adds half to a replan's latency**, for half of the time. Most garbage here is young, so cycles that marked only young objects could halve that. It would change the protocol, and was not built. [Measured later](shard-cost.md), there is much less to gain.
 - **Checkpoints** are behind most of the remaining slow moments: every node's syncs take 4 to 9 ms together, on the one disk.
 - **Planners** allocate about 10 KB for each replan, with no large item. Six were slower than four, because each lengthens every node's turn.
