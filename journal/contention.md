@@ -33,6 +33,15 @@ one object keeps it idle while it waits for another. That cost a fifth of the ra
 **The price** is one object that everybody wants: 41% fewer transactions. A lucky caller used to win again and again while the others slept, and now each turn has a round of
 claims in it. Such an object is better served by `getAndAdd` or `compareAndSet`.
 
+Real processes agree. With `--delay 5`'s proxies and a deadline of 5 s, in one run of 6 s for each scene, before and after:
+
+| | a second | longest, ms |
+|---|---|---|
+| 64 callers, each on 3 of 200 | 202, 202 | 3,409, 1,294 |
+| 8 callers, each on 2 of 4 | 13.9, 16.6 | 3,088, 724 |
+| 16 callers on one object | 32.7, 19.6 | 3,991, 974 |
+| surveys of 50 objects | 0.2, 1.3 | refused, 771 |
+
 **Not built.** Claims in the leader's memory alone would need no log, but could only be enforced on reads, since a write's outcome must be the same on every member. Then one claim on an object that
 everybody reads, such as a map's root, would stop them all. Taking the existing shared locks ahead of the reads would work, but those can't lapse without asking the home, and have no order.
 
