@@ -7,6 +7,9 @@ import io.driftwood.platform.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A program's connection to the heap. It is safe for any number of threads, whose calls share packets, so one is
@@ -106,6 +109,18 @@ public final class Driftwood implements AutoCloseable {
      */
     public Scope automatic() {
         return membership.usable(timeoutNs).automatic();
+    }
+
+    /** Watches what a query gives. It is the body of a transaction that only reads, and runs again when what it read has changed. */
+    public <T extends @Nullable Object> Watch<T> watch(Function<Transaction, T> query) {
+        return new Watch<>(membership, timeoutNs, query, () -> {});
+    }
+
+    /** The same for a query that starts from an object. It is given a handle of the watch's own, which lasts until that is closed. */
+    public <T extends @Nullable Object> Watch<T> watch(Ref object, BiFunction<Transaction, Ref, T> query) {
+        Scope kept = scope();
+        Ref own = kept.keep(object);
+        return new Watch<>(membership, timeoutNs, tx -> query.apply(tx, own), kept::close);
     }
 
     /** Waits for a future that is made of this client's calls, and throws its failure as a blocking call would. */

@@ -74,6 +74,11 @@ final class Membership {
         return current.engine().isOnLoop() || (joining != null && joining.engine.isOnLoop());
     }
 
+    /** Whether another program has taken this one's place, or is being sought. */
+    synchronized boolean goesOnAfter(Joined program) {
+        return current != program || !rejoined.isDone();
+    }
+
     void afterEachRejoin(Runnable listener) {
         listeners.add(listener);
     }

@@ -3,6 +3,7 @@ package io.driftwood.client;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.client.internal.transactions.ChangeSet;
+import io.driftwood.client.internal.watches.ReadSet;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
@@ -52,6 +53,7 @@ public final class Transaction {
 
     private boolean spansInstants;
     private boolean expectsTypes;
+    private boolean mayOnlyRead;
     private boolean ended;
 
     Transaction(HandleOwner owner, long deadlineNs) {
@@ -367,6 +369,22 @@ public final class Transaction {
         if (!deferred.isEmpty()) deferred.values().forEach(Deferred::committed);
     }
 
+    /**
+     * For an attempt that has committed: completes, on the client's loop, once something that it read may have changed. It has no
+     * deadline, so cancel it if you lose interest. This is what a {@link Watch} is made of, for programs that cannot block.
+     */
+    public synchronized CompletableFuture<Void> untilChanged() {
+        if (!ended) throw new BadArgumentException("a transaction's body cannot wait for a change");
+        ReadSet readSet = ReadSet.of(reads);
+        CallFuture<Void> changed = new CallFuture<>();
+        engine.start(() -> engine.program.awaitChange(readSet, changed), changed);
+        return changed;
+    }
+
+    synchronized void forbidChanges() {
+        mayOnlyRead = true;
+    }
+
     /** Until the deadline. It may be negative. */
     public Duration timeLeft() {
         return Duration.ofNanos(timeLeftNs());
@@ -416,6 +434,7 @@ public final class Transaction {
     synchronized @Nullable ChangeSet end(boolean keepsChanges) {
         ended = true;
         if (keepsChanges && (!writes.isEmpty() || !created.isEmpty())) {
+            if (mayOnlyRead) throw new BadArgumentException("a watch's query can only read");
             for (ChangeSet.NewObject object : created) {
                 if (object.image().length == 0)
                     throw new BadArgumentException("the transaction declared an object and never defined it");

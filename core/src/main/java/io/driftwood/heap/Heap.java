@@ -8,6 +8,7 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ public final class Heap {
     private long layoutVersion;
     private long extraBytes;
     private @Nullable HeapSnapshot snapshot;
+    private @Nullable IntConsumer changeListener;
 
     /** The next slot that compaction will look at, or -1 when there is none under way. */
     private int compactionCursor = -1;
@@ -312,6 +314,12 @@ public final class Heap {
 
     private void beforeChange(int slot) {
         if (snapshot != null) snapshot.save(slot);
+        if (changeListener != null) changeListener.accept(slot);
+    }
+
+    /** The listener is told of each slot that is about to change in any way, and must not touch the heap. */
+    public void listenForChanges(@Nullable IntConsumer listener) {
+        changeListener = listener;
     }
 
     public int epoch() {

@@ -19,7 +19,6 @@ import io.driftwood.wire.Writer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,9 +56,6 @@ final class Interpreter {
 
     private boolean hasLoggedBug;
     private long refusedAllocations;
-
-    /** The channels that have been sent to since the owner last cleared this. */
-    final LongArrayList sentTo = new LongArrayList();
 
     Interpreter(ShardState state) {
         this.state = state;
@@ -222,11 +218,7 @@ final class Interpreter {
                 state.channels.open(ref, in.i32());
                 results.ref(ref);
             }
-            case SEND -> {
-                long channel = operands.target(in);
-                state.channels.send(channel, operands.own(in));
-                sentTo.addLong(channel);
-            }
+            case SEND -> state.channels.send(operands.target(in), operands.own(in));
             case TAKE -> take(operands.target(in));
             case ISSUE_TICKET -> issueTicket(operands.target(in));
             case REDEEM_TICKET -> redeemTicket(in.i64());
@@ -313,6 +305,10 @@ final class Interpreter {
         int flags = in.u8();
         if ((flags & PathLayout.SHOW_TARGET) != 0) walker.image(slot);
         walker.walk(slot, in, kind, (flags & PathLayout.PASS_ON) != 0);
+    }
+
+    Tables tables() {
+        return tables;
     }
 
     PassedOn passedOn() {

@@ -29,7 +29,6 @@ import io.driftwood.wire.message.WriteMessage;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's dealings with programs during one term: what it lets into the log, and what it answers. */
@@ -50,7 +49,6 @@ final class RequestHandler {
     private final LeaderCollector collector;
     private final Routes routes;
     private final Reads reads;
-    private final Watches watches;
     private final Int2ObjectHashMap<ClientConnection> clients = new Int2ObjectHashMap<>();
     private final Reader peek = new Reader();
     private final Account readAccount;
@@ -63,6 +61,7 @@ final class RequestHandler {
     private int clientsAfterTidying;
     private int fencedAtTidying;
     final Referrers referrers;
+    final Watches watches;
     long requests;
 
     /** What this leader knows of a program beyond its {@link ClientSession}. */
@@ -97,7 +96,8 @@ final class RequestHandler {
         this.readAccount = context.budget().open(Use.READS);
         this.reads = new Reads(group, context.loop(), readAccount, state.prefetcher, this::due);
         this.referrers = new Referrers(state);
-        this.watches = new Watches(shard, state.channels, context.budget().open(Use.WATCHES));
+        this.watches = new Watches(
+                state, interpreter.tables(), context.loop(), context.budget().open(Use.WATCHES));
     }
 
     void receive(MessageType type, int program, Link from, Reader body) {
@@ -118,7 +118,7 @@ final class RequestHandler {
             case WRITE -> write(program, client, from, body);
             case ROOT_UPDATE -> updateRoots(program, from, RootUpdateMessage.read(body));
             case MARK -> mark(program, from, MarkMessage.read(body));
-            case WATCH -> watches.watch(WatchMessage.read(body).channel(), from);
+            case WATCH -> watches.receive(program, from, WatchMessage.read(body));
             default -> throw new MalformedException(type + " is not for a shard");
         }
     }
@@ -280,10 +280,9 @@ final class RequestHandler {
     }
 
     /** A frame of so many requests has been applied. */
-    void wrote(int count, LongArrayList channelsSentTo) {
+    void wrote(int count) {
         requests += count;
         collector.noteChange();
-        for (int i = 0; i < channelsSentTo.size(); i++) watches.wake(channelsSentTo.getLong(i));
     }
 
     private void mark(int program, Link from, MarkMessage mark) {
@@ -315,6 +314,7 @@ final class RequestHandler {
 
     void endTurn() {
         reads.flush();
+        watches.endTurn();
     }
 
     /** Whether reads are left over for the next turn. */
@@ -324,6 +324,6 @@ final class RequestHandler {
 
     void close() {
         readAccount.giveBackAll();
-        watches.clear();
+        watches.close();
     }
 }

@@ -120,7 +120,9 @@ public final class Shard implements StateMachine {
 
     private void endEntry() {
         unappliedBytes = 0;
-        if (leader != null) leader.log.applied();
+        if (leader == null) return;
+        leader.log.applied();
+        leader.handler.watches.applied();
     }
 
     private void applyRecord(Reader entry) {
@@ -181,8 +183,7 @@ public final class Shard implements StateMachine {
                 sessions.quota.roomBytes(heldBytes),
                 sessions.quota.refusal(heldBytes));
         sessions.endReply(session, number, interpreter.unrun(), link);
-        if (handler != null) handler.wrote(count, interpreter.sentTo);
-        interpreter.sentTo.clear();
+        if (handler != null) handler.wrote(count);
     }
 
     /**

@@ -67,6 +67,13 @@ final class Tables {
         return true;
     }
 
+    /** For a watch. It may be any object. */
+    boolean hasEntry(int slot, byte[] key, long value) {
+        if (!TableLayout.isTable(heap.header(slot))) return false;
+        int entry = search(slot, key, 0, key.length);
+        return entry != TableLayout.NOT_COVERED && value(slot, entry) == value;
+    }
+
     private int entries(int slot) {
         return ObjectLayout.refs(heap.header(slot));
     }
@@ -79,10 +86,15 @@ final class Tables {
     private int search(int slot, Reader in) {
         if (!TableLayout.isTable(heap.header(slot)))
             throw new RequestFailure(Refs.format(heap.refAt(slot)) + " is not a table");
-        keyLength = in.i32();
-        keyAt = in.skip(keyLength);
+        int length = in.i32();
+        return search(slot, in.array(), in.skip(length), length);
+    }
+
+    private int search(int slot, byte[] bytes, int at, int length) {
         table = slot;
-        request = in.array();
+        request = bytes;
+        keyAt = at;
+        keyLength = length;
         int entry = TableLayout.search(entries(slot), compareToBlob);
         request = NO_KEY;
         stored.reset(MAX_IDLE_BYTES);

@@ -1,58 +1,251 @@
 package io.driftwood.shard;
 
+import io.driftwood.heap.Heap;
 import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
+import io.driftwood.wire.Condition;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.WakeMessage;
+import io.driftwood.wire.message.WatchMessage;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.IntConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
-/** T2: who has asked to be woken when a channel has a message. Forgetting is harmless, since they ask again. */
+/**
+ * The programs that wait for a change to an object, or for a message (T2). It works as a futex does: a program says what it
+ * has seen, and is woken once, as soon as that is not so.
+ *
+ * <p>W3. None of this is replicated. To forget a wait is harmless, since the program asks again, and so is to wake one for nothing.
+ */
 final class Watches {
-    /** An entry of the table, its key and its list. */
-    private static final int WATCH_BYTES = 192;
+    private static final int WAITER_BYTES = 176;
+    private static final int CONDITION_BYTES = 112;
 
-    /** A shard with fewer than this has some room kept for it. */
-    private static final int FEW_WATCHES = 256;
+    /** A shard that holds less than this has some room kept for it. */
+    private static final int LITTLE_BYTES = 48 << 10;
 
-    private final int shard;
+    /** A program that still waits asks several times in this long. */
+    private static final long LIFE_NS = 4_000_000_000L;
+
+    /** M4: once a turn has looked at this much, it wakes rather than look. */
+    private static final int TURN_BUDGET_BYTES = 1 << 20;
+
+    private static final int WORK_BYTES_PER_CHECK = 256;
+    private static final int MAX_FORGOTTEN_PER_TURN = 1024;
+    private static final int MAX_IDLE_BYTES = 4096;
+
+    private final Heap heap;
     private final ChannelQueues channels;
+    private final Tables tables;
+    private final Loop loop;
     private final Account account;
-    private Map<Long, List<Link>> byChannel = new HashMap<>();
+    private final IntConsumer changing = this::changing;
     private final Writer out = new Writer();
 
-    Watches(int shard, ChannelQueues channels, Account account) {
-        this.account = account;
-        this.shard = shard;
-        this.channels = channels;
+    /** The one that asked longest ago comes first. */
+    private LinkedHashMap<Name, Waiter> waiters = new LinkedHashMap<>();
+
+    private Int2ObjectHashMap<Chain> bySlot = new Int2ObjectHashMap<>();
+    /** The slots with chains that the entry being applied has touched. */
+    private final IntArrayList changed = new IntArrayList();
+
+    private int workBytes;
+
+    private record Name(int program, long token) {}
+
+    private static final class Waiter {
+        final Name name;
+        final List<Chained> conditions;
+        Link link;
+        long askedNs;
+
+        Waiter(Name name, Link link, int conditions) {
+            this.name = name;
+            this.link = link;
+            this.conditions = new ArrayList<>(conditions);
+        }
     }
 
-    void watch(long channel, Link from) {
-        if (!channels.isEmpty(channel)) {
-            from.send(new WakeMessage(channel).frame(out, shard));
+    /** The conditions on one object, doubly linked, since a popular object has thousands that come and go. */
+    private static final class Chain {
+        @Nullable
+        Chained first;
+
+        boolean hasChanged;
+    }
+
+    private static final class Chained {
+        final Waiter waiter;
+        final Condition condition;
+
+        @Nullable
+        Chained previous;
+
+        @Nullable
+        Chained next;
+
+        Chained(Waiter waiter, Condition condition) {
+            this.waiter = waiter;
+            this.condition = condition;
+        }
+    }
+
+    Watches(ShardState state, Tables tables, Loop loop, Account account) {
+        this.heap = state.heap;
+        this.channels = state.channels;
+        this.tables = tables;
+        this.loop = loop;
+        this.account = account;
+    }
+
+    void receive(int program, Link from, WatchMessage message) {
+        long nowNs = loop.nanoTime();
+        for (WatchMessage.Wait wait : message.waits()) {
+            Name name = new Name(program, wait.token());
+            Waiter waiter = waiters.get(name);
+            if (waiter == null) {
+                // W2: the change may have come between the program's read and this frame, or its WAKE may have been
+                // lost.
+                if (!wait.conditions().stream().allMatch(this::holds)) {
+                    wake(from, name);
+                    continue;
+                }
+                if (!takeRoom(wait.conditions())) continue;
+                waiter = add(name, from, wait.conditions());
+            }
+            waiter.link = from;
+            waiter.askedNs = nowNs;
+            waiters.putLast(name, waiter);
+            heap.listenForChanges(changing);
+        }
+    }
+
+    /** It pays no heed to locks. A prepare's write wakes the program, whose read then waits for the decision (X7). */
+    private boolean holds(Condition condition) {
+        if (workBytes > TURN_BUDGET_BYTES || !heap.contains(condition.object())) return false;
+        workBytes += WORK_BYTES_PER_CHECK + condition.key().length;
+        int slot = Refs.slot(condition.object());
+        // T4: among the runtime's own objects is the forwarder of one that has moved.
+        boolean isUsers = heap.type(slot) <= ObjectLayout.MAX_USER_TYPE;
+        return switch (condition.kind()) {
+            case EMPTY -> channels.isEmpty(condition.object());
+            case IMAGE -> isUsers && digest(slot) == condition.expected();
+            case FIELD -> isUsers && fieldOrNull(slot, condition.field()) == condition.expected();
+            case ENTRY -> isUsers && tables.hasEntry(slot, condition.key(), condition.expected());
+        };
+    }
+
+    private long digest(int slot) {
+        heap.copyImage(slot, out.truncate(0));
+        workBytes += out.length();
+        long digest = Condition.digest(out.array(), 0, out.length());
+        out.reset(MAX_IDLE_BYTES);
+        return digest;
+    }
+
+    private long fieldOrNull(int slot, int field) {
+        return field >= 0 && field < ObjectLayout.refs(heap.header(slot)) ? heap.getRef(slot, field) : Refs.NULL;
+    }
+
+    /** W4: the oldest make way. Those who still wait will ask again, and those who have gone will not. */
+    private boolean takeRoom(List<Condition> conditions) {
+        long bytes =
+                WAITER_BYTES + conditions.stream().mapToLong(Watches::sizeBytes).sum();
+        while (!account.tryTake(bytes, account.bytes() + bytes < LITTLE_BYTES ? Priority.SYSTEM : Priority.BULK)) {
+            if (waiters.isEmpty()) return false;
+            forget(oldest());
+        }
+        return true;
+    }
+
+    private Waiter add(Name name, Link from, List<Condition> conditions) {
+        Waiter waiter = new Waiter(name, from, conditions.size());
+        for (Condition condition : conditions) {
+            Chain chain = bySlot.computeIfAbsent(Refs.slot(condition.object()), (int _) -> new Chain());
+            Chained added = new Chained(waiter, condition);
+            added.next = chain.first;
+            if (chain.first != null) chain.first.previous = added;
+            chain.first = added;
+            waiter.conditions.add(added);
+        }
+        return waiter;
+    }
+
+    private static long sizeBytes(Condition condition) {
+        return CONDITION_BYTES + condition.key().length;
+    }
+
+    private Waiter oldest() {
+        return waiters.firstEntry().getValue();
+    }
+
+    /** Returns whether it was still waiting. */
+    private boolean forget(Waiter waiter) {
+        if (waiters.remove(waiter.name) == null) return false;
+        account.giveBack(WAITER_BYTES);
+        for (Chained gone : waiter.conditions) {
+            account.giveBack(sizeBytes(gone.condition));
+            int slot = Refs.slot(gone.condition.object());
+            if (gone.next != null) gone.next.previous = gone.previous;
+            if (gone.previous != null) gone.previous.next = gone.next;
+            else if (gone.next != null) bySlot.get(slot).first = gone.next;
+            else bySlot.remove(slot);
+        }
+        // W4: a write pays nothing while nobody waits.
+        if (waiters.isEmpty()) heap.listenForChanges(null);
+        return true;
+    }
+
+    private void changing(int slot) {
+        Chain chain = bySlot.get(slot);
+        if (chain == null || chain.hasChanged) return;
+        chain.hasChanged = true;
+        changed.addInt(slot);
+    }
+
+    /** An entry has been applied. A change to another key of a table, or another field of a list's page, wakes nobody. */
+    void applied() {
+        if (changed.isEmpty()) return;
+        List<Waiter> stale = new ArrayList<>();
+        for (int i = 0; i < changed.size(); i++) {
+            Chain chain = bySlot.get(changed.getInt(i));
+            if (chain == null) continue;
+            chain.hasChanged = false;
+            for (Chained each = chain.first; each != null; each = each.next)
+                if (each.condition.kind() == Condition.Kind.IMAGE || !holds(each.condition)) stale.add(each.waiter);
+        }
+        changed.clear();
+        for (Waiter waiter : stale) if (forget(waiter)) wake(waiter.link, waiter.name);
+    }
+
+    private void wake(Link to, Name name) {
+        to.send(new WakeMessage(name.token).frame(out, heap.shard()));
+    }
+
+    void endTurn() {
+        workBytes = 0;
+        if (waiters.isEmpty()) return;
+        long nowNs = loop.nanoTime();
+        for (int left = MAX_FORGOTTEN_PER_TURN; left > 0 && nowNs - oldest().askedNs > LIFE_NS; left--) {
+            forget(oldest());
+            if (!waiters.isEmpty()) continue;
+            // Tables never shrink.
+            waiters = new LinkedHashMap<>();
+            bySlot = new Int2ObjectHashMap<>();
             return;
         }
-        if (byChannel.getOrDefault(channel, List.of()).contains(from)) return;
-        boolean hasFew = account.bytes() < FEW_WATCHES * WATCH_BYTES;
-        // Those who still wait will ask again, and those who have gone will not.
-        if (!account.admits(WATCH_BYTES, hasFew ? Priority.SYSTEM : Priority.BULK)) clear();
-        account.take(WATCH_BYTES);
-        byChannel.computeIfAbsent(channel, _ -> new ArrayList<>(1)).add(from);
     }
 
-    void clear() {
-        byChannel = new HashMap<>();
+    void close() {
+        heap.listenForChanges(null);
         account.giveBackAll();
-    }
-
-    void wake(long channel) {
-        List<Link> watchers = byChannel.remove(channel);
-        if (watchers == null) return;
-        account.giveBack((long) WATCH_BYTES * watchers.size());
-        new WakeMessage(channel).frame(out, shard);
-        for (Link watcher : watchers) watcher.send(out);
     }
 }

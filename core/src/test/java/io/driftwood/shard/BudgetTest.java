@@ -12,6 +12,7 @@ import io.driftwood.platform.MemoryBudget;
 import io.driftwood.platform.MemoryBudget.Usage;
 import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.raft.StateMachine;
+import io.driftwood.wire.Condition;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
@@ -20,6 +21,7 @@ import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.WatchMessage;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -292,11 +294,10 @@ class BudgetTest {
         Rig.Wire watcher = new Rig.Wire();
         for (int i = 0; i < 5000; i++) {
             watcher = new Rig.Wire();
-            rig.leader.fromProgram(
-                    MessageType.WATCH,
-                    2,
-                    watcher,
-                    Reader.of(new Writer().i64(channel).toArray()));
+            Writer body = new Writer();
+            new WatchMessage(List.of(new WatchMessage.Wait(i, List.of(Condition.empty(channel))))).write(body);
+            rig.leader.fromProgram(MessageType.WATCH, 2, watcher, Reader.of(body.toArray()));
+            rig.leader.endTurn();
         }
         assertTrue(usage(Use.WATCHES).refusals() > 0);
         assertWithinBudget();

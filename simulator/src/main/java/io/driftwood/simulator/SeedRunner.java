@@ -47,7 +47,9 @@ public final class SeedRunner {
             "members: went on from a checkpoint",
             "reads: seen failing",
             "starts: given up for a read error",
-            "transactions: run again");
+            "transactions: run again",
+            "watches: saw a change",
+            "watches: woken for nothing");
 
     private final Set<FaultKind> faults;
     private final PrintStream out;

@@ -214,6 +214,7 @@ public final class Simulation {
         await("a lock or a delivery is left", shadows::haveNoTransactions);
         if (world.violation() == null) workload.audit();
         await("the audit makes no progress", workload::isAudited);
+        await("a watch never sees the latest value", workload::areWatchersUpToDate);
     }
 
     /** With every program gone, each member must hold exactly what the roots and the tickets lead to. */

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One link is cut, between the coordinator and a shard's leader, under load. What status says of cycles must be so. */
 class CutLeaderStatusTest {
     private static final WorkloadMix REGISTERS =
-            new WorkloadMix(3, 2, 20 * MS, 0, 3, 0, 0, 0, List.of(1, 0, 0), List.of(1), 0, 10, 2000, true);
+            new WorkloadMix(3, 2, 20 * MS, 0, 3, 0, 0, 0, List.of(1, 0, 0), List.of(1), 0, 10, 2000, true, false);
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})

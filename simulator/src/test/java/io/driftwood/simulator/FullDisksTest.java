@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FullDisksTest {
     private static final int SEEDS = Integer.getInteger("disks.seeds", 4);
     private static final WorkloadMix REGISTERS =
-            new WorkloadMix(3, 2, 5 * MS, 0, 3, 0, 0, 0, List.of(1, 0, 0), List.of(1), 0, 10, 2000, true);
+            new WorkloadMix(3, 2, 5 * MS, 0, 3, 0, 0, 0, List.of(1, 0, 0), List.of(1), 0, 10, 2000, true, false);
 
     @Test
     void theClusterGoesOn() {

@@ -46,7 +46,7 @@ class PauseTest {
 
     private static long[] sortedWaitsMs(int seeds, long latencyNs, int migratePercent, boolean plans) {
         WorkloadMix registers = new WorkloadMix(
-                3, 2, 20 * MS, 0, 3, 0, 0, 0, List.of(1, 0, 0), List.of(1), 0, migratePercent, 2000, plans);
+                3, 2, 20 * MS, 0, 3, 0, 0, 0, List.of(1, 0, 0), List.of(1), 0, migratePercent, 2000, plans, false);
         return LongStream.range(0, seeds)
                 .map(seed -> longestWaitNs(seed, latencyNs, registers) / MS)
                 .sorted()

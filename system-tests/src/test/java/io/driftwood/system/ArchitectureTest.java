@@ -84,7 +84,8 @@ class ArchitectureTest {
 
     @Test
     void theClientsLayersUseOnlyThoseBeforeThem() {
-        List<String> layers = Stream.of("common", "routing", "rpc", "roots", "transactions", "channels", "lease")
+        List<String> layers = Stream.of(
+                        "common", "routing", "rpc", "roots", "transactions", "channels", "watches", "lease")
                 .map(layer -> "io.driftwood.client.internal." + layer)
                 .toList();
         for (int i = 1; i < layers.size(); i++) {

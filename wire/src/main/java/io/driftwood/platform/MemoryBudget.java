@@ -37,7 +37,7 @@ public final class MemoryBudget {
         READS(16),
         /** The lists of what programs may hold (L2). */
         CLIENT_ROOTS(48),
-        /** Who waits at which channel (T2). */
+        /** Who waits for which object to change (W4). */
         WATCHES(16);
 
         private final long defaultBytes;

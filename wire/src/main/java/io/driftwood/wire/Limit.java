@@ -60,6 +60,8 @@ public enum Limit {
     WAITING_RESERVATIONS(1 << 18, "reservations of a program waiting for a shard"),
     WAITING_SENDS(1 << 16, "sends of a program waiting for a channel"),
     WAITING_RECEIVES(1 << 16, "receives of a program waiting on a channel"),
+    WATCHES(1 << 16, "watches of a program"),
+    WATCH_BYTES(64 << 10, "bytes in the conditions of a watch"),
     OPEN_COMMANDS(1024, "commands of an operator waiting for an answer"),
     COMMAND_CHARS(256, "characters in a command's arguments"),
     SEARCH_CHARS(32 << 10, "characters in a search for referrers"),

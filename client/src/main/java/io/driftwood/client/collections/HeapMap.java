@@ -9,6 +9,7 @@ import io.driftwood.client.Path;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
+import io.driftwood.client.Watch;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Fetch;
@@ -195,6 +196,11 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     public final boolean containsKey(Context context, K key) {
         return handle(context, key) != null;
+    }
+
+    /** Watches a key's value, which is null while it has none. A change in place counts too. */
+    public final Watch<@Nullable V> watch(K key) {
+        return schema.<@Nullable V>watch(tx -> get(tx, key));
     }
 
     private Lookup lookUp(Context context, K key, @Nullable Path path) {

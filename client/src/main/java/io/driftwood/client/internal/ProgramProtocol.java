@@ -26,6 +26,8 @@ import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.client.internal.transactions.Committer;
 import io.driftwood.client.internal.transactions.Contention;
 import io.driftwood.client.internal.transactions.Contention.Contender;
+import io.driftwood.client.internal.watches.ReadSet;
+import io.driftwood.client.internal.watches.WatchTable;
 import io.driftwood.platform.Actor;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
@@ -75,6 +77,7 @@ public final class ProgramProtocol implements Actor {
     private final Committer committer;
     private final Contention contention;
     private final ChannelTable channels;
+    private final WatchTable watches;
     private final Lease lease;
     private final Consumer<ClusterMap> onMap;
     private final Consumer<CallFailure> onExpiry;
@@ -111,6 +114,7 @@ public final class ProgramProtocol implements Actor {
         committer = new Committer(loop, dispatcher, selector, forwarding, roots, pools, sessions, this::id);
         contention = new Contention(loop, dispatcher, forwarding);
         channels = new ChannelTable(loop, dispatcher, sessions, roots);
+        watches = new WatchTable(loop, sessions, forwarding);
         lease = new Lease(loop, encoder, maps, coordinator, roots, why -> close(why, () -> {}));
     }
 
@@ -185,6 +189,11 @@ public final class ProgramProtocol implements Actor {
     /** Gives the next message's image, with its references in the set, or no bytes if none came in time. */
     public void receive(long channel, RootSet rootSet, long untilNs, long timeoutNs, Caller<byte[]> caller) {
         if (isRunning(caller)) channels.receive(channel, rootSet, untilNs, timeoutNs, caller);
+    }
+
+    /** See {@link WatchTable#await}. */
+    public void awaitChange(ReadSet reads, Caller<Void> caller) {
+        if (isRunning(caller)) watches.await(reads, caller);
     }
 
     /** Gives the reference that the object has where it is now. */
@@ -289,7 +298,11 @@ public final class ProgramProtocol implements Actor {
                 roots.updates()
                         .acknowledged(
                                 session.shard, RootUpdateAckMessage.read(in).sequence());
-            case WAKE -> channels.woken(WakeMessage.read(in).channel());
+            case WAKE -> {
+                long token = WakeMessage.read(in).token();
+                channels.woken(token);
+                watches.woken(token);
+            }
             default -> throw new MalformedException("a shard does not send " + type + " to a program");
         }
     }
@@ -333,6 +346,7 @@ public final class ProgramProtocol implements Actor {
         if (!isRunning()) return;
         loop.end(why);
         channels.end(why);
+        watches.end(why);
         pools.end(why);
         contention.end(why);
         admin.end(why);

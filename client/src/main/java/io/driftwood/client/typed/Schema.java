@@ -8,12 +8,14 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
+import io.driftwood.client.Watch;
 import io.driftwood.client.WrongTypeException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +100,16 @@ public final class Schema {
     /** The typed calls of a scope that is already open, such as the automatic one. Closing either closes both. */
     public TypedScope in(Scope scope) {
         return new TypedScope(this, scope);
+    }
+
+    /** Watches an object's own fields. The watch keeps it alive, so the handle's scope may close. */
+    public <T> Watch<T> watch(Handle<T> object) {
+        return heap.watch(object.ref(), (tx, own) -> new TypedTransaction(this, tx).get(Handle.of(object.type(), own)));
+    }
+
+    /** Watches what a query gives. It is the body of a transaction that only reads, and runs again when what it read has changed. */
+    public <T extends @Nullable Object> Watch<T> watch(Function<TypedTransaction, T> query) {
+        return heap.watch(tx -> query.apply(new TypedTransaction(this, tx)));
     }
 
     /** A record as the untyped calls take it. */

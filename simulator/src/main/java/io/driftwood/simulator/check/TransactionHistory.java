@@ -31,6 +31,13 @@ public final class TransactionHistory extends LinearizableHistory<List<Long>> {
             return this;
         }
 
+        /** By cell. */
+        public Map<Integer, Long> readings() {
+            Map<Integer, Long> values = new TreeMap<>();
+            for (Reading reading : readings) values.put(reading.cell, reading.value);
+            return values;
+        }
+
         public void answered() {
             end();
         }

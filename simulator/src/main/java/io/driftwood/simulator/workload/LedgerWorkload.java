@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,11 +35,15 @@ final class LedgerWorkload {
     /** The search for an order is exponential in the writes that overlap. */
     private static final int MAX_UNANSWERED = 7;
 
+    private static final int WATCHERS_PER_PROGRAM = 3;
+
     private final World world;
     private final RootedFixtures fixtures;
     private final int migratePercent;
     private final List<Ledger> ledgers = List.of(new Ledger("accounts", 4, false), new Ledger("switches", 2, true));
     private final Set<Long> cellIds = new HashSet<>();
+    private final boolean isWatched;
+    private final List<Watcher> watchers = new ArrayList<>();
 
     private static final class Ledger {
         final String root;
@@ -48,6 +53,7 @@ final class LedgerWorkload {
         long lastWritten;
         int unanswered;
         boolean audited;
+        Map<Integer, Long> last = Map.of();
 
         Ledger(String root, int size, boolean toggles) {
             this.root = root;
@@ -60,7 +66,8 @@ final class LedgerWorkload {
     /** What a body throws on purpose. */
     private static final class Objection extends RuntimeException {}
 
-    LedgerWorkload(World world, RootedFixtures fixtures, int migratePercent) {
+    LedgerWorkload(World world, RootedFixtures fixtures, int migratePercent, boolean isWatched) {
+        this.isWatched = isWatched;
         this.world = world;
         this.fixtures = fixtures;
         this.migratePercent = migratePercent;
@@ -73,6 +80,45 @@ final class LedgerWorkload {
             Turn turn = find(program, ledger);
             if (turn == null) return;
             turn.play();
+        }
+        if (isWatched
+                && watchers.stream().filter(each -> each.program == program).count() < WATCHERS_PER_PROGRAM)
+            new Watcher(program, ledger).read();
+    }
+
+    /**
+     * Follows a few cells for as long as its program lives. Each reading is in the ledger's history, which shows any that goes
+     * backwards or was never committed (W1). The last must be the audit's (W2, W3).
+     */
+    private final class Watcher {
+        final SimulatedProgram program;
+        final Ledger ledger;
+        private List<Integer> cells = List.of();
+        Map<Integer, Long> seen = Map.of();
+
+        Watcher(SimulatedProgram program, Ledger ledger) {
+            this.program = program;
+            this.ledger = ledger;
+            watchers.add(this);
+        }
+
+        void read() {
+            Turn turn = Objects.requireNonNull(find(program, ledger));
+            if (cells.isEmpty()) cells = turn.some(program.random.oneOf(1, 1, 2));
+            turn.ifRefused = () -> program.process().schedule(100 * MS, this::read);
+            turn.then = () -> {
+                world.count(turn.readings.equals(seen) ? "watches: woken for nothing" : "watches: saw a change");
+                seen = turn.readings;
+                // Some are slow, so that changes come before the wait as well as during it.
+                program.when(program.dawdle(50 * MS).thenCompose(_ -> turn.untilChanged()), _ -> read(), _ -> {});
+            };
+            turn.transact(cells, List.of());
+        }
+
+        boolean isUpToDate() {
+            return program.hasEnded()
+                    || program.hasExpired()
+                    || (!seen.isEmpty() && ledger.last.entrySet().containsAll(seen.entrySet()));
         }
     }
 
@@ -110,6 +156,11 @@ final class LedgerWorkload {
         private final String rootCell;
         private TransactionHistory.@Nullable Call latest;
         private Runnable then = this::perhapsGoOn;
+        private Runnable ifRefused = () -> {};
+
+        // Of the latest attempt.
+        private @Nullable Transaction transaction;
+        private Map<Integer, Long> readings = Map.of();
 
         Turn(SimulatedProgram program, Ledger ledger, Ref index) {
             this.program = program;
@@ -172,12 +223,17 @@ final class LedgerWorkload {
             String what = objects ? "throw from a transaction" : writes.isEmpty() ? "read cells" : "write cells";
             Function<Transaction, CompletableFuture<Boolean>> body = tx -> {
                 TransactionHistory.Call attempt = begin();
+                transaction = tx;
                 return read(tx, attempt, reads).thenApply(_ -> write(tx, attempt, writes, objects));
             };
             start(
                     !writes.isEmpty(),
                     new WorkloadCall<>(what, scope -> run(scope.async(), body, retries), index),
                     _ -> {});
+        }
+
+        CompletableFuture<Void> untilChanged() {
+            return Objects.requireNonNull(transaction).untilChanged();
         }
 
         /** An exception that comes out of a transaction is an answer, and vouches for what its body read (X8). */
@@ -204,12 +260,14 @@ final class LedgerWorkload {
             program.start(call.whenDone(value -> {
                         saw.accept(value);
                         Objects.requireNonNull(latest).answered();
+                        readings = latest.readings();
                         if (writes) ledger.unanswered--;
                         then.run();
                     })
                     .whenRefused(_ -> {
                         Objects.requireNonNull(latest).refused();
                         if (writes) ledger.unanswered--;
+                        ifRefused.run();
                     }));
         }
 
@@ -264,11 +322,19 @@ final class LedgerWorkload {
             if (ledger.audited || ledger.history.size() == 0) continue;
             Turn turn = find(auditor, ledger);
             if (turn == null) return false;
-            turn.then = () -> ledger.audited = true;
+            turn.then = () -> {
+                ledger.audited = true;
+                ledger.last = turn.readings;
+            };
             turn.transact(IntStream.rangeClosed(0, ledger.size).boxed().toList(), List.of());
             return false;
         }
         return true;
+    }
+
+    /** After the audit. */
+    boolean areWatchersUpToDate() {
+        return watchers.stream().allMatch(Watcher::isUpToDate);
     }
 
     void check() {

@@ -82,8 +82,7 @@ public final class SimulatedProgram {
     }
 
     /** A future would swallow what its callbacks throw. */
-    private <T extends @Nullable Object> void when(
-            CompletableFuture<T> future, Consumer<T> done, Consumer<Throwable> failed) {
+    <T extends @Nullable Object> void when(CompletableFuture<T> future, Consumer<T> done, Consumer<Throwable> failed) {
         var _ = future.whenComplete((value, thrown) -> {
             try {
                 if (thrown == null) done.accept(value);

@@ -72,7 +72,7 @@ public final class Workload implements ExternalRoots {
         this.playsPlans = mix.plans() && random.chance(40);
         this.fixtures = new RootedFixtures(world);
         this.registers = new RegisterWorkload(world, fixtures, mix.migratePercent());
-        this.ledgers = new LedgerWorkload(world, fixtures, mix.migratePercent());
+        this.ledgers = new LedgerWorkload(world, fixtures, mix.migratePercent(), mix.watches() && random.chance(50));
         this.channels = new ChannelWorkload(world, fixtures);
         this.tickets = new TicketWorkload(world);
         this.shellGame = new ShellGameWorkload(context, channels, tickets);
@@ -187,6 +187,10 @@ public final class Workload implements ExternalRoots {
 
     public boolean isAudited() {
         return audited;
+    }
+
+    public boolean areWatchersUpToDate() {
+        return ledgers.areWatchersUpToDate();
     }
 
     public void checkHistories() {

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param moves the weights of the shell game's moves
  * @param spine how long a rooted chain across the shards is, which makes marks take many hops
  * @param plans whether two runs in five also publish, read and migrate plans, on top of the games
+ * @param watches whether in half of the runs those who play with a ledger also watch it
  */
 public record WorkloadMix(
         int programs,
@@ -34,10 +35,11 @@ public record WorkloadMix(
         int spine,
         int migratePercent,
         long deadlineMs,
-        boolean plans) {
+        boolean plans,
+        boolean watches) {
     /** For a run whose programs are started by something else. */
     public static final WorkloadMix NO_GAMES =
-            new WorkloadMix(0, 0, 0, 0, Integer.MAX_VALUE, 0, 0, 0, List.of(), List.of(), 0, 0, 0, false);
+            new WorkloadMix(0, 0, 0, 0, Integer.MAX_VALUE, 0, 0, 0, List.of(), List.of(), 0, 0, 0, false, false);
 
     public static WorkloadMix draw(SeededRandom random) {
         // Some seeds make nothing but rings by transactions, so that the collector's other races are not crowded out.
@@ -66,6 +68,7 @@ public record WorkloadMix(
                 random.oneOf(0, 0, 4, 8, 16),
                 random.oneOf(0, 3, 15),
                 random.oneOf(100, 400, 2000),
+                true,
                 true);
     }
 }

@@ -105,7 +105,13 @@ final class HostileProgram implements Actor {
         Writer out = switch (random.nextInt(12)) {
             case 0 -> fields(signed(MessageType.ROOT_UPDATE, shard), "nnz[[", random, shard);
             case 1 -> fields(signed(MessageType.MARK, shard), "nn[", random, shard);
-            case 2 -> fields(signed(MessageType.WATCH, shard), "r", random, shard);
+            case 2 ->
+                fields(
+                        fields(signed(MessageType.WATCH, shard), "1n1", random, shard)
+                                .u8(random.nextInt(4)),
+                        "rris",
+                        random,
+                        shard);
             case 3 -> request(random.nextBoolean() ? MessageType.READ : MessageType.IMMUTABLE_READ, shard, random);
             default -> request(MessageType.WRITE, shard, random);
         };

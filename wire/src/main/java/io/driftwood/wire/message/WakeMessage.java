@@ -4,8 +4,8 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 
-/** The channel has a message, or had one a moment ago. */
-public record WakeMessage(long channel) implements MessageBody {
+/** A condition of this wait may no longer hold. It is only a hint (W1). */
+public record WakeMessage(long token) implements MessageBody {
     public static WakeMessage read(Reader in) {
         return new WakeMessage(in.i64());
     }
@@ -17,6 +17,6 @@ public record WakeMessage(long channel) implements MessageBody {
 
     @Override
     public void write(Writer out) {
-        out.i64(channel);
+        out.i64(token);
     }
 }

@@ -179,7 +179,7 @@ final class ChannelReceiver {
 
     private void watch() {
         nextWatchNs = loop.now() + WATCH_NS;
-        session.sendUnlessSilent(new WatchMessage(channel));
+        session.sendUnlessSilent(WatchMessage.ofChannel(channel));
     }
 
     private void setAlarm(long atNs) {

@@ -1,0 +1,141 @@
+package io.driftwood.client;
+
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changing value of an object, of a map's key, or of any query.
+ *
+ * <pre>{@code
+ * try (Watch<Shipment> watch = shipments.watch("LF-1042")) {
+ *     while (true) show(watch.next());
+ * }
+ * }</pre>
+ *
+ * Each value is read by a transaction, on the thread that asks for it (W1). So it is committed and whole, and never older than the
+ * one before. Values that come and go in between are skipped, and nothing piles up for a watcher that is slow.
+ *
+ * <p>The handles in a value last until the watch gives another, or is closed. One thread at a time may ask, and any may close.
+ */
+public final class Watch<T extends @Nullable Object> implements AutoCloseable {
+    /** A refusal may come at once, if the client is overloaded. */
+    private static final long RETRY_MS = 100;
+
+    private final Membership membership;
+    private final long timeoutNs;
+    private final Function<Transaction, T> query;
+    private final Runnable onClose;
+
+    private CompletableFuture<Void> worthReading = CompletableFuture.completedFuture(null);
+    private @Nullable Reading<T> given;
+    private boolean closed;
+
+    /** @param owner holds the value's handles */
+    private record Reading<T extends @Nullable Object>(T value, Transaction tx, HandleOwner owner) {
+        /** After an expiry the same value is given again, since its handles are new. */
+        boolean repeats(Reading<T> earlier) {
+            return owner.engine == earlier.owner.engine && Objects.deepEquals(value, earlier.value);
+        }
+    }
+
+    Watch(Membership membership, long timeoutNs, Function<Transaction, T> query, Runnable onClose) {
+        this.membership = membership;
+        this.timeoutNs = timeoutNs;
+        this.query = query;
+        this.onClose = onClose;
+    }
+
+    /**
+     * The present value, the first time. After that, waits for one that does not equal the last, through any outage.
+     *
+     * @throws ClosedException if the watch, its map or the client is closed, before or meanwhile
+     * @throws ExpiredException if the program has expired, and the query needs a handle from before that
+     */
+    public T next() throws InterruptedException {
+        try {
+            return next(Duration.ofDays(100 * 365));
+        } catch (TimeoutException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** The same, with a limit on the wait. A read that has begun by then still has the client's deadline. */
+    public T next(Duration timeout) throws InterruptedException, TimeoutException {
+        membership.current().engine().checkMayBlock();
+        long endNs = System.nanoTime() + Options.nanos(timeout);
+        do {
+            awaitReason(endNs - System.nanoTime());
+            Reading<T> reading = read();
+            if (reading != null && accept(reading)) return reading.value;
+        } while (System.nanoTime() - endNs < 0);
+        throw new TimeoutException("no change was seen in " + timeout);
+    }
+
+    private void awaitReason(long waitNs) throws InterruptedException, TimeoutException {
+        if (Thread.interrupted()) throw new InterruptedException();
+        try {
+            whileOpen().get(waitNs, TimeUnit.NANOSECONDS);
+        } catch (ExecutionException | CancellationException e) {
+            // If the program has ended, the read will say why.
+            var unused = whileOpen();
+        }
+    }
+
+    private synchronized CompletableFuture<Void> whileOpen() {
+        if (closed) throw new ClosedException("the watch has been closed", false);
+        return worthReading;
+    }
+
+    /** Null if it must be tried again later. */
+    private @Nullable Reading<T> read() {
+        Membership.Joined program = membership.usable(timeoutNs);
+        HandleOwner owner = HandleOwner.scoped(program.engine());
+        try {
+            return new Scope(owner, timeoutNs).transact(tx -> {
+                tx.forbidChanges();
+                return new Reading<>(query.apply(tx), tx, owner);
+            });
+        } catch (RuntimeException | Error e) {
+            owner.close();
+            boolean passes =
+                    e instanceof RefusedException || (e instanceof ExpiredException && membership.goesOnAfter(program));
+            if (!passes) throw e;
+            waitFor(new CompletableFuture<Void>().completeOnTimeout(null, RETRY_MS, TimeUnit.MILLISECONDS));
+            return null;
+        }
+    }
+
+    private synchronized void waitFor(CompletableFuture<Void> reason) {
+        worthReading = reason;
+        if (closed) reason.cancel(false);
+    }
+
+    /** Returns whether the reading is news. */
+    private synchronized boolean accept(Reading<T> reading) {
+        waitFor(reading.tx.untilChanged());
+        if (closed || (given != null && reading.repeats(given))) {
+            reading.owner.close();
+            var unused = whileOpen();
+            return false;
+        }
+        if (given != null) given.owner.close();
+        given = reading;
+        return true;
+    }
+
+    /** It never waits. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+        worthReading.cancel(false);
+        if (given != null) given.owner.close();
+        onClose.run();
+    }
+}
