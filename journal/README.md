@@ -26,6 +26,7 @@ found: its symptom, cause and fix.
 |---|---|---|
 | [Transactions](transactions.md) | Commit at one shard: in one write through its outbox, or in two rounds with wait-die locks | A replan's packets alone took 6.7 round trips, and 4.0 in this shape |
 | [Transactions that keep losing](contention.md) | After four conflicts, queue for the objects | 14 of 15 long transactions were refused, and now none. One hot object does 41% fewer |
+| [Watches](watches.md) | Run a read-only transaction again when its read set changes, and let leaders forget | A plain read of a key could show half of a transaction, and every lost message is mended by repeating one |
 
 ## Replication and storage
 

@@ -180,7 +180,7 @@ final class Watches {
     }
 
     private static long sizeBytes(Condition condition) {
-        return CONDITION_BYTES + condition.key().length;
+        return (long) CONDITION_BYTES + condition.key().length;
     }
 
     private Waiter oldest() {
