@@ -71,6 +71,7 @@ found: its symptom, cause and fix.
 | [A cluster inside a test](embedded-cluster.md) | Production nodes as threads of the program's JVM, with no options | Ready in 1.8 s from cold |
 | [Building a plan](building-a-plan.md) | Reserve references ahead | Two rounds in place of three, and a p50 lower by 0.5 to 2 ms |
 | [Threads or futures](planner-threads.md) | The planner uses futures, on the client's loop | 1.6 to 1.8 times the replans for the CPU |
+| [Blocking calls](blocking-calls.md) | Threads wake each other as a tree, one that is alone spins, and the bench bounds its threads | One thread's read takes 0.07 ms, from 0.18; without the bound, replans collapsed |
 | [A planner's CPU](planner-cpu.md) | Shenandoah, a bound on what is in flight, and no linger by default | 11.6 to 14.3 µs a replan, from 31 |
 
 ## Speed and pauses

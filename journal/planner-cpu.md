@@ -125,3 +125,35 @@ another collector in each planner:
 
 In a second run Shenandoah's p50 was only 4% lower. Saturated, it took 11.6 to 14.3 µs a replan in four runs. ZGC beside it took 15.0 in one, and in the other three fell too far behind to be measured.
 The price is more packets, since a quicker planner takes more turns. Lingering for 170 µs to win them back changed nothing, and 280 µs cost 8% of the p50. Turning off Shenandoah's pacing made no difference.
+
+## A second look, after transactions
+
+**It found little to remove.** At 55,000 replans a second a planner's loop takes 11 to 12 µs of user time for each, and the kernel the rest, of which sending packets is most. That part shrinks as turns
+lengthen, so a planner is full at 80,000 to 85,000. No Java method has over 2% of the samples. Of 10.7 KB of garbage, a fifth is the bytes of requests, replies and images, another fifth is the
+records, their views and their handles, and the rest is in parts of 4% or less. `d8a78c5c` took away a commit's tree of shards and its places: 2% of the garbage, and no CPU that could be measured.
+Futures, the wrapper that holds a request's references, and drafts are each 2 to 7% of the garbage, and were left.
+
+**Stalls.** In many seconds the slowest 1% were all one planner's, and had waited 20 to 40 ms to begin. I blamed Shenandoah, whose cycles come every 1.3 s. But `perf` showed cycles of 20 to 45 ms, on
+the other core, with the loop running throughout, and the loop was as often full between them. Then two planners ran side by side, with different options, at 55,000 a second each:
+
+| p99 of the wait to begin, ms | as it is | no class unloading | that, and a heap of 3 GB, touched |
+|---|---|---|---|
+| first pair | 1.0 | | 97 |
+| second, with the cores exchanged | 0.8 | | 0.3 |
+| third | | 1.1 | 5.4 |
+
+So neither was taken. The machine was crowded, its host took cores, and one of these cores served the disk's interrupts. **The cause of the stalls was not found,** and may be just that.
+
+| also tried, once or twice each | p99 at 110,000 a second, ms |
+|---|---|
+| Shenandoah | 24 to 45 |
+| without its pacing | 41 |
+| without class unloading | 8 |
+| generational Shenandoah | 61 |
+| Serial | 50 |
+| G1 | 12; and 1,012 when it fell behind, and its pauses grew from 3 ms to 200 |
+
+The heap is now touched at the start, since on real machines its first touches were the worst of the tail.
+
+**Left as it is.** A planner that is 100 ms behind offers its client all that is due. With so much in flight each replan costs about twice as much, so a stall can become an overload: offered 150,000, two
+planners did 72,000. With `--blocking`, which bounds what is in flight, they had just done 148,000.

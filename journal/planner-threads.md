@@ -3,6 +3,8 @@
 **Decision.** The planner uses futures, all on the client's loop. That does 1.6 to 1.8 times as many replans for the CPU as a
 virtual thread for each.
 
+Blocking calls were made quicker later, and `bench --blocking` uses them: [blocking-calls.md](blocking-calls.md).
+
 **The problem.** The target is 300,000 replans a second from 8 client cores: about 26 µs of CPU for each. The planner is also
 the example that people will copy, so it should read well. I meant to keep blocking calls on virtual threads if they came near
 40,000 replans a second for each core.
