@@ -682,15 +682,16 @@ It now does so too when only attacks have been left for 30 s, and fails the roun
 In torture, with cold JVMs or too few cores, transactions on the same few objects conflicted until their 2 s are over, with no fault at all. Each is refused and has no effect. One that happens to end during a pause then breaks
 the limit of promise 7 or 19. Wait-die lets one of those in a conflict win, but a rank is drawn afresh for each attempt, and a read that has gone stale fails whatever its rank. So an old transaction has no advantage over a new one. Now one that keeps losing queues for its objects ([contention.md](contention.md), `ContentionTest`).
 
-## Four faults in maps and records, found by an independent review
+## Faults in maps and records, found by an independent review
 
-Each was found by reading, and shown by a test before it was mended (`MapsTest`, `OrdinaryTypesTest`).
+Each was found by reading, and shown by a test before it was mended (`MapsTest`, `KeyCodecTest`, `OrdinaryTypesTest`).
 
 - **A transaction's stream met entries twice.** It took the transaction's own changes afresh at each leaf. So a body that went through an index, and moved each entry further along it, changed some of them again:
   the Halloween problem. A stream now copies the changes that are in its range when it is made.
 - **A load was refused with "the map keeps changing shape".** It had looked up one key while the root was a leaf, and the rest after another program had split that. It wrote the root as a leaf, and then searched its own
   version for a branch's key, a hundred times. Such an attempt is doomed, and is now a conflict at once.
 - **A program that only read never found an index that had been dropped and built again.** Only writes read the header again on meeting a dropped leaf. Now the search after one that has met such a leaf does too.
+- **Renaming an enum's constant with `@HeapName` hid its entries.** Values went by that name, and the keys of maps and indexes by the constant's own. So `get` and `find` found nothing, and `put` made a second entry.
 - **`compareAndSet` of a list never matched an object that was older than the field.** That reads as empty but has no bytes, and an empty list had two. A loop around it would never end. Empty collections now take no bytes.
 
 The same review found that packing had blunted a test: `ReplicationTest` wrote 2 MB of zeros to see the log trimmed to 300 KB, and those pack to 250 KB. It now writes ones, and the storage tests' entries are packed half of the time.

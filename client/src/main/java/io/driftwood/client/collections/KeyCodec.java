@@ -1,8 +1,11 @@
 package io.driftwood.client.collections;
 
+import static java.util.Objects.requireNonNull;
+
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.HeapName;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Utf8;
@@ -23,6 +26,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -217,20 +221,24 @@ record KeyCodec<K>(Class<K> type, String name, BiConsumer<K, Writer> writer, Fun
         return new BigDecimal(new BigInteger(digits.toString()), (int) (digits.length() - 1 - point));
     }
 
-    /** By name, so that constants can be added and reordered. */
+    /** By name, so that constants can be added and reordered, and renamed with {@link HeapName}. */
     private static <K> KeyCodec<K> ofEnum(Class<K> type) {
-        Map<String, K> byName =
-                Arrays.stream(type.getEnumConstants()).collect(Collectors.toMap(KeyCodec::nameOf, each -> each));
-        return new KeyCodec<>(type, "enum", (key, out) -> STRING.writer.accept(nameOf(key), out), in -> {
+        Map<K, String> names = new HashMap<>();
+        Map<String, K> byName = new HashMap<>();
+        for (K constant : type.getEnumConstants()) {
+            String own = ((Enum<?>) constant).name();
+            HeapName given = reflect(type, () -> type.getField(own)).getAnnotation(HeapName.class);
+            String name = given == null ? own : given.value();
+            names.put(constant, name);
+            if (byName.put(name, constant) != null)
+                throw new DeclarationException(type.getName() + " has two constants called " + name);
+        }
+        return new KeyCodec<>(type, "enum", (key, out) -> STRING.writeAny(requireNonNull(names.get(key)), out), in -> {
             String name = STRING.reader.apply(in);
             K constant = byName.get(name);
             if (constant == null) throw new DeclarationException(type.getName() + " has no constant " + name);
             return constant;
         });
-    }
-
-    private static String nameOf(Object constant) {
-        return ((Enum<?>) constant).name();
     }
 
     private static <K> KeyCodec<K> ofRecord(Class<K> type, boolean takesHandles) {

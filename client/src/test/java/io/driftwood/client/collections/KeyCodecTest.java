@@ -1,11 +1,13 @@
 package io.driftwood.client.collections;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.typed.DeclarationException;
+import io.driftwood.client.typed.HeapName;
 import io.driftwood.wire.Writer;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -82,6 +84,29 @@ class KeyCodecTest {
         assertEquals(7L, KeyCodec.of(long.class).read(encode(KeyCodec.of(Long.class), 7L), 0));
         assertThrows(DeclarationException.class, () -> KeyCodec.of(List.class));
         assertThrows(DeclarationException.class, () -> KeyCodec.of(Object.class));
+    }
+
+    private enum OldMode {
+        LORRY
+    }
+
+    private enum NewMode {
+        @HeapName("LORRY")
+        ROAD
+    }
+
+    private enum Ambiguous {
+        LORRY,
+        @HeapName("LORRY")
+        ROAD
+    }
+
+    @Test
+    void aRenamedConstantIsTheSameKey() {
+        byte[] old = encode(KeyCodec.of(OldMode.class), OldMode.LORRY);
+        assertArrayEquals(old, encode(KeyCodec.of(NewMode.class), NewMode.ROAD));
+        assertEquals(NewMode.ROAD, KeyCodec.of(NewMode.class).read(old, 0));
+        assertThrows(DeclarationException.class, () -> KeyCodec.of(Ambiguous.class));
     }
 
     private long number() {
