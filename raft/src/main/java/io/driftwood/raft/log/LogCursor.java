@@ -13,16 +13,24 @@ public final class LogCursor {
     private static final int AHEAD_ENTRIES = 256;
     private static final int TRIES = 3;
 
+    /** An array of this size is used again for any entry that fits. */
+    private static final int SMALL_BYTES = 16 << 10;
+
     private final RaftLog log;
     private final EntryCache cache;
     private final long aheadBytes;
     private final Reader view = new Reader();
     private final ArrayDeque<Fetch> fetches = new ArrayDeque<>();
+
+    /** Only while it reads from the disk, when it would otherwise make as much garbage as the log has bytes. */
+    private final ArrayDeque<Fetch> spare = new ArrayDeque<>();
+
     private int badReadings;
 
     private static final class Fetch implements EntryCallback {
-        final long index;
-        byte @Nullable [] bytes;
+        long index;
+        byte[] bytes = {};
+        boolean hasArrived;
 
         @Nullable
         String damage;
@@ -30,13 +38,13 @@ public final class LogCursor {
         boolean trimmed;
         boolean wanted = true;
 
-        Fetch(long index) {
-            this.index = index;
-        }
-
         @Override
         public void read(Reader entry) {
-            bytes = entry.rest();
+            int length = entry.remaining();
+            if (bytes.length < length || bytes.length > Math.max(SMALL_BYTES, 4 * length))
+                bytes = new byte[length < SMALL_BYTES ? Integer.highestOneBit(2 * length + 1) : length + length / 8];
+            System.arraycopy(entry.array(), entry.position(), bytes, 0, length);
+            hasArrived = true;
         }
 
         @Override
@@ -64,11 +72,14 @@ public final class LogCursor {
     /** The entry's bytes, or null if they are on their way; their arrival makes a turn. It reads ahead to the limit. */
     @Nullable
     public Reader get(long index, long limit) {
-        while (!fetches.isEmpty() && fetches.getFirst().index < index) fetches.removeFirst().wanted = false;
+        while (!fetches.isEmpty() && fetches.getFirst().index < index) drop(fetches.removeFirst());
         int length = (int) log.bytes(index - 1, index);
         if (length == 0) return view.wrap(cache.array(), 0, 0);
         long position = log.cachePosition(index);
-        if (cache.holds(position)) return view.wrap(cache.array(), cache.offset(position), length);
+        if (cache.holds(position)) {
+            if (!spare.isEmpty()) spare.clear();
+            return view.wrap(cache.array(), cache.offset(position), length);
+        }
 
         if (!fetches.isEmpty() && fetches.getFirst().index != index) abandonFetches();
         fetchAhead(index, limit);
@@ -78,14 +89,20 @@ public final class LogCursor {
             abandonFetches();
             fetchAhead(index, index);
         }
-        if (first.bytes == null) return null;
+        if (!first.hasArrived) return null;
         badReadings = 0;
         return view.wrap(first.bytes, 0, length);
     }
 
     /** Or each step back would queue its reads behind all the useless ones of the steps before. */
     private void abandonFetches() {
-        while (!fetches.isEmpty()) fetches.removeFirst().wanted = false;
+        while (!fetches.isEmpty()) drop(fetches.removeFirst());
+    }
+
+    /** One that has not arrived may still be in the reader's queue, and must not stand for another entry. */
+    private void drop(Fetch fetch) {
+        if (fetch.hasArrived) spare.push(fetch);
+        else fetch.wanted = false;
     }
 
     private void fetchAhead(long index, long limit) {
@@ -93,7 +110,9 @@ public final class LogCursor {
         long next = fetches.isEmpty() ? index : fetches.getLast().index + 1;
         if (next - index > AHEAD_ENTRIES / 2 || log.bytes(index - 1, next - 1) > aheadBytes / 2) return;
         for (; next <= limit && next - index < AHEAD_ENTRIES && log.bytes(index - 1, next - 1) < aheadBytes; next++) {
-            Fetch fetch = new Fetch(next);
+            Fetch fetch = spare.isEmpty() ? new Fetch() : spare.pop();
+            fetch.index = next;
+            fetch.hasArrived = false;
             fetches.addLast(fetch);
             log.read(next, fetch);
         }
