@@ -39,9 +39,6 @@
     <errorprone.exceptions/>
     <!-- ./driftwood builds elsewhere, so that its unchecked classes are never taken for checked ones. -->
     <output>target</output>
-    <!-- Only what programs depend on is released. The other modules go inside those jars. -->
-    <maven.deploy.skip>true</maven.deploy.skip>
-    <maven.javadoc.skip>${maven.deploy.skip}</maven.javadoc.skip>
   </properties>
 
   <dependencyManagement>
@@ -208,6 +205,12 @@
     <!-- For ./driftwood release. -->
     <profile>
       <id>release</id>
+      <properties>
+        <!-- Only what programs depend on is released. The other modules go inside those jars. -->
+        <maven.deploy.skip>true</maven.deploy.skip>
+        <maven.install.skip>${maven.deploy.skip}</maven.install.skip>
+        <maven.javadoc.skip>${maven.deploy.skip}</maven.javadoc.skip>
+      </properties>
       <build>
         <pluginManagement>
           <plugins>

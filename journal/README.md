@@ -69,6 +69,8 @@ found: its symptom, cause and fix.
 | [Typed objects](typed-objects.md) | Records copied by method handles; a trie that splits in place | Decoding a plan takes under 2 µs |
 | [Ordinary types](ordinary-types.md) | Tagged bytes in one field, with handles in a list beside it; annotations rename and retire | All 13 types that a new user tried had been refused |
 | [A cluster inside a test](embedded-cluster.md) | Production nodes as threads of the program's JVM, with no options | Ready in 1.8 s from cold |
+| [Shading the released jars](shading.md) | Netty, MicroRaft and Agrona go inside our jars, under other names | The client failed at start under Spring Boot 3.5 and 4.0.0 |
+| [A starter for Spring Boot](spring-starter.md) | One jar for both Boots; a listener for metrics; no fallback on an embedded cluster | A program with no listener pays one test of a field |
 | [Building a plan](building-a-plan.md) | Reserve references ahead | Two rounds in place of three, and a p50 lower by 0.5 to 2 ms |
 | [Threads or futures](planner-threads.md) | The planner uses futures, on the client's loop | 1.6 to 1.8 times the replans for the CPU |
 | [Blocking calls](blocking-calls.md) | Threads wake each other as a tree, one that is alone spins, and the bench bounds its threads | One thread's read takes 0.07 ms, from 0.18; without the bound, replans collapsed |

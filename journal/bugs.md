@@ -699,3 +699,8 @@ The same review found that packing had blunted a test: `ReplicationTest` wrote 2
 
 At the highest rates stored objects came within 2% of their bound. Marking that was due but did not fit in a turn's slice was forgotten, and a few long turns hold much of the allocation. It is now owed
 ([shard-cost.md](shard-cost.md#the-marks-pace), `MarkPaceTest`).
+
+## An embedded cluster counted blanks as objects
+
+The example's test booked a shipment, cancelled it, and found 23 objects where there had been 9. A transaction that makes an object on another shard reserves a stock of blanks there, and
+`awaitCollection` counted them until the program gave them up. A shard now reports its blanks, and the count leaves them out (`EmbeddedClusterTest.whatAProgramHasOnlyReservedIsNotCounted`).

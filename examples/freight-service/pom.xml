@@ -12,7 +12,7 @@
     <driftwood.version>0.1.0</driftwood.version>
     <!-- What ./driftwood release has made. -->
     <driftwood.repository>${project.baseUri}../../dist/maven</driftwood.repository>
-    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.release>21</maven.compiler.release>
     <maven.compiler.parameters>true</maven.compiler.parameters>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>

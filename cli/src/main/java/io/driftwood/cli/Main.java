@@ -26,6 +26,8 @@ import picocli.CommandLine.Option;
             "  compare   Runs the bench in turn with Redis, Hazelcast or Ignite.",
             "  ycsb      Runs YCSB in turn with Hazelcast and Redis.",
             "  test      Runs every check and test. Options go to Maven.",
+            "  test-example",
+            "            Tests only the example, against the released jars.",
             "  release   Makes the release archive and the client's jars, in dist/."
         },
         subcommands = {

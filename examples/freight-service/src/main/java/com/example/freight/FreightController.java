@@ -1,9 +1,12 @@
 package com.example.freight;
 
+import io.driftwood.client.ClosedException;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.ExpiredException;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.RefusedException;
+import io.driftwood.client.Watch;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
@@ -20,6 +23,7 @@ import org.springframework.web.bind.annotation.RequestBody;
 import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.ResponseStatus;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
 
 @RestController
 class FreightController {
@@ -72,6 +76,25 @@ class FreightController {
     @GetMapping("/shipments/{id}/scans")
     List<Scan> history(@PathVariable UUID id) {
         return shipments.history(id);
+    }
+
+    /** Server-sent events, until the shipment is cancelled. A browser that is cut off asks again, and is given the latest. */
+    @GetMapping("/shipments/{id}/updates")
+    SseEmitter updates(@PathVariable UUID id) {
+        SseEmitter events = new SseEmitter();
+        Watch<Shipment> watch = shipments.watch(id);
+        events.onTimeout(events::complete);
+        events.onCompletion(watch::close);
+        Thread.startVirtualThread(() -> {
+            try (watch) {
+                for (Shipment shipment = watch.next(); shipment != null; shipment = watch.next()) events.send(shipment);
+            } catch (ClosedException | IOException | IllegalStateException | InterruptedException ended) {
+                // The browser has gone, or the service is stopping.
+            } finally {
+                events.complete();
+            }
+        });
+        return events;
     }
 
     @ExceptionHandler

@@ -1,5 +1,6 @@
 package com.example.freight;
 
+import io.driftwood.client.Watch;
 import io.driftwood.client.collections.HeapEntry;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Fetch;
@@ -89,6 +90,11 @@ class Shipments implements AutoCloseable {
         try (TypedScope scope = schema.scope()) {
             return Optional.ofNullable(shipments.get(scope, id));
         }
+    }
+
+    /** It gives the shipment as it is, and then again whenever any instance changes it. Null if it is not booked. */
+    Watch<Shipment> watch(UUID id) {
+        return shipments.watch(id);
     }
 
     /** It reads those that it finds, and no others. */

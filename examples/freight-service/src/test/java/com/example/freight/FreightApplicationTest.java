@@ -7,6 +7,8 @@ import static org.springframework.http.MediaType.APPLICATION_JSON;
 
 import io.driftwood.client.Driftwood;
 import io.driftwood.embedded.EmbeddedCluster;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,25 @@ class FreightApplicationTest {
 
         http.delete().uri("/shipments/" + id).retrieve().toBodilessEntity();
         assertThatThrownBy(() -> get("/shipments/" + id)).isInstanceOf(HttpClientErrorException.NotFound.class);
+    }
+
+    @Test
+    void aCustomerIsToldOfEachChange() {
+        book("Vigo", "Dakar");
+        http.get().uri("/shipments/" + id + "/updates").exchange((request, response) -> {
+            var events = new BufferedReader(new InputStreamReader(response.getBody()))
+                    .lines()
+                    .filter(line -> line.startsWith("data:"))
+                    .iterator();
+            assertThat(events.next()).contains("BOOKED");
+
+            send(http.post().uri("/shipments/" + id + "/scans"), """
+                    {"terminal": "Vigo", "at": "2030-01-07T05:00:00Z", "status": "LOADED"}""");
+            assertThat(events.next()).contains("LOADED");
+
+            http.delete().uri("/shipments/" + id).retrieve().toBodilessEntity();
+            return assertThat(events).isExhausted();
+        });
     }
 
     @Test
