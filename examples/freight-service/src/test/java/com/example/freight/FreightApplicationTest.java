@@ -8,7 +8,10 @@ import static org.springframework.http.MediaType.APPLICATION_JSON;
 import io.driftwood.client.Driftwood;
 import io.driftwood.embedded.EmbeddedCluster;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.URI;
+import java.net.URL;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
@@ -23,10 +26,12 @@ import org.springframework.web.client.RestClient;
 @SpringBootTest(webEnvironment = RANDOM_PORT, properties = "driftwood.embedded.enabled=true")
 class FreightApplicationTest {
     private final UUID id = UUID.randomUUID();
+    private final String address;
     private final RestClient http;
 
     FreightApplicationTest(@LocalServerPort int port) {
-        http = RestClient.create("http://localhost:" + port);
+        address = "http://localhost:" + port;
+        http = RestClient.create(address);
     }
 
     @Test
@@ -41,13 +46,11 @@ class FreightApplicationTest {
     }
 
     @Test
-    void aCustomerIsToldOfEachChange() {
+    void aCustomerIsToldOfEachChange() throws IOException {
         book("Vigo", "Dakar");
-        http.get().uri("/shipments/" + id + "/updates").exchange((request, response) -> {
-            var events = new BufferedReader(new InputStreamReader(response.getBody()))
-                    .lines()
-                    .filter(line -> line.startsWith("data:"))
-                    .iterator();
+        URL updates = URI.create(address + "/shipments/" + id + "/updates").toURL();
+        try (var stream = new BufferedReader(new InputStreamReader(updates.openStream()))) {
+            var events = stream.lines().filter(line -> line.startsWith("data:")).iterator();
             assertThat(events.next()).contains("BOOKED");
 
             send(http.post().uri("/shipments/" + id + "/scans"), """
@@ -55,8 +58,8 @@ class FreightApplicationTest {
             assertThat(events.next()).contains("LOADED");
 
             http.delete().uri("/shipments/" + id).retrieve().toBodilessEntity();
-            return assertThat(events).isExhausted();
-        });
+            assertThat(events).isExhausted();
+        }
     }
 
     @Test
