@@ -55,6 +55,7 @@ found: its symptom, cause and fix.
 | [Out of room](out-of-room.md) | One diagnosis, from what full cycles keep, sent to programs with each renewal | The true cause is named 63 to 107 s before the first refusal |
 | [Shards for each node](shards-per-node.md) | Each node leads one | Two cost 4 to 10% more CPU, for no gain |
 | [What broke at each size](scale.md) | Pace every repeat by the round trip and the cluster's size, but never hold back a full entry | A cycle on 400 nodes went from 114 s to between 24 and 34 |
+| [The tail at 100 nodes](tail.md) | A busy program confirms its own reads, and routing's constants stay | The tail is the hosts' quota of processor time, and the slowest machines |
 | [Routing](routing.md) | One layer sends each frame direct or through a relay, within one budget of packets | At 100 nodes p50 went from 100 ms to 53; a budget that only followed the delay lost to a fixed one |
 
 ## The heap and the client
@@ -97,7 +98,7 @@ found: its symptom, cause and fix.
 | [Checking transactions](checking-transactions.md) | Give every write a version, so that the serialization graph is known | 11 planted bugs are caught, and two real ones |
 | [Pinning the formats](golden-bytes.md) | Explicit codes, scripts of literal bytes, and a data directory of each version | Swapping two operations passed all 747 tests; now 27 of 28 such changes fail |
 | [The replan's round trips](replan-round-trips.md) | A plain transaction, and no waiting to save packets while idle | 4.4 round trips, from 8; the rate on one machine fell by a fifth |
-| [Delivering, or writing first](deliver-or-write-first.md) | The home delivers remote objects, unless the program is busy and the network quick | Saturated on loopback, 65,700 replans a second against 74,700 |
+| [Delivering, or writing first](deliver-or-write-first.md) | The home delivers remote objects, unless the program keeps all its shards busy on a quick network | On a slow network writing first took 58 ms against 42; at 400 simulated nodes it doubled p99 |
 | [Getting the peak rate back](peak-rate.md) | Remove work from the nodes, and make no large arrays under load | Java garbage fell from 57 to 30 MB/s; the rate was not shown to be back |
 | [What a replan costs a shard](shard-cost.md) | Trim each object's work, let a mark make up for long turns, and build no young cycles | With no collector at all the median falls by only a quarter; a hand-off takes 1.1 to 1.2 times a replan, from 1.55 |
 | [The benchmark](benchmark.md) | An open loop, in which misses count, audited by sums of fingerprints | The audit takes 64 KB a planner, against 800 MB |

@@ -1,7 +1,7 @@
 # Delivering remote objects, or writing them first
 
-**Decision.** A transaction's home delivers its new objects to other shards, unless the program is busy (16 requests in flight) and the home is near
-(its quickest recent answer took under 1 ms). Then the program writes them first. There is no setting.
+**Decision.** A transaction's home delivers its new objects to other shards, unless the program is busy (four requests in flight for each shard that it has used, and at least 16)
+and the home is near (its quickest recent answer took under 1 ms). Then the program writes them first. There is no setting.
 
 **The problem.** A delivery saves a round of writes, which is two round trips. But each remote object then passes through two logs, and six copies
 of the state machine, where it passed through one and three.
@@ -20,7 +20,10 @@ It is followed because counting says the same.
 **Why "busy" as well as "near".** An idle program has processor time to spare, and a delivery saves it a sync. It also keeps deliveries in use
 on loopback, where most tests run.
 
-**On a slow network** only delivering was measured in the present client: 4.4 round trips for a nearly idle replan. The planner that wrote first took 7.3 to 8.6
-on the same machines, but it also confirmed every read. By counting, writing first accounts for two of those. Neither was compared under load there.
+**On a slow network** delivering wins. By turns within one run, 32 machines under load took 41.5 / 102 ms (p50 / p99) delivering, and 57.5 / 120 writing first
+([routing.csv](../results/routing.csv)). A nearly idle replan takes 4.4 round trips, and by counting, writing first would add two.
+
+**Why "for each shard".** At first 16 requests in flight made a program busy. Among a hundred shards that is a packet for nearly every request, and
+[in the simulator](simulated-latency.md) the extra round filled the planners' loops: 400 nodes took 6.1 / 12.0 ms. Now they deliver, and take 2.9 / 6.1. On four shards the rule is what it was.
 
 **Two later exceptions** are in [shard-cost.md](shard-cost.md): a transaction that sends a message is delivered however busy the program, and one with over 16 KiB of remote objects never is.

@@ -18,7 +18,7 @@ voters has vouched. If none does, the frame goes again as a plain read, so safet
 
 We first meant the leader to confirm itself as well, and race the vouch. That needs no fallback, but a lone read would cost
 nine packets instead of four. On a slow network a vouch is asked for only if a packet is going to that node anyway, since
-the leader's probes share theirs.
+the leader's probes share theirs. (It is [now asked for there too](tail.md#tried).)
 
 **Measured** together with one other change: two nodes now use one connection in both directions, because a connection used
 one way needs packets for TCP's acknowledgements, and those were 7% of the loop. At 100,000/s, in one run each on a busy

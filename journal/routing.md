@@ -79,6 +79,8 @@ each round, while the machines were slowing, but it may be that processes near t
 
 ## What is left
 
+This was at the time. [The tail](tail.md) takes up the first three.
+
 - **The targets were 40% of the old p50 and 25% of the old p99, and both are missed:** 53% and 44%. On these machines the floor itself was at 36% and 27%.
 - Of the slowest 1%, the time is spread over the order's read, the remote reads and the commit, each two or three times its mean. No node had over an eighth of them, except at twice the rate, where one had 40%.
 - Three timers still space things: a busy program's turns, which saves its CPU; a leader's entries and probes, which are outside the budget; and a leader's short batches of marks, each of which costs a commit.

@@ -1,6 +1,6 @@
 # Simulated latency
 
-**Decision.** Give the simulator's turns a cost, and use it for the network that we can't rent. At 400 nodes it gives a p50 / p99 of 6.1 / 12.0 ms, which **misses** 10 ms.
+**Decision.** Give the simulator's turns a cost, and use it for the network that we can't rent. At 400 nodes it gives a p50 / p99 of 2.9 / 6.1 ms, within the target of 10. At first it gave 6.1 / 12.0.
 On the real network it is right about the median and too hopeful about the tail ([scaling.md](../docs/scaling.md#a-simulation-of-an-ordinary-network)).
 
 ## The model
@@ -19,7 +19,7 @@ real runs at 8 and 100 nodes were read, and were not fitted to them.
 It leaves out stalls of any kind, TCP's own packets, the client's spacing of its turns, and the time that a mark takes of a loop, though not a mark's packets. There are
 1,024 orders for each node, picked uniformly, and no hand-offs or migrations. A run measures a fraction of a second, from one seed, and the oracle is off.
 
-## Why it misses
+## Why it missed
 
 | | p50 / p99 in ms | planners' loops busy |
 |---|---|---|
@@ -30,6 +30,8 @@ It leaves out stalls of any kind, TCP's own packets, the client's spacing of its
 | 400 nodes, an earlier build that always delivered | 3.1 / 7.0 | 90% |
 
 A busy program on a quick network [writes remote objects first](deliver-or-write-first.md). That wins on four nodes, where a packet carries many requests. Among a hundred, nearly every
-request is a packet, and the extra round fills the planner's loop. Delivering whenever a program uses many shards should meet the target in this model. That rule was not built.
+request is a packet, and the extra round fills the planner's loop. Delivering whenever a program uses many shards should meet the target in this model. That rule was then built, and does.
 Every run is in [simulated-latency.csv](../results/simulated-latency.csv).
+A run on the tunnel needs a second of warm-up, or the nodes have not yet taken to groups: 100 nodes give 56 / 98 with `--millis 300`, and 43 / 74 with 1000. So the first
+prediction, 51 / 91 against a real 53 / 138, was close partly by accident.
 Two runs at 400 nodes ran out of a Java heap of 24 GB, and have no row. One, patched always to deliver, had 2.9 / 5.8 in its last 100 ms of warm-up.
