@@ -17,6 +17,10 @@ I had guessed the rates for a quicker host, so every step was overloaded. These 
 The means are 65,700 and 74,700. Writing first won four pairs of six, and always ran second, in a warmer JVM, so this is weak evidence.
 It is followed because counting says the same.
 
+Later runs on a crowded machine point the other way, and are no stronger. With data in memory, p50 was 0.8, 1.0 to 1.4 and 1.1 to 1.5 ms delivering, at 40,000, 90,000 and 130,000 a second (two runs),
+and 1.1, 2.4 and 2.2 writing first (one run, which fell behind at the two higher rates). On a disk, by turns, delivering had the lower p50 at 60,000 (1.9 against 3.3) and got more done at 140,000 and 190,000, but met a stall at 100,000.
+**So it may be better always to deliver.** That needs a search for the highest rate on a quiet machine.
+
 **Why "busy" as well as "near".** An idle program has processor time to spare, and a delivery saves it a sync. It also keeps deliveries in use
 on loopback, where most tests run.
 
