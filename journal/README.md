@@ -74,7 +74,7 @@ found: its symptom, cause and fix.
 | [A starter for Spring Boot](spring-starter.md) | One jar for both Boots; a listener for metrics; no fallback on an embedded cluster | A program with no listener pays one test of a field |
 | [Building a plan](building-a-plan.md) | Reserve references ahead | Two rounds in place of three, and a p50 lower by 0.5 to 2 ms |
 | [Threads or futures](planner-threads.md) | The planner uses futures, on the client's loop | 1.6 to 1.8 times the replans for the CPU |
-| [Blocking calls](blocking-calls.md) | Threads wake each other as a tree, one that is alone spins, and the bench bounds its threads | One thread's read takes 0.07 ms, from 0.18; without the bound, replans collapsed |
+| [Blocking calls](blocking-calls.md) | Threads wake each other as a tree, one that is alone spins, and the bench bounds its threads | One thread's read takes 0.07 ms, from 0.18; blocking replans did 80% of the rate of futures, in one run |
 | [A planner's CPU](planner-cpu.md) | Shenandoah, a bound on what is in flight, and no linger by default | 11.6 to 14.3 µs a replan, from 31 |
 
 ## Speed and pauses

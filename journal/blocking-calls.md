@@ -52,3 +52,18 @@ no more done than one, 11,700 a second against 13,000, since they often sleep.
 The first `bench --blocking` started a thread for each arrival. Offered 70,000 a second from cold, it did 519, and never recovered. Threads that wait for a carrier are a queue that the client
 cannot see, so it refuses nothing for them; 46% of the planner's CPU went to the JVM's collector. With 256 threads for each node the same planners did 110,000, with `join` or the tree.
 So **that bound, and not the tree, was most of the gain**, and the programming guide now says to have one.
+
+## Where it ended
+
+Two planners on four cores, three nodes on six, data in memory, and steps of 4 s in turn. The target was 75% of the futures' rate.
+
+| offered each second | p99 with futures, ms | blocking |
+|---|---|---|
+| 80,000 | 3.4 | 7.1 and 9.4 |
+| 100,000 | 7.0 | 23 |
+| 120,000 | 24 | 94 |
+| 140,000 | 28 | 35 |
+| 160,000 | overloaded: 105,000 were done | 297 |
+
+So within 10 ms blocking calls did 80% as much, in one coarse run, for 1.5 times the CPU. Without that limit they did more, since they use a planner's second core. An earlier run, in which the host took up to
+3.5 s of the cores in a second, had no step of either kind within 10 ms.
