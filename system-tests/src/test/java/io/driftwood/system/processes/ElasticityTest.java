@@ -3,6 +3,7 @@ package io.driftwood.system.processes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.admin.StatusText;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.HeapFullException;
@@ -226,6 +227,20 @@ class ElasticityTest extends ClusterCase {
                                 && status.nodes().stream().allMatch(node -> isWithinMemory(status, node)));
         assertTrue(logOf(4).contains("loads only the members that fit"), logOf(4));
         loader.assertFills(MIX, MEMORY + small / 3);
+    }
+
+    /** With a node to go to, a member may be moved before it has been loaded at all. */
+    @Test
+    void withNowhereToShedThemItLeavesMembersOnItsDisk() {
+        startWith(3).fillTo(List.of(Way.ANYWHERE), 0.3 * MEMORY);
+        awaitMembersAgree();
+        cluster().stop(3);
+        cluster().start(3, MEMORY / 6);
+        cluster()
+                .await(
+                        "leave a member on the disk",
+                        PATIENCE,
+                        status -> StatusText.of(status).contains("it stays on the disk"));
     }
 
     @Test
