@@ -693,6 +693,7 @@ Each was found by reading, and shown by a test before it was mended (`MapsTest`,
 - **A program that only read never found an index that had been dropped and built again.** Only writes read the header again on meeting a dropped leaf. Now the search after one that has met such a leaf does too.
 - **Renaming an enum's constant with `@HeapName` hid its entries.** Values went by that name, and the keys of maps and indexes by the constant's own. So `get` and `find` found nothing, and `put` made a second entry.
 - **`compareAndSet` of a list never matched an object that was older than the field.** That reads as empty but has no bytes, and an empty list had two. A loop around it would never end. Empty collections now take no bytes.
+- **A listener that threw after a rejoin** silenced those behind it, and nothing was logged. This one was mended before its test (`ClientTest`) was run.
 
 The same review found that packing had blunted a test: `ReplicationTest` wrote 2 MB of zeros to see the log trimmed to 300 KB, and those pack to 250 KB. It now writes ones, and the storage tests' entries are packed half of the time.
 ## A mark lost its pace in bursts

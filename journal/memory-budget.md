@@ -72,6 +72,8 @@ No fixed size can do, since the bitmaps have a bit for each slot. Moving them of
 | a 64th of `memory` | The table of pages |
 | a 48th of `memory`, and at most 16 a member | The [longer index](disk-bytes.md) of a large member's log |
 
+A member's [claims](contention.md) came later, and are not in its 48: at their limit they take about 8 more, by arithmetic and not by measurement.
+
 That is 1,000 MiB, as before, for `--memory 1g`, and 4,384 for `48g`. It is a sum of worst cases, checked part by part and never all at once. From 1 GiB ZGC doubles its
 pages for large arrays; [a node then collects more often](peak-rate.md), and what that does to latency has not been measured alone.
 

@@ -123,7 +123,13 @@ final class Membership {
             rejoined.complete(null);
         }
         LOG.info("joined again, as program {}", current.id);
-        listeners.forEach(Runnable::run);
+        for (Runnable listener : listeners) {
+            try {
+                listener.run();
+            } catch (RuntimeException e) {
+                LOG.error("a listener failed after the client had joined again", e);
+            }
+        }
     }
 
     /** Returns the connection to wait for. */

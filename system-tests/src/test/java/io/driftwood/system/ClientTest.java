@@ -271,6 +271,9 @@ class ClientTest extends SmallCluster {
             HeapMap<String, Visit> map = HeapMap.open(schema, "rejoining/map", String.class, Visit.class);
             HeapList<Visit> list = HeapList.open(schema, "rejoining/list", Visit.class);
             Semaphore rejoins = new Semaphore(0);
+            service.afterEachRejoin(() -> {
+                throw new IllegalStateException("one listener's failure must not silence the next");
+            });
             service.afterEachRejoin(rejoins::release);
             operator.ask(AdminCommand.EVICT, String.valueOf(strict.programId()));
             for (int round = 0; round < 2; round++) {
