@@ -30,6 +30,7 @@ final class ProposalBatcher implements GcLog {
     /** Room that each priority leaves for the next, so that a flood of writes cannot starve the collector. */
     private static final int RESERVE_BYTES = 512 << 10;
 
+    private static final int MAX_SPARE_ENTRIES = 16;
     private static final int MAX_SMALL_BYTES = 4 << 10;
 
     /** A waiting task, with what it has captured. */
@@ -44,6 +45,7 @@ final class ProposalBatcher implements GcLog {
     /** Entries that are closed and wait for the log to take them. */
     private final ArrayDeque<Writer> closed = new ArrayDeque<>();
 
+    private final ArrayDeque<Writer> spare = new ArrayDeque<>();
     private int closedBytes;
     private Writer entry = newEntry();
     private int recordAt;
@@ -88,7 +90,7 @@ final class ProposalBatcher implements GcLog {
         if (!isEmpty() && entry.length() + bytes > TARGET_BYTES && !flush()) {
             closed.add(entry);
             closedBytes += entry.length();
-            entry = newEntry();
+            entry = spare.isEmpty() ? newEntry() : spare.pop();
         }
         check(entry.length() + RECORD_HEADER_BYTES + bytes <= Group.MAX_ENTRY_BYTES, "a record fits in an entry");
         recordAt = entry.code(kind).beginLength();
@@ -142,8 +144,11 @@ final class ProposalBatcher implements GcLog {
     /** Proposes as much as the log will take. Returns whether nothing is left. */
     boolean flush() {
         while (!closed.isEmpty() && group.canProposeFull()) {
-            closedBytes -= closed.getFirst().length();
-            propose(closed.remove());
+            Writer next = closed.remove();
+            closedBytes -= next.length();
+            propose(next);
+            if (spare.size() < MAX_SPARE_ENTRIES && next.array().length <= 2 * TARGET_BYTES)
+                spare.push(next.truncate(HEADER_BYTES));
         }
         if (closed.isEmpty() && !isEmpty() && group.canPropose()) {
             propose(entry);

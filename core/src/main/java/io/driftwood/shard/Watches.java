@@ -53,6 +53,9 @@ final class Watches {
     /** The one that asked longest ago comes first. */
     private LinkedHashMap<Name, Waiter> waiters = new LinkedHashMap<>();
 
+    /** No waiter has asked before this. Finding the oldest in every turn would make garbage. */
+    private long earliestAskedNs;
+
     private Int2ObjectHashMap<Chain> bySlot = new Int2ObjectHashMap<>();
     /** The slots with chains that the entry being applied has touched. */
     private final IntArrayList changed = new IntArrayList();
@@ -103,6 +106,7 @@ final class Watches {
         this.channels = state.channels;
         this.tables = tables;
         this.loop = loop;
+        earliestAskedNs = loop.nanoTime();
         this.account = account;
     }
 
@@ -234,6 +238,7 @@ final class Watches {
         workBytes = 0;
         if (waiters.isEmpty()) return;
         long nowNs = loop.nanoTime();
+        if (nowNs - earliestAskedNs <= LIFE_NS) return;
         for (int left = MAX_FORGOTTEN_PER_TURN; left > 0 && nowNs - oldest().askedNs > LIFE_NS; left--) {
             forget(oldest());
             if (!waiters.isEmpty()) continue;
@@ -242,6 +247,7 @@ final class Watches {
             bySlot = new Int2ObjectHashMap<>();
             return;
         }
+        earliestAskedNs = oldest().askedNs;
     }
 
     void close() {
