@@ -41,6 +41,8 @@ found: its symptom, cause and fix.
 | [Reads](reads.md) | The program confirms the leader's term with a follower itself | Two turns in place of four; p50 of 4.9 ms against 5.5 to 6.1, with one other change |
 | [Reading a plan](reading-a-plan.md) | One operation carries the path; immutable stretches go unconfirmed, and on a slow network the nodes pass them on | An idle replan in 4.0 to 4.9 round trips, against 4.9 to 6.2, on a crowded machine |
 | [The shared log](shared-log.md) | One log for a node, in files that are reused and never deleted under load | p99 of 2 ms, against 91 to 119 |
+| [The bytes that a replan writes](disk-bytes.md) | Pack zeros away, wait for a full block, and force fewer checkpoints | 0.54 to 0.65 of the bytes; packing is nine times as fast as LZ4, and smaller |
+| [What a commit waits for](commit-wait.md) | Leave the sending and syncing of entries as they are | Inside the nodes a commit takes 0.7 ms, which is two syncs of a shared disk |
 | [The disk's limit](disk-limit.md) | The log gets what is left after the next checkpoints, and a shard grows no further than a majority's disks allow | Four disks of 200 MB filled for good in 12 s; now they run on |
 | [Failover](failover.md) | Keep the 300 ms timeout, remove the waits behind it, and pace repairs | The longest call under a pause went from 1,205 ms to 482 |
 
@@ -84,6 +86,7 @@ found: its symptom, cause and fix.
 | [The baseline](baseline.md) | Measure all tuning against the first commit that did the whole job | A p99 of 36 to 58 ms at 10,000 replans a second |
 | [Where the time goes](where-the-time-goes.md) | Overlap cache misses, and then shorten the turn | At 80,000 a second, p99 went from about 300 ms to under 30 |
 | [The JVM and the transport](jvm-and-transport.md) | Netty driven by our own loop, and ZGC | ZGC's pauses have at most 0.3 ms of work |
+| [A node's Java garbage](java-garbage.md) | Use objects again on every hot path, and count a commit ourselves | 7.0 MB/s, against 47 |
 | [Stalls](stalls.md) | Trace each slow turn and remove its cause; let the loop go ahead of the JVM's threads | With quicker reads, the rate within 10 ms went from under 40,000 to 135,000 |
 | [Prelinking](prelinking.md) | Turn lambdas into classes at build time | Nine of ten slow turns had loaded a class; afterwards none had |
 | [ZGC's entry barriers](entry-barriers.md) | Collect the Java heap less often, and read round a slow follower | One function took 1.5 ms after each phase; collections halved |

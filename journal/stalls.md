@@ -140,7 +140,7 @@ The loop waited for a lock that the JIT held. So no two threads may be far apart
 | 0 and 7 | 1; 0 | 5 | 3.99, 9.1 |
 | **3 and 10** | not run; the two are as far apart as at 0 and 7 | 9 | 3.82, 8.7 |
 
-**What the wake-up costs.** Switched every 0.1 s at 125,000/s, p50 was 2.20 ms with it and 2.24 without, p99 4.8 and 4.5, and p99.9 8.4 and 9.5.
+**What the wake-up cost** (it has [since gone](java-garbage.md#the-tuning)). Switched every 0.1 s at 125,000/s, p50 was 2.20 ms with it and 2.24 without, p99 4.8 and 4.5, and p99.9 8.4 and 9.5.
 
 Five minutes on a quick and quiet host had a few slow turns left. They came 120.0 s apart, on several nodes at once, in ordinary code. They were [the machine's](#the-machines-own-stall-every-two-minutes).
 
