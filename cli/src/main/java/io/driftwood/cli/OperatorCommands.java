@@ -11,6 +11,12 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.HashSet;
+import io.driftwood.admin.GoneNodes;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
@@ -162,24 +168,44 @@ final class OperatorCommands {
         }
     }
 
-    @Command(name = "recover", description = "Takes a shard on after it has lost most of its members for good.")
+    @Command(name = "recover", description = "Takes the cluster on without nodes that are gone for good.")
     static final class Recover extends Asking {
-        @Parameters(paramLabel = "SHARD", description = "Its id, or 0 for the directory.")
-        private int shard;
+        @Option(names = "--gone", paramLabel = "NODE", split = ",", description = "The ids or addresses of nodes that can never come back.")
+        private List<String> gone = new ArrayList<>();
 
-        @Option(names = "--force", description = "Does it. Without this, it only says what might be lost.")
+        @Option(names = "--force", description = "Does it. Without this, it only says what it would do, and what might be lost.")
         private boolean force;
+
+        @Option(names = "--accept-loss", paramLabel = "SHARD", split = ",", description = "With --gone: forces these groups on even if confirmed writes may be lost.")
+        private Set<Integer> acceptedLosses = new HashSet<>();
+
+        @Option(names = "--wait", paramLabel = "TIME", description = "With --gone: the longest to wait. Default: 1h.")
+        private Duration patience = Duration.ofHours(1);
+
+        @Parameters(arity = "0..1", paramLabel = "SHARD", description = "In place of --gone: one shard that has lost most of its disks, or 0 for the directory.")
+        private @Nullable Integer shard;
 
         Recover() {
             super(AdminCommand.RECOVER);
         }
 
         @Override
-        void ask(Operator operator) {
-            if (shard != Refs.DIRECTORY && operator.status().coordinator() == 0)
+        void ask(Operator operator) throws InterruptedException {
+            if (gone.isEmpty() == (shard == null)) throw new CommandException("give either --gone NODE or a shard");
+            if (shard != null) {
+                recoverGroup(operator, shard);
+                return;
+            }
+            var nodes = new GoneNodes(operator, gone, acceptedLosses, System.out);
+            if (force) nodes.remove(patience);
+            else nodes.preview();
+        }
+
+        private void recoverGroup(Operator operator, int group) {
+            if (group != Refs.DIRECTORY && operator.status().coordinator() == 0)
                 throw new CommandException(
                         "no coordinator answers, and that must be put right first. See `driftwood status`");
-            print(operator, shard + (force ? " force" : ""));
+            print(operator, group + (force ? " force" : ""));
         }
     }
 }

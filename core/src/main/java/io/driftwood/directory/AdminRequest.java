@@ -56,6 +56,11 @@ public record AdminRequest(Link from, long id, AdminCommand command, List<String
         return argument(1).equals("force");
     }
 
+    /** Whether a {@link AdminCommand#RECOVER} names nodes that are gone, rather than a group. */
+    public boolean namesGoneNodes() {
+        return argument(0).equals("gone");
+    }
+
     public void answer(Consumer<Writer> bytes) {
         send(from, id, true, bytes);
     }

@@ -37,12 +37,14 @@ public final class NodeLiveness implements NodeObservations {
 
         long atNs;
         long writableAtNs;
+        boolean declaredDead;
 
         LastHeartbeat copy() {
             LastHeartbeat copy = new LastHeartbeat();
             copy.report = report;
             copy.atNs = atNs;
             copy.writableAtNs = writableAtNs;
+            copy.declaredDead = declaredDead;
             return copy;
         }
     }
@@ -101,6 +103,7 @@ public final class NodeLiveness implements NodeObservations {
         if (last != null && last.incarnation() == report.incarnation() && last.uptimeNs() > report.uptimeNs()) return;
         unlist(heard);
         heard.report = report;
+        heard.declaredDead = false;
         heard.atNs = clockNs.getAsLong();
         if (report.diskProblem().isEmpty()) heard.writableAtNs = heard.atNs;
         for (MemberReport member : report.members()) {
@@ -109,6 +112,12 @@ public final class NodeLiveness implements NodeObservations {
             if (member.status().role() == Role.LEADER)
                 rates.put(group, rates.getOrDefault(group, RequestRate.UNKNOWN).after(report, member));
         }
+    }
+
+    /** Ends a silent node's grace period, on an operator's word. Its next report, if any, takes that back. */
+    public void declareDead(int node) {
+        LastHeartbeat heard = nodes.get(node);
+        if (heard != null) heard.declaredDead = true;
     }
 
     private void unlist(LastHeartbeat heard) {
@@ -229,6 +238,7 @@ public final class NodeLiveness implements NodeObservations {
     public Liveness stateOf(int node) {
         LastHeartbeat heard = nodes.get(node);
         if (heard == null) return Liveness.SUSPECT;
+        if (heard.declaredDead) return Liveness.DEAD;
         // A node that can't write acknowledges nothing, so for its groups it might as well be silent.
         if (clockNs.getAsLong() - heard.writableAtNs >= graceNs()) return Liveness.DEAD;
         boolean well = heard.report != null && heard.report.diskProblem().isEmpty();

@@ -39,6 +39,7 @@ public record NodeReport(
             out.i64(status.lastIndex()).i64(status.appliedIndex());
             out.bool(status.caughtUp()).bool(status.settled());
             writeNodes(status.waitingFor(), out);
+            writeNodes(status.witnesses(), out);
             out.string(status.problem()).string(status.loss());
             stats.write(out);
             out.i64(limitBytes);
@@ -62,6 +63,7 @@ public record NodeReport(
                     in.i64(),
                     in.bool(),
                     in.bool(),
+                    in.list(Reader::i32),
                     in.list(Reader::i32),
                     in.string(),
                     in.string());

@@ -14,6 +14,10 @@ import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.DiskStats;
 import io.driftwood.wire.ProcessStats;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.RemovalPlan;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.directory.coordinator.NodeRemoval;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -101,18 +105,39 @@ final class LeaderlessAdmin {
     /** Every node that answered has also sent its map if that was newer, so this starts from the latest there is. */
     private void recover(AdminRequest request) {
         ClusterMap map = withApplicants(ForcedRecovery.skipLostNodes(self.map()));
+        if (request.namesGoneNodes()) {
+            remove(map, request);
+            return;
+        }
         ForcedRecovery.RecoveryPlan plan = ForcedRecovery.plan(map, map.directoryGroup(), liveness(map), request);
         if (plan == null) return;
-        LOG.warn("An operator forces a recovery. {}", plan.explanation());
+        force(map, plan.group(), plan.explanation());
+        request.answerText(plan.explanation());
+    }
+
+    /** The plan covers the shards too, but only a coordinator can take their steps. */
+    private void remove(ClusterMap map, AdminRequest request) {
+        NodeLiveness liveness = liveness(map);
+        NodeRemoval removal = NodeRemoval.of(map, liveness, request);
+        if (removal == null) return;
+        RemovalPlan plan = removal.plan();
+        for (RemovalPlan.Step step : plan.steps()) {
+            if (step.group() == Refs.DIRECTORY && removal.forces(step))
+                force(map, ForcedRecovery.successor(map, map.directoryGroup(), liveness), step.text());
+        }
+        request.answer(plan::write);
+    }
+
+    private void force(ClusterMap map, ShardEntry directory, String explanation) {
+        LOG.warn("An operator forces a recovery. {}", explanation);
         self.learn(new ClusterIdentity(
-                self.identity().secret(), ForcedRecovery.forceDirectory(map, plan.group(), self.id())));
+                self.identity().secret(), ForcedRecovery.forceDirectory(map, directory, self.id())));
         Writer out = new MapUpdate(self.identity()).frame();
-        for (int node : plan.group().nodes()) {
+        for (int node : directory.nodes()) {
             NodeEntry entry = map.node(node);
             if (entry != null && node != self.id())
                 self.network.link(entry.address()).send(out);
         }
-        request.answerText(plan.explanation());
     }
 
     private ClusterMap withApplicants(ClusterMap map) {

@@ -340,6 +340,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
                 isFollowing || isLeading(),
                 role instanceof Leader leader && leader.isSettled(),
                 recovery == null ? List.of() : recovery.waitingFor(),
+                recovery == null ? List.of() : recovery.witnesses(),
                 problem(),
                 log.configuration().loss());
     }

@@ -13,6 +13,7 @@ import java.util.List;
  * @param caughtUp it votes, follows a live leader (or leads), and has applied nearly all that is committed
  * @param settled it leads, its voters are exactly the placement's nodes, and all are caught up
  * @param waitingFor while the group cannot elect a leader: the nodes that a full-restart recovery needs and has not heard from
+ * @param witnesses while it has no leader: nodes of which two synced each committed entry that its log lacks; empty if it can't tell
  * @param problem why it is not working, in words, or empty
  * @param loss what the latest forced recovery may have lost, in words, or empty
  */
@@ -29,6 +30,7 @@ public record MemberStatus(
         boolean caughtUp,
         boolean settled,
         List<Integer> waitingFor,
+        List<Integer> witnesses,
         String problem,
         String loss) {
     public enum Role implements Coded {

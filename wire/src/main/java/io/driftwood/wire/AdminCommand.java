@@ -27,6 +27,9 @@ public enum AdminCommand {
     /**
      * {@code SHARD [force]}, where shard 0 is the directory: takes a group that has lost its majority for good on with
      * the members that are left (R4). Without {@code force} it only says what would be done, and what may be lost.
+     *
+     * <p>{@code gone NODE,NODE... [force [SHARD]]}: answers a {@link RemovalPlan}. With {@code force} it also takes every
+     * step that can be taken now and loses nothing, and that of the one shard, whatever it loses.
      */
     RECOVER(true),
     /** {@code SHARD REF...}, asked of the shard's leader: answers a list of {@link Referrer}. It scans the shard. */

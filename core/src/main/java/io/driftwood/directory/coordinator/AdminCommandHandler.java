@@ -10,7 +10,10 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Refs;
+import io.driftwood.wire.RemovalPlan;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -93,6 +96,38 @@ final class AdminCommandHandler {
     }
 
     void recover(AdminRequest request) {
+        if (request.namesGoneNodes()) remove(request);
+        else recoverShard(request);
+    }
+
+    private void remove(AdminRequest request) {
+        NodeRemoval removal = NodeRemoval.of(state.map(), liveness, request);
+        if (removal == null) return;
+        RemovalPlan plan = removal.plan();
+        // Until then a node that is running may only have yet to find this coordinator.
+        if (removal.isForced() && liveness.isComplete()) removal.nodes().forEach(liveness::declareDead);
+        ClusterMap draft = state.map();
+        Map<ShardEntry, ShardEntry> successors = new LinkedHashMap<>();
+        for (RemovalPlan.Step step : plan.steps()) {
+            ShardEntry shard = draft.shard(step.group());
+            if (shard == null || !removal.forces(step)) continue;
+            LOG.warn("An operator forces a recovery. {}", step.text());
+            // Each is placed in view of the ones before, or all would go to the idlest node.
+            ShardEntry next = ForcedRecovery.successor(draft, shard, liveness);
+            successors.put(shard, next);
+            draft = replaced(draft, shard, next);
+        }
+        if (successors.isEmpty()) request.answer(plan::write);
+        else edit(request, map -> replaced(map, successors), () -> request.answer(plan::write));
+    }
+
+    private static ClusterMap replaced(ClusterMap map, Map<ShardEntry, ShardEntry> successors) {
+        ClusterMap next = map;
+        for (var successor : successors.entrySet()) next = replaced(next, successor.getKey(), successor.getValue());
+        return next;
+    }
+
+    private void recoverShard(AdminRequest request) {
         if (request.number() == Refs.DIRECTORY) {
             request.refuse("The directory has a leader, so it needs no recovery.");
             return;

@@ -39,17 +39,12 @@ public final class ForcedRecovery {
     public static @Nullable RecoveryPlan plan(
             ClusterMap map, ShardEntry group, NodeLiveness liveness, AdminRequest request) {
         List<MemberReport> survivors = survivors(group, liveness);
-        int[] nodes = PlacementPlanner.placeRecovered(
-                map, survivors.stream().map(MemberReport::node).toList(), liveness);
-        String objection = objection(group, liveness, survivors, nodes);
+        ShardEntry next = successor(map, group, liveness);
+        String objection = objection(group, liveness, survivors, next.nodes());
         if (objection != null) {
             request.refuse(StatusFormat.capital(StatusFormat.group(group.id())) + " " + objection);
             return null;
         }
-        long[] founders = survivors.isEmpty()
-                ? Arrays.stream(nodes).mapToLong(liveness::incarnation).toArray()
-                : new long[0];
-        ShardEntry next = new ShardEntry(group.id(), nodes, true, group.limitBytes(), group.epoch() + 1, founders);
         String explanation = explain(next, survivors, liveness);
         if (request.isForced()) return new RecoveryPlan(next, explanation);
         request.answerText(
@@ -59,8 +54,19 @@ public final class ForcedRecovery {
         return null;
     }
 
+    /** The group in its next epoch. */
+    public static ShardEntry successor(ClusterMap map, ShardEntry group, NodeLiveness liveness) {
+        List<MemberReport> survivors = survivors(group, liveness);
+        int[] nodes = PlacementPlanner.placeRecovered(
+                map, survivors.stream().map(MemberReport::node).toList(), liveness);
+        long[] founders = survivors.isEmpty()
+                ? Arrays.stream(nodes).mapToLong(liveness::incarnation).toArray()
+                : new long[0];
+        return new ShardEntry(group.id(), nodes, true, group.limitBytes(), group.epoch() + 1, founders);
+    }
+
     /** The members that are up and have some of the group's log, the best first. */
-    private static List<MemberReport> survivors(ShardEntry group, NodeLiveness liveness) {
+    static List<MemberReport> survivors(ShardEntry group, NodeLiveness liveness) {
         Comparator<MemberReport> best = Comparator.<MemberReport>comparingLong(
                         member -> member.status().term())
                 .thenComparingLong(member -> member.status().lastIndex())
@@ -104,18 +110,9 @@ public final class ForcedRecovery {
     }
 
     private static String explain(ShardEntry next, List<MemberReport> survivors, NodeLiveness liveness) {
-        boolean directory = next.id() == Refs.DIRECTORY;
         String start = StatusFormat.capital(StatusFormat.group(next.id())) + " goes on in epoch " + next.epoch()
                 + " on " + StatusFormat.nodes(next.nodes());
-        if (survivors.isEmpty()) {
-            return start
-                    + ", EMPTY: no node that is heard from has any of its data in use. A copy that one has set aside"
-                    + " is then deleted, so save its files first. "
-                    + (directory
-                            ? "Every program is expired. No object is lost."
-                            : "All its objects are lost, with any named roots that it kept. References to them will"
-                                    + " report 'freed', and what only they led to will be collected.");
-        }
+        if (survivors.isEmpty()) return start + ", EMPTY: " + costOfEmpty(next.id());
         MemberReport best = survivors.getFirst();
         long kept = best.status().lastIndex();
         long seen = liveness.members(next.id()).stream()
@@ -126,10 +123,23 @@ public final class ForcedRecovery {
                 + (seen > kept
                         ? "A member that is gone had applied " + (seen - kept) + " later entries, which are lost. "
                         : "Any later entries, which only the missing members had, are lost. ")
-                + (directory
-                        ? "Programs that joined in them are expired. No object is lost."
-                        : "Writes in them are undone, even acknowledged ones. References to objects made in them, and"
-                                + " references that they had overwritten, may report 'freed'; none names another object.");
+                + costOfLostEntries(next.id());
+    }
+
+    static String costOfEmpty(int group) {
+        return "no node that is heard from has any of its data in use. A copy that one has set aside"
+                + " is then deleted, so save its files first. "
+                + (group == Refs.DIRECTORY
+                        ? "Every program is expired. No object is lost."
+                        : "All its objects are lost, with any named roots that it kept. References to them will"
+                                + " report 'freed', and what only they led to will be collected.");
+    }
+
+    static String costOfLostEntries(int group) {
+        return group == Refs.DIRECTORY
+                ? "Programs that joined in them are expired. No object is lost."
+                : "Writes in them are undone, even acknowledged ones. References to objects made in them, and"
+                        + " references that they had overwritten, may report 'freed'; none names another object.";
     }
 
     /**

@@ -84,6 +84,21 @@ public final class FullRestartRecovery {
         return decision == null ? List.of() : decision.missing();
     }
 
+    /**
+     * The nodes whose logs decide what was committed, or none if that can't be told. It can't once a later epoch may have
+     * begun elsewhere, or if a tombstone shows that every log which has been found is behind.
+     */
+    public List<Integer> witnesses() {
+        if (decision == null
+                || decision.best().isEmpty()
+                || decision.best().configuration().epoch() < member.fenceEpoch()) return List.of();
+        for (RecoveryReport report : reports.values())
+            if (report.committed().isAfter(decision.best().end())) return List.of();
+        TreeSet<Integer> nodes = new TreeSet<>(decision.needed());
+        nodes.addAll(log.possibleMembers());
+        return List.copyOf(nodes);
+    }
+
     public String problem() {
         if (decision == null) return "";
         if (!decision.missing().isEmpty()) return "it has no leader, and waits for nodes " + decision.missing();

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import java.util.regex.MatchResult;
+import io.driftwood.wire.Refs;
 
 /**
  * N6: a node that leads a shard loses its link to the coordinator, and no other. Full cycles must go on, the status must
@@ -29,7 +31,7 @@ public record CoordinatorLinkCut(Testbed testbed, StatusPoller poller, Recorder 
     /** Into the time when the node is taken for dead. */
     private static final int CUT_MS = (ClusterRepair.GRACE_S + 8) * 1000;
 
-    private static final Pattern ADVICE = Pattern.compile("driftwood recover (\\d+)");
+    private static final Pattern ADVICE = Pattern.compile("driftwood recover (\\d+)|(?:^Shard (\\d+) |^The directory ).*driftwood recover --gone");
 
     public void perform() {
         cutOneLink();
@@ -110,6 +112,12 @@ public record CoordinatorLinkCut(Testbed testbed, StatusPoller poller, Recorder 
         return FaultContext.find(testbed, status, node).findFirst().orElseThrow();
     }
 
+    /** Advice that names nodes is for the group that its sentence begins with. */
+    private static int advisedGroup(MatchResult advice) {
+        String id = advice.group(1) != null ? advice.group(1) : advice.group(2);
+        return id == null ? Refs.DIRECTORY : Integer.parseInt(id);
+    }
+
     private void noteAdvice(NodeProcess cutOff) {
         noteAdvice("the coordinator", poller.last());
         try {
@@ -124,7 +132,7 @@ public record CoordinatorLinkCut(Testbed testbed, StatusPoller poller, Recorder 
             ADVICE.matcher(problem)
                     .results()
                     .forEach(advice -> recorder.begin(LoadNames.WATCH, "advice", source)
-                            .shard(Integer.parseInt(advice.group(1)))
+                            .shard(advisedGroup(advice))
                             .note(problem)
                             .done(0));
         }
