@@ -38,3 +38,10 @@ now points to the operator's guide, which begins by finding out. Three tests had
 
 `StatusUnderCutsTest` cuts links at random, asks every node that will answer, and compares each answer with the groups' real state.
 The fourth row was found by the new tests, after we had gone through the sentences by eye.
+
+## A killed program is a notice
+
+A service that was killed raised `driftwood_cluster_problems`, and failed `status --check`, for the ten minutes of its lease, with nothing
+for anybody to do. So the status now has *notices* beside its problems. An absent program is a problem only if some room is short, if its
+lease never ends, or if cycles stop. Any shortage counts, whatever its cause, since nothing that is dropped to relieve it is freed meanwhile.
+Leaving the sentences out was the other way, but they are what explains why old garbage stays.

@@ -43,6 +43,7 @@ public final class StatusText {
         }
         for (String problem : status.problems())
             text.append("! ").append(problem).append('\n');
+        for (String notice : status.notices()) text.append("- ").append(notice).append('\n');
         if (status.problems().isEmpty() && status.coordinator() != 0)
             text.append(
                     status.settled()

@@ -2,6 +2,7 @@ package io.driftwood.cli;
 
 import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.CommandException;
+import io.driftwood.admin.GoneNodes;
 import io.driftwood.admin.StatusText;
 import io.driftwood.admin.Units;
 import io.driftwood.client.Operator;
@@ -11,14 +12,13 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Set;
 import java.util.HashSet;
-import io.driftwood.admin.GoneNodes;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -170,19 +170,32 @@ final class OperatorCommands {
 
     @Command(name = "recover", description = "Takes the cluster on without nodes that are gone for good.")
     static final class Recover extends Asking {
-        @Option(names = "--gone", paramLabel = "NODE", split = ",", description = "The ids or addresses of nodes that can never come back.")
+        @Option(
+                names = "--gone",
+                paramLabel = "NODE",
+                split = ",",
+                description = "The ids or addresses of nodes that can never come back.")
         private List<String> gone = new ArrayList<>();
 
-        @Option(names = "--force", description = "Does it. Without this, it only says what it would do, and what might be lost.")
+        @Option(
+                names = "--force",
+                description = "Does it. Without this, it only says what it would do, and what might be lost.")
         private boolean force;
 
-        @Option(names = "--accept-loss", paramLabel = "SHARD", split = ",", description = "With --gone: forces these groups on even if confirmed writes may be lost.")
+        @Option(
+                names = "--accept-loss",
+                paramLabel = "SHARD",
+                split = ",",
+                description = "With --gone: forces these groups on even if confirmed writes may be lost.")
         private Set<Integer> acceptedLosses = new HashSet<>();
 
         @Option(names = "--wait", paramLabel = "TIME", description = "With --gone: the longest to wait. Default: 1h.")
         private Duration patience = Duration.ofHours(1);
 
-        @Parameters(arity = "0..1", paramLabel = "SHARD", description = "In place of --gone: one shard that has lost most of its disks, or 0 for the directory.")
+        @Parameters(
+                arity = "0..1",
+                paramLabel = "SHARD",
+                description = "In place of --gone: one shard that has lost most of its disks, or 0 for the directory.")
         private @Nullable Integer shard;
 
         Recover() {

@@ -158,7 +158,8 @@ public final class ServerNode implements Actor {
 
     private void handleAdmin(AdminRequest request, @Nullable Coordinator coordinator) {
         boolean needsNoCoordinator = request.command() == AdminCommand.STATUS
-                || (request.command() == AdminCommand.RECOVER && (request.number() == Refs.DIRECTORY || request.namesGoneNodes()));
+                || (request.command() == AdminCommand.RECOVER
+                        && (request.number() == Refs.DIRECTORY || request.namesGoneNodes()));
         if (request.command() == AdminCommand.NODE_STATUS
                 || (request.command() == AdminCommand.STATUS && self.identity().isNone()))
             request.answer(localStatus()::write);

@@ -176,7 +176,8 @@ class GoneForGoodTest {
         cluster.command(AdminCommand.COLLECT, "");
         if (cluster.random.nextBoolean()) cluster.command(AdminCommand.DRAIN, "n" + cluster.random.nextInt(1, 7));
         cluster.run(cluster.random.nextInt(300) * MS);
-        List<String> partners = Arrays.stream(cluster.status().shards().get(cluster.random.nextInt(6)).nodes())
+        List<String> partners = Arrays.stream(
+                        cluster.status().shards().get(cluster.random.nextInt(6)).nodes())
                 .mapToObj(cluster::addressOf)
                 .toList();
         for (int n = 1; n <= 6; n++) cluster.cut(partners.getFirst(), "n" + n);

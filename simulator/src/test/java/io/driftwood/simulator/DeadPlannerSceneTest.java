@@ -101,6 +101,19 @@ class DeadPlannerSceneTest {
     }
 
     @Test
+    void aKilledProgramIsNoProblemWhileThereIsRoomToWait() {
+        try (PlannerScene scene = new PlannerScene(1, 4, false)) {
+            int killed = scene.kill(Workload.DEFAULT_LEASE);
+            for (int second = 0; second < 45; second++) {
+                scene.run(1);
+                assertEquals(List.of(), scene.status().problems());
+            }
+            String notices = scene.status().notices().toString();
+            assertTrue(notices.contains("'driftwood evict " + killed + "'"), notices);
+        }
+    }
+
+    @Test
     void aLeaseThatWasAskedForIsHonouredAndItsCostIsTold() {
         try (PlannerScene scene = new PlannerScene(1, 1.64)) {
             int insistent = scene.kill(Workload.LONG_LEASE_MS);

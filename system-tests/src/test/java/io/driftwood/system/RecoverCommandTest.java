@@ -33,7 +33,8 @@ class RecoverCommandTest {
     private static final String ADVICE = "'driftwood recover --gone 3'";
 
     private static LocalCluster start(Path directory) {
-        return LocalCluster.start(new ClusterPlan(directory.resolve(".driftwood/cluster"), 3).freePorts(15_100, 15_999));
+        return LocalCluster.start(
+                new ClusterPlan(directory.resolve(".driftwood/cluster"), 3).freePorts(15_100, 15_999));
     }
 
     @Test
@@ -99,7 +100,10 @@ class RecoverCommandTest {
         cluster.await(
                 "advise the command for every group",
                 PATIENCE,
-                status -> status.problems().stream().filter(problem -> problem.contains(ADVICE)).count() == 4);
+                status -> status.problems().stream()
+                                .filter(problem -> problem.contains(ADVICE))
+                                .count()
+                        == 4);
     }
 
     private static void checkForcedOnce(ClusterStatus status) {
@@ -119,7 +123,8 @@ class RecoverCommandTest {
             cluster.awaitSettled(PATIENCE);
             heap = Driftwood.connect(cluster.options());
             for (int shard = 1; shard <= 3; shard++) {
-                Ref counter = heap.automatic().allocate(Place.onShard(shard), Draft.of().longs(0));
+                Ref counter = heap.automatic()
+                        .allocate(Place.onShard(shard), Draft.of().longs(0));
                 heap.automatic().setRoot("counter " + shard, counter);
                 AtomicLong adds = new AtomicLong();
                 confirmed.add(adds);

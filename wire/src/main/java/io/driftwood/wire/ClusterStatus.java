@@ -11,6 +11,7 @@ import java.util.List;
  * @param ready whether the named roots have a shard, and every shard is open and has a leader
  * @param settled whether, besides, every group has just the members that it should, and is led from where it should be
  * @param problems what is wrong, in plain words; empty when all is well
+ * @param notices what is worth knowing and does no harm, in plain words
  * @param shortages where room is running out, and why. Each is also among the problems
  * @param objects stored objects, counting one copy of each
  * @param fullCycles cycles that every shard has swept, since the cluster formed
@@ -24,6 +25,7 @@ public record ClusterStatus(
         boolean ready,
         boolean settled,
         List<String> problems,
+        List<String> notices,
         List<Shortage> shortages,
         long objects,
         long bytes,
@@ -219,7 +221,8 @@ public record ClusterStatus(
 
     public void write(Writer out) {
         out.i64(cluster).i64(mapVersion).i32(coordinator).bool(ready).bool(settled);
-        out.list(problems, (problem, to) -> to.string(problem)).list(shortages, Shortage::write);
+        out.list(problems, (problem, to) -> to.string(problem));
+        out.list(notices, (notice, to) -> to.string(notice)).list(shortages, Shortage::write);
         out.i64(objects).i64(bytes).i64(fullCycles).i64(partialCycles).i64(lastFullCycle);
         cycle.write(out);
         out.list(nodes, Node::write);
@@ -234,6 +237,7 @@ public record ClusterStatus(
                 in.i32(),
                 in.bool(),
                 in.bool(),
+                in.list(Reader::string),
                 in.list(Reader::string),
                 in.list(Shortage::read),
                 in.i64(),

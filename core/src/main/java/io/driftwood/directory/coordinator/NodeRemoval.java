@@ -208,7 +208,8 @@ public final class NodeRemoval {
         NavigableSet<Integer> absent = union(logs, MemberStatus::witnesses);
         absent.removeAll(present);
         boolean known = logs.stream()
-                .allMatch(log -> log.epoch() == group.epoch() && !log.witnesses().isEmpty());
+                .allMatch(
+                        log -> log.epoch() == group.epoch() && !log.witnesses().isEmpty());
         String start = "is stuck, and is forced on from the best log of " + StatusFormat.nodes(present) + ". ";
         if (known && absent.size() < 2) return step(group, Action.FORCE, start + "Nothing confirmed can be lost.");
         String which = known

@@ -9,8 +9,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Says what holds the collector up, and what each silent program's lease is costing. */
+/** Says what holds the collector up, and what each silent program costs. What does no harm is only a notice. */
 final class CollectionProblems {
     private static final long SLOW_PHASE_MS = 2000;
     private static final int MAX_PROGRAMS = 5;
@@ -21,39 +22,89 @@ final class CollectionProblems {
     /** A program renews its lease twice a second. */
     private static final long MIN_SILENCE_MS = 1000;
 
-    private CollectionProblems() {}
+    /** Far longer than a cycle waits for a program that has fallen silent. */
+    private static final long STUCK_PHASE_MS = 30_000;
 
-    static List<String> of(CycleStatus cycle, CycleProgress progress, List<Program> programs) {
-        List<String> found = new ArrayList<>();
+    private final List<String> problems = new ArrayList<>();
+    private final List<String> notices = new ArrayList<>();
+    private final List<Program> programs;
+    private final boolean isShortOfRoom;
+
+    CollectionProblems(StatusSnapshot snapshot) {
+        programs = snapshot.programs();
+        isShortOfRoom = !snapshot.shortages().isEmpty();
+        ofPhase(snapshot.cycle());
+        ofAbsent(snapshot.progress());
+        ofSilentPrograms(snapshot.progress().boundary());
+    }
+
+    List<String> problems() {
+        return problems;
+    }
+
+    List<String> notices() {
+        return notices;
+    }
+
+    private void ofPhase(CycleStatus cycle) {
         String waiting = parties(cycle.waitingForShards(), cycle.waitingForPrograms());
         // Marking a large heap takes a while with nothing wrong.
-        if (cycle.phaseMs() >= SLOW_PHASE_MS
-                && !waiting.isEmpty()
-                && !cycle.phase().matches("IDLE|MARK|SWEEP")) {
-            found.add("Cycle " + cycle.cycle() + " has waited " + StatusFormat.duration(cycle.phaseMs()) + " in "
-                    + cycle.phase() + " for " + waiting + ".");
-        }
+        if (cycle.phaseMs() < SLOW_PHASE_MS
+                || waiting.isEmpty()
+                || cycle.phase().matches("IDLE|MARK|SWEEP")) return;
+        // A program that is heard, and does not report, stops every cycle.
+        boolean willGoOn = cycle.waitingForShards().length == 0
+                && cycle.phaseMs() < STUCK_PHASE_MS
+                && among(cycle.waitingForPrograms()).allMatch(program -> program.silentMs() >= MIN_SILENCE_MS);
+        say(
+                !willGoOn || isShortOfRoom,
+                "Cycle " + cycle.cycle() + " has waited " + StatusFormat.duration(cycle.phaseMs()) + " in "
+                        + cycle.phase() + " for " + waiting + ".");
+    }
+
+    private void ofAbsent(CycleProgress progress) {
         OutageBoundary boundary = progress.boundary();
-        Set<Integer> live = programs.stream().map(Program::id).collect(Collectors.toSet());
         String absent = parties(
                 boundary.absentShards(),
-                Arrays.stream(boundary.absentPrograms()).filter(live::contains).toArray());
+                among(boundary.absentPrograms()).mapToInt(Program::id).toArray());
         if (progress.unfinished() > MAX_UNFINISHED && progress.sinceMs() >= SLOW_PHASE_MS) {
-            found.add("No cycle has been completed for " + StatusFormat.duration(progress.sinceMs()) + ", though "
+            problems.add("No cycle has been completed for " + StatusFormat.duration(progress.sinceMs()) + ", though "
                     + progress.unfinished() + " have begun, so garbage that spans shards is not being freed."
                     + (absent.isEmpty() ? "" : " The latest began without " + absent + "."));
         } else if (!absent.isEmpty()) {
-            found.add((progress.lastCompleted() > boundary.id()
-                            ? "Cycles are going on without " + absent + "."
-                            : "A cycle has begun without " + absent + ", and none such has been completed yet.")
-                    + " Garbage from before cycle " + boundary.id() + " stays until nobody is absent.");
+            say(
+                    boundary.absentShards().length > 0
+                            || among(boundary.absentPrograms()).anyMatch(this::doesHarm),
+                    (progress.lastCompleted() > boundary.id()
+                                    ? "Cycles are going on without " + absent + "."
+                                    : "A cycle has begun without " + absent + ", and none such has been completed yet.")
+                            + " Garbage from before cycle " + boundary.id() + " stays until nobody is absent.");
         }
+    }
+
+    private void ofSilentPrograms(OutageBoundary boundary) {
         programs.stream()
                 .filter(program -> boundary.lacksProgram(program.id()) && program.silentMs() >= MIN_SILENCE_MS)
-                .sorted(Comparator.comparingLong(Program::silentMs).reversed())
+                .sorted(Comparator.comparing(this::doesHarm)
+                        .thenComparingLong(Program::silentMs)
+                        .reversed())
                 .limit(MAX_PROGRAMS)
-                .forEach(program -> found.add(cost(program)));
-        return found;
+                .forEach(program -> say(doesHarm(program), cost(program)));
+    }
+
+    /** Services are killed every day, and a lease ends the wait by itself. One that never ends needs an operator. */
+    private boolean doesHarm(Program absent) {
+        return isShortOfRoom || absent.leaseMs() < 0;
+    }
+
+    /** Those of them that have not expired. */
+    private Stream<Program> among(int[] ids) {
+        Set<Integer> wanted = Arrays.stream(ids).boxed().collect(Collectors.toSet());
+        return programs.stream().filter(program -> wanted.contains(program.id()));
+    }
+
+    private void say(boolean isProblem, String sentence) {
+        (isProblem ? problems : notices).add(sentence);
     }
 
     private static String cost(Program program) {

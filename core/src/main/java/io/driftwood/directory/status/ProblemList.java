@@ -120,13 +120,15 @@ final class ProblemList {
         String start = StatusFormat.capital(StatusFormat.group(group.id())) + " has no leader";
         boolean electing = group.members().stream().filter(ProblemList::isCopy).count() * 2 > group.nodes().length;
         if (electing || !stuck) add(start + ".");
-        else if (waitingFor.isEmpty()) add(start + ". If that lasts, see what 'driftwood recover " + group.id() + "' says.");
+        else if (waitingFor.isEmpty())
+            add(start + ". If that lasts, see what 'driftwood recover " + group.id() + "' says.");
         else add(start + ", and is waiting for " + StatusFormat.nodes(waitingFor) + "." + aboutAwaited(waitingFor));
     }
 
     /** One that is heard here is not gone, though the group's other members may not hear it. */
     private String aboutAwaited(Set<Integer> awaited) {
-        List<Integer> unheard = awaited.stream().filter(node -> !liveness.isHeard(node)).toList();
+        List<Integer> unheard =
+                awaited.stream().filter(node -> !liveness.isHeard(node)).toList();
         if (unheard.isEmpty()) return "";
         return " If " + StatusFormat.nodes(unheard) + " can never come back, see what 'driftwood recover --gone "
                 + unheard.stream().map(String::valueOf).collect(Collectors.joining(",")) + "' says.";

@@ -46,8 +46,8 @@ public final class StatusBuilder {
                 && snapshot.isPlanned();
         ProblemList problems = new ProblemList(map, liveness, "The coordinator");
         snapshot.shortages().forEach(shortage -> problems.add(shortage.explanation()));
-        CollectionProblems.of(snapshot.cycle(), snapshot.progress(), snapshot.programs())
-                .forEach(problems::add);
+        CollectionProblems collection = new CollectionProblems(snapshot);
+        collection.problems().forEach(problems::add);
         problems.ofPrograms(snapshot.programs().size(), snapshot.aTokenIsFull());
         problems.ofPlacement(nodes, directory, shards);
         return new ClusterStatus(
@@ -57,6 +57,7 @@ public final class StatusBuilder {
                 ready,
                 settled,
                 problems.list(),
+                collection.notices(),
                 snapshot.shortages(),
                 shards.stream().mapToLong(ClusterStatus.Group::objects).sum(),
                 shards.stream().mapToLong(ClusterStatus.Group::bytes).sum(),
@@ -115,6 +116,7 @@ public final class StatusBuilder {
                 false,
                 false,
                 problems,
+                List.of(),
                 List.of(),
                 shards.stream().mapToLong(ClusterStatus.Group::objects).sum(),
                 shards.stream().mapToLong(ClusterStatus.Group::bytes).sum(),

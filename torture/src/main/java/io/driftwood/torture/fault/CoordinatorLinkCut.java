@@ -11,6 +11,7 @@ import io.driftwood.torture.record.Clock;
 import io.driftwood.torture.record.LoadNames;
 import io.driftwood.torture.record.Recorder;
 import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -18,9 +19,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
 import java.util.regex.MatchResult;
-import io.driftwood.wire.Refs;
+import java.util.regex.Pattern;
 
 /**
  * N6: a node that leads a shard loses its link to the coordinator, and no other. Full cycles must go on, the status must
@@ -31,7 +31,8 @@ public record CoordinatorLinkCut(Testbed testbed, StatusPoller poller, Recorder 
     /** Into the time when the node is taken for dead. */
     private static final int CUT_MS = (ClusterRepair.GRACE_S + 8) * 1000;
 
-    private static final Pattern ADVICE = Pattern.compile("driftwood recover (\\d+)|(?:^Shard (\\d+) |^The directory ).*driftwood recover --gone");
+    private static final Pattern ADVICE =
+            Pattern.compile("driftwood recover (\\d+)|(?:^Shard (\\d+) |^The directory ).*driftwood recover --gone");
 
     public void perform() {
         cutOneLink();
