@@ -70,6 +70,7 @@ found: its symptom, cause and fix.
 | [A node's memory](memory.md) | Keep a header in each object, and miss the target | Sharing headers met it, and added an eighth to the latency |
 | [One budget for a node's memory](memory-budget.md) | Fixed shares for all that peers make a node hold; replies count against their shard | 4,500 bytes from a stranger ended a node, and one batch from each of 200 programs ended it at every restart |
 | [The client's layers](client-layers.md) | Five layers, which reach upward only through four small interfaces | One cycle of 23 classes became none of over five, and 2,000 seeds ran exactly as before |
+| [Maps, sorted maps and indexes](collections.md) | One B+ tree with fence keys for all three; a shard searches a node, and the rest is transactions | Reads on YCSB are about three times as quick, and going through a map hundreds of times |
 | [Typed objects](typed-objects.md) | Records copied by method handles; a trie that splits in place | Decoding a plan takes under 2 µs |
 | [Ordinary types](ordinary-types.md) | Tagged bytes in one field, with handles in a list beside it; annotations rename and retire | All 13 types that a new user tried had been refused |
 | [A cluster inside a test](embedded-cluster.md) | Production nodes as threads of the program's JVM, with no options | Ready in 1.8 s from cold |

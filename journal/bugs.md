@@ -705,3 +705,7 @@ At the highest rates stored objects came within 2% of their bound. Marking that 
 
 The example's test booked a shipment, cancelled it, and found 23 objects where there had been 9. A transaction that makes an object on another shard reserves a stock of blanks there, and
 `awaitCollection` counted them until the program gave them up. A shard now reports its blanks, and the count leaves them out (`EmbeddedClusterTest.whatAProgramHasOnlyReservedIsNotCounted`).
+## A service's second start lost its map
+
+Found by trying the documents as a new user would. They said to `create` a map and then `setRoot`. On the second start that replaced the root, and 50,000 shipments were freed within 1.5 s. Now a collection is opened or made by its name,
+and `setRoot` refuses a name that another object has (`MisuseTest`, `MapsTest`).

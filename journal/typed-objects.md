@@ -1,7 +1,7 @@
 # Typed objects, the list and the map
 
 **Decision.** Types are records, copied by method handles, which decode a plan in under 2 µs. The list has three fixed
-levels, and the map is a trie whose buckets split in place.
+levels, and the map is a trie whose buckets split in place. (Both have since [been replaced](collections.md).)
 
 All of this is reasoning, except where a figure says that it was measured.
 

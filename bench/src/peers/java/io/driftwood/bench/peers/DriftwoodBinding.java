@@ -5,12 +5,16 @@ import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** YCSB on a {@link HeapMap} of records. The property {@code driftwood.seeds} gives some nodes, with commas between. */
 public final class DriftwoodBinding extends YcsbBinding {
     static final String SEEDS = "driftwood.seeds";
+    static final String CONNECTIONS = "driftwood.connections";
 
     private static final List<Field<Row, byte[]>> COLUMNS = List.of(
             Field.of(Row::f0),
@@ -24,9 +28,12 @@ public final class DriftwoodBinding extends YcsbBinding {
             Field.of(Row::f8),
             Field.of(Row::f9));
 
-    // YCSB makes a binding for each thread, and one connection serves them all.
-    private static @Nullable Schema schema;
-    private static HeapMap<String, Row> rows;
+    /** YCSB makes a binding for each thread. They take these in turn, one for each connection. */
+    private static final Queue<Table> SHARED = new ArrayDeque<>();
+
+    private @Nullable Table table;
+
+    private record Table(Schema schema, HeapMap<String, Row> rows) {}
 
     record Row(
             byte[] f0,
@@ -43,18 +50,27 @@ public final class DriftwoodBinding extends YcsbBinding {
     @Override
     public void init() {
         synchronized (DriftwoodBinding.class) {
-            if (schema != null) return;
-            String[] seeds =
-                    getProperties().getProperty(SEEDS, "localhost:7400").split(",", -1);
-            schema = Schema.declare(Driftwood.connect(seeds), Row.class);
-            rows = HeapMap.open(schema, "usertable", String.class, Row.class);
+            int connections = Integer.parseInt(getProperties().getProperty(CONNECTIONS, "1"));
+            Table next = SHARED.size() < connections ? connect() : SHARED.remove();
+            SHARED.add(next);
+            table = next;
         }
+    }
+
+    private Table connect() {
+        String[] seeds = getProperties().getProperty(SEEDS, "localhost:7400").split(",", -1);
+        Schema schema = Schema.declare(Driftwood.connect(seeds), Row.class);
+        return new Table(schema, HeapMap.open(schema, "usertable", String.class, Row.class));
+    }
+
+    private Table table() {
+        return Objects.requireNonNull(table);
     }
 
     @Override
     byte @Nullable [][] get(String key) {
-        try (TypedScope scope = schema.scope()) {
-            Row row = rows.get(scope, key);
+        try (TypedScope scope = table().schema.scope()) {
+            Row row = table().rows.get(scope, key);
             if (row == null) return null;
             return new byte[][] {row.f0, row.f1, row.f2, row.f3, row.f4, row.f5, row.f6, row.f7, row.f8, row.f9};
         }
@@ -62,25 +78,26 @@ public final class DriftwoodBinding extends YcsbBinding {
 
     @Override
     void put(String key, byte[][] row) {
-        try (TypedScope scope = schema.scope()) {
-            rows.put(
-                    scope,
-                    key,
-                    new Row(row[0], row[1], row[2], row[3], row[4], row[5], row[6], row[7], row[8], row[9]));
+        try (TypedScope scope = table().schema.scope()) {
+            table().rows
+                    .put(
+                            scope,
+                            key,
+                            new Row(row[0], row[1], row[2], row[3], row[4], row[5], row[6], row[7], row[8], row[9]));
         }
     }
 
     @Override
     boolean set(String key, int field, byte[] value) {
-        try (TypedScope scope = schema.scope()) {
-            return rows.set(scope, key, COLUMNS.get(field), value);
+        try (TypedScope scope = table().schema.scope()) {
+            return table().rows.set(scope, key, COLUMNS.get(field), value);
         }
     }
 
     @Override
     void remove(String key) {
-        try (TypedScope scope = schema.scope()) {
-            rows.remove(scope, key);
+        try (TypedScope scope = table().schema.scope()) {
+            table().rows.remove(scope, key);
         }
     }
 }

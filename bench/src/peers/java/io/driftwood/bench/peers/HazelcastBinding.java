@@ -7,6 +7,7 @@ import com.hazelcast.nio.ObjectDataOutput;
 import com.hazelcast.nio.serialization.DataSerializable;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** YCSB on an IMap with one synchronous backup. An update is one request, which runs where the row is. */
@@ -49,14 +50,18 @@ public final class HazelcastBinding extends YcsbBinding {
         }
     }
 
+    private static IMap<String, byte[]> rows() {
+        return Objects.requireNonNull(rows);
+    }
+
     @Override
     byte @Nullable [][] get(String key) {
-        return split(rows.get(key));
+        return split(rows().get(key));
     }
 
     @Override
     void put(String key, byte[][] row) {
-        rows.set(key, join(row));
+        rows().set(key, join(row));
     }
 
     @Override
@@ -64,11 +69,11 @@ public final class HazelcastBinding extends YcsbBinding {
         SetField change = new SetField();
         change.field = field;
         change.value = value;
-        return rows.executeOnKey(key, change);
+        return rows().executeOnKey(key, change);
     }
 
     @Override
     void remove(String key) {
-        rows.delete(key);
+        rows().delete(key);
     }
 }

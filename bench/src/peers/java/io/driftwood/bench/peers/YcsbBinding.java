@@ -3,6 +3,7 @@ package io.driftwood.bench.peers;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.Vector;
 import java.util.concurrent.atomic.LongAdder;
@@ -62,7 +63,10 @@ public abstract class YcsbBinding extends DB {
         return attempt(() -> {
             put(
                     key,
-                    Arrays.stream(NAMES).map(name -> values.get(name).toArray()).toArray(byte[][]::new));
+                    Arrays.stream(NAMES)
+                            .map(name ->
+                                    Objects.requireNonNull(values.get(name)).toArray())
+                            .toArray(byte[][]::new));
             return true;
         });
     }

@@ -38,10 +38,14 @@ final class YcsbLoad {
         C(1, 0, 0),
         F(0.5, 0, 0.5);
 
-        private final List<Double> proportions;
+        private final double reads;
+        private final double updates;
+        private final double readModifyWrites;
 
         Mix(double reads, double updates, double readModifyWrites) {
-            proportions = List.of(reads, updates, readModifyWrites);
+            this.reads = reads;
+            this.updates = updates;
+            this.readModifyWrites = readModifyWrites;
         }
     }
 
@@ -51,8 +55,8 @@ final class YcsbLoad {
     private volatile boolean running;
 
     /**
-     * The arguments are the system, the servers' cores, the directory, the rows, the threads, and the seconds of warm-up
-     * and of each workload. It prints a line for each workload.
+     * The arguments are the system, the servers' cores, the directory, the rows, the threads, the seconds of warm-up
+     * and of each workload, and Driftwood's connections. It prints a line for each workload.
      */
     public static void main(String[] args) throws Exception {
         PrintStream parent = System.out;
@@ -62,6 +66,7 @@ final class YcsbLoad {
             System.exit(1);
         });
         YcsbLoad load = new YcsbLoad();
+        load.properties.setProperty(DriftwoodBinding.CONNECTIONS, args[7]);
         load.start(args[0], CoreSet.parse(args[1]), Path.of(args[2]), Integer.parseInt(args[4]));
         load.insert(Integer.parseInt(args[3]));
         load.measure(Mix.F, Integer.parseInt(args[5]));
@@ -144,10 +149,9 @@ final class YcsbLoad {
     }
 
     private CoreWorkload workload(Mix mix) throws WorkloadException {
-        properties.setProperty("readproportion", mix.proportions.get(0).toString());
-        properties.setProperty("updateproportion", mix.proportions.get(1).toString());
-        properties.setProperty(
-                "readmodifywriteproportion", mix.proportions.get(2).toString());
+        properties.setProperty("readproportion", Double.toString(mix.reads));
+        properties.setProperty("updateproportion", Double.toString(mix.updates));
+        properties.setProperty("readmodifywriteproportion", Double.toString(mix.readModifyWrites));
         properties.setProperty("requestdistribution", "zipfian");
         properties.setProperty("operationcount", "0");
         CoreWorkload workload = new CoreWorkload();
