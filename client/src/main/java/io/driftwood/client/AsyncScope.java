@@ -55,18 +55,18 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<View> read(Ref object) {
-        return read(object, Path.NONE);
+        return read(object, ReadPath.NONE);
     }
 
-    public CompletableFuture<View> read(Ref object, Path path) {
+    public CompletableFuture<View> read(Ref object, ReadPath path) {
         return read(object, PathRead.ITSELF, path);
     }
 
-    public CompletableFuture<@Nullable View> follow(Ref object, int field, Path path) {
-        return read(object, Path.checkField(field), path);
+    public CompletableFuture<@Nullable View> follow(Ref object, int field, ReadPath path) {
+        return read(object, ReadPath.checkField(field), path);
     }
 
-    private CompletableFuture<View> read(Ref object, int field, Path path) {
+    private CompletableFuture<View> read(Ref object, int field, ReadPath path) {
         engine.checkOwns(object);
         PathRead read = new PathRead(owner.forNext(), object, field, path, engine.deadline(timeoutNs));
         engine.start(CallListener.Kind.READ, read, read.promise);
@@ -77,7 +77,7 @@ public final class AsyncScope {
      * Looks up a key in a {@link io.driftwood.wire.TableLayout table}, and unless the path is null, reads the value and
      * that path from it. A key that the table does not cover is a {@link ConflictException}.
      */
-    public CompletableFuture<Lookup> lookUp(Ref table, byte[] key, @Nullable Path path) {
+    public CompletableFuture<Lookup> lookUp(Ref table, byte[] key, @Nullable ReadPath path) {
         engine.checkOwns(table);
         PathRead read = new PathRead(owner.forNext(), table, key, path, engine.deadline(timeoutNs));
         engine.start(CallListener.Kind.READ, read, read.promise);
@@ -318,6 +318,6 @@ public final class AsyncScope {
 
     private static Optional<Message> message(HandleOwner owner, byte[] image) {
         if (image.length == 0) return Optional.empty();
-        return Optional.of(new Message(new View(owner, Refs.NULL, 0, image, 0, Path.NONE)));
+        return Optional.of(new Message(new View(owner, Refs.NULL, 0, image, 0, ReadPath.NONE)));
     }
 }

@@ -6,12 +6,12 @@ import java.util.Set;
 
 /** A chain that is being followed, which may cross shards many times. This decides where it ends. */
 final class Chain {
-    final Path.Edge edge;
+    final ReadPath.Edge edge;
     final Followed<View> links = new Followed<>(8);
     private final Set<Long> passed = new HashSet<>();
     private View last;
 
-    Chain(View start, Path.Edge edge) {
+    Chain(View start, ReadPath.Edge edge) {
         this.edge = edge;
         last = start;
         passed.add(start.id());

@@ -180,6 +180,6 @@ class ClientCall extends Request implements Runnable {
         byte[] image = Arrays.copyOfRange(in.array(), at, at + ObjectLayout.skip(in));
         owner.engine.program.hold(owner.rootSet, id);
         owner.engine.program.holdEdges(owner.rootSet, image, 0);
-        return new View(owner, id, shardOr(Refs.shard(id)), image, 0, Path.NONE);
+        return new View(owner, id, shardOr(Refs.shard(id)), image, 0, ReadPath.NONE);
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class OwnChanges {
     private final Source source;
     private final long start;
-    private final Path path;
+    private final ReadPath path;
     private final Map<Long, View> known = new HashMap<>();
     private final Set<Long> asked = new HashSet<>();
     private final List<CompletableFuture<View>> reads = new ArrayList<>();
@@ -26,14 +26,14 @@ final class OwnChanges {
 
     interface Source {
         /** Reads from the cluster. */
-        CompletableFuture<View> read(long id, Path path);
+        CompletableFuture<View> read(long id, ReadPath path);
 
         /** The object as the transaction will leave it, given how it was read. Null if it is neither read nor new. */
         @Nullable
-        View changed(long id, @Nullable View read, Path path);
+        View changed(long id, @Nullable View read, ReadPath path);
     }
 
-    OwnChanges(Source source, long start, Path path) {
+    OwnChanges(Source source, long start, ReadPath path) {
         this.source = source;
         this.start = start;
         this.path = path;
@@ -60,23 +60,23 @@ final class OwnChanges {
                 .whenComplete((all, failure) -> walk(result));
     }
 
-    private @Nullable View visit(long id, Path then) {
+    private @Nullable View visit(long id, ReadPath then) {
         View view = find(id, then);
         if (view == null) ask(id, then);
         return view;
     }
 
-    private void ask(long id, Path then) {
+    private void ask(long id, ReadPath then) {
         if (id != Refs.NULL && asked.add(id)) reads.add(source.read(id, then));
     }
 
-    private @Nullable View find(long id, Path then) {
+    private @Nullable View find(long id, ReadPath then) {
         if (id == Refs.NULL) return null;
         if (objects++ > Limit.PATH_OBJECTS.max()) throw new BadArgumentException(Limit.PATH_OBJECTS.reached());
         View view = source.changed(id, known.get(id), then);
         if (view == null) return null;
         for (int index = 0; index < then.edges.length; index++) {
-            Path.Edge edge = then.edges[index];
+            ReadPath.Edge edge = then.edges[index];
             switch (edge.reach()) {
                 case ONE -> {
                     if (edge.field() < view.refCount()) view.found(index, visit(view.getId(edge.field()), edge.then()));

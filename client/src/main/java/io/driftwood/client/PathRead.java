@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A read that follows a {@link Path}: one request for each stretch that lies together on a shard, all in parallel. */
+/** A read that follows a {@link ReadPath}: one request for each stretch that lies together on a shard, all in parallel. */
 final class PathRead implements Runnable {
     /** In place of a field: the path starts at the object itself. */
     static final int ITSELF = -1;
@@ -36,7 +36,7 @@ final class PathRead implements Runnable {
     /** The one that the start's own fields came in. */
     byte[] firstReply = ClientCall.NO_BYTES;
 
-    PathRead(HandleOwner owner, Ref start, int field, Path path, long deadlineNs) {
+    PathRead(HandleOwner owner, Ref start, int field, ReadPath path, long deadlineNs) {
         this.owner = owner;
         this.program = owner.engine.program;
         this.start = start;
@@ -45,7 +45,7 @@ final class PathRead implements Runnable {
     }
 
     /** Looks up a key. The read is of its value, unless the path is null. */
-    PathRead(HandleOwner owner, Ref table, byte[] key, @Nullable Path path, long deadlineNs) {
+    PathRead(HandleOwner owner, Ref table, byte[] key, @Nullable ReadPath path, long deadlineNs) {
         this.owner = owner;
         this.program = owner.engine.program;
         this.start = table;
@@ -107,7 +107,7 @@ final class PathRead implements Runnable {
             if (hasEdges) ops.bool(showsTarget).u16(edges);
         }
 
-        Stretch(long id, Path path) {
+        Stretch(long id, ReadPath path) {
             this(id, path.size(), true);
             path.writeEdges(ops);
             if (path.isImmutable) expectImmutable();
@@ -120,7 +120,7 @@ final class PathRead implements Runnable {
         }
 
         /** Goes on from an edge that this request's shard did not follow. */
-        final void goOn(long next, Path then, Consumer<View> found) {
+        final void goOn(long next, ReadPath then, Consumer<View> found) {
             FromObject rest = new FromObject(next, then, found);
             if (!passesOn || !then.isImmutable || Refs.shard(next) == shardOr(0)) {
                 submit(rest);
@@ -149,13 +149,13 @@ final class PathRead implements Runnable {
         }
 
         /** Reads an image, and what a path found from it. */
-        final View visit(long object, Path path, Reader in) {
+        final View visit(long object, ReadPath path, Reader in) {
             int at = in.position();
             ObjectLayout.skip(in);
             program.holdEdges(owner.rootSet, in.array(), at);
             View view = new View(owner, object, object == id ? shardOr(0) : Refs.shard(object), in.array(), at, path);
             for (int index = 0; index < path.edges.length; index++) {
-                Path.Edge edge = path.edges[index];
+                ReadPath.Edge edge = path.edges[index];
                 switch (edge.reach()) {
                     case ONE -> readOne(view, index, edge.then(), in);
                     case EACH -> readEach(view.beginEach(index), in.u16(), edge.then(), in);
@@ -165,13 +165,13 @@ final class PathRead implements Runnable {
             return view;
         }
 
-        private void readOne(View from, int index, Path then, Reader in) {
+        private void readOne(View from, int index, ReadPath then, Reader in) {
             long next = in.i64();
             if (isPresent(in)) from.found(index, visit(next, then, in));
             else if (next != Refs.NULL) goOn(next, then, view -> from.found(index, view));
         }
 
-        private void readEach(Followed<@Nullable View> elements, int count, Path then, Reader in) {
+        private void readEach(Followed<@Nullable View> elements, int count, ReadPath then, Reader in) {
             for (int i = 0; i < count; i++) {
                 long next = in.i64();
                 boolean isPresent = isPresent(in);
@@ -201,10 +201,10 @@ final class PathRead implements Runnable {
         }
     }
 
-    private static void skipObject(Path path, Reader in) {
+    private static void skipObject(ReadPath path, Reader in) {
         ObjectLayout.skip(in);
-        for (Path.Edge edge : path.edges) {
-            boolean isEach = edge.reach() == Path.Reach.EACH;
+        for (ReadPath.Edge edge : path.edges) {
+            boolean isEach = edge.reach() == ReadPath.Reach.EACH;
             for (int left = isEach ? in.u16() : edge.times(); left > 0; left--) {
                 in.skip(Long.BYTES);
                 if (in.bool()) skipObject(edge.then(), in);
@@ -214,10 +214,10 @@ final class PathRead implements Runnable {
     }
 
     private final class FromObject extends Stretch {
-        private final Path path;
+        private final ReadPath path;
         private final Consumer<View> found;
 
-        FromObject(long id, Path path, Consumer<View> found) {
+        FromObject(long id, ReadPath path, Consumer<View> found) {
             super(id, path);
             this.path = path;
             this.found = found;
@@ -248,12 +248,12 @@ final class PathRead implements Runnable {
 
     /** A key's value in a table. */
     private final class FromEntry extends Stretch {
-        private final @Nullable Path path;
+        private final @Nullable ReadPath path;
         long tag;
         int entries;
         long value;
 
-        FromEntry(byte[] key, @Nullable Path path) {
+        FromEntry(byte[] key, @Nullable ReadPath path) {
             super(Op.GET_ENTRY, start.id(), 7 + key.length + (path == null ? 0 : PathLayout.EDGE_BYTES * path.size()));
             this.path = path;
             ops.bytes(key).bool(path != null).u16(path == null ? 0 : path.size());
@@ -275,9 +275,9 @@ final class PathRead implements Runnable {
 
     /** What a field of the start points to, without the start's own image. */
     private final class FromField extends Stretch {
-        private final Path path;
+        private final ReadPath path;
 
-        FromField(int field, Path path) {
+        FromField(int field, ReadPath path) {
             super(start.id(), 1 + path.size(), false);
             this.path = path;
             PathLayout.writeEdge(ops, field, path.isImmutable ? 1 | PathLayout.IMMUTABLE : 1, path.size());

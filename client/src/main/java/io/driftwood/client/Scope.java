@@ -91,12 +91,12 @@ public final class Scope implements AutoCloseable {
     }
 
     /** Reads an object and those that a path leads to from it. See {@link View#follow}. */
-    public View read(Ref object, Path path) {
+    public View read(Ref object, ReadPath path) {
         return engine.await(blocking().read(object, path));
     }
 
     /** The same for what a field points to, or null if it is null. The object itself, which may be large, is not sent. */
-    public @Nullable View follow(Ref object, int field, Path path) {
+    public @Nullable View follow(Ref object, int field, ReadPath path) {
         return engine.await(blocking().follow(object, field, path));
     }
 

@@ -63,22 +63,22 @@ public final class Transaction {
     }
 
     public View read(Ref object) {
-        return read(object, Path.NONE);
+        return read(object, ReadPath.NONE);
     }
 
     /** Reads an object and those that a path leads to from it. See {@link View#follow}. */
-    public View read(Ref object, Path path) {
+    public View read(Ref object, ReadPath path) {
         return await(readAsync(object, path));
     }
 
     /** For reads that should overlap, and for the body of an asynchronous transaction. */
-    public synchronized CompletableFuture<View> readAsync(Ref object, Path path) {
+    public synchronized CompletableFuture<View> readAsync(Ref object, ReadPath path) {
         checkRunning();
         if (writes.isEmpty() && !isNew(object)) return readCommitted(object, path);
         return new OwnChanges(new Changes(), idOf(object), path).read();
     }
 
-    private CompletableFuture<View> readCommitted(Ref object, Path path) {
+    private CompletableFuture<View> readCommitted(Ref object, ReadPath path) {
         engine.checkOwns(object);
         PathRead read = new PathRead(owner, object, PathRead.ITSELF, path, deadlineNs);
         engine.start(CallListener.Kind.READ, read, read.promise);
@@ -89,18 +89,18 @@ public final class Transaction {
      * Reads what one field points to, and a path from there, or gives null. Only that field of the object has to stay as it
      * is, so this suits a large table.
      */
-    public synchronized CompletableFuture<@Nullable View> followAsync(Ref object, int field, Path path) {
+    public synchronized CompletableFuture<@Nullable View> followAsync(Ref object, int field, ReadPath path) {
         long id = idOf(object);
         if (isNew(object) || !writesTo(id).isEmpty())
-            return readAsync(object, Path.NONE).thenCompose(view -> readUnlessNull(view.getRef(field), path));
+            return readAsync(object, ReadPath.NONE).thenCompose(view -> readUnlessNull(view.getRef(field), path));
         boolean isUnchanged = writes.isEmpty();
-        PathRead read = new PathRead(owner, object, field, isUnchanged ? path : Path.NONE, deadlineNs);
+        PathRead read = new PathRead(owner, object, field, isUnchanged ? path : ReadPath.NONE, deadlineNs);
         engine.start(CallListener.Kind.READ, read, read.promise);
         CompletableFuture<@Nullable View> found = read.promise.thenQuietly(tree -> noteField(id, field, read, tree));
         return isUnchanged ? found : found.thenCompose(view -> readUnlessNull(view == null ? null : view.ref(), path));
     }
 
-    private CompletableFuture<@Nullable View> readUnlessNull(@Nullable Ref object, Path path) {
+    private CompletableFuture<@Nullable View> readUnlessNull(@Nullable Ref object, ReadPath path) {
         if (object == null) return CompletableFuture.completedFuture(null);
         return readAsync(stored(object), path).thenApply(view -> view);
     }
@@ -113,11 +113,11 @@ public final class Transaction {
     }
 
     /** As {@link AsyncScope#lookUp}. Only that entry of the table, and its tag, have to stay as they are. */
-    public synchronized CompletableFuture<Lookup> lookUpAsync(Ref table, byte[] key, @Nullable Path path) {
+    public synchronized CompletableFuture<Lookup> lookUpAsync(Ref table, byte[] key, @Nullable ReadPath path) {
         checkRunning();
         CompletableFuture<Lookup> found;
         if (isNew(table) || !writesTo(table.id).isEmpty()) {
-            found = readAsync(table, Path.NONE).thenApply(view -> lookUpIn(view, key));
+            found = readAsync(table, ReadPath.NONE).thenApply(view -> lookUpIn(view, key));
         } else {
             engine.checkOwns(table);
             byte[] copy = key.clone();
@@ -169,14 +169,14 @@ public final class Transaction {
 
     private final class Changes implements OwnChanges.Source {
         @Override
-        public CompletableFuture<View> read(long id, Path path) {
+        public CompletableFuture<View> read(long id, ReadPath path) {
             synchronized (Transaction.this) {
                 return readCommitted(stored(owner.handle(id)), path);
             }
         }
 
         @Override
-        public @Nullable View changed(long id, @Nullable View read, Path path) {
+        public @Nullable View changed(long id, @Nullable View read, ReadPath path) {
             synchronized (Transaction.this) {
                 if (Refs.isName(id)) return new View(owner, id, 0, image(owner.handle(id)), 0, path);
                 if (read == null) return null;
@@ -282,7 +282,7 @@ public final class Transaction {
     /** Unless the object has this type, the transaction fails with a {@link WrongTypeException}. */
     public synchronized void expectType(Ref object, int type) {
         long id = idOf(object);
-        View known = isNew(object) ? new View(owner, id, 0, image(object), 0, Path.NONE) : seen.get(id);
+        View known = isNew(object) ? new View(owner, id, 0, image(object), 0, ReadPath.NONE) : seen.get(id);
         if (known == null) {
             reads.add(new Access.ExpectType(id, Draft.checkType(type)));
             expectsTypes = true;

@@ -26,7 +26,7 @@ public final class View {
     private final byte[] bytes;
     private final int at;
     private final long header;
-    private final Path path;
+    private final ReadPath path;
 
     /** What each plain edge of the path found, by its index. */
     private final @Nullable View[] followed;
@@ -34,7 +34,7 @@ public final class View {
     private @Nullable Followed<@Nullable View> elements;
     private Map<Integer, Followed<View>> chains = Map.of();
 
-    View(HandleOwner owner, long id, int shard, byte[] bytes, int at, Path path) {
+    View(HandleOwner owner, long id, int shard, byte[] bytes, int at, ReadPath path) {
         this.shard = shard;
         this.owner = owner;
         this.id = id;
@@ -114,25 +114,25 @@ public final class View {
                 .order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    /** What the read's {@link Path} found at the end of an edge. Null if the field is null or the object lacks it. */
+    /** What the read's {@link ReadPath} found at the end of an edge. Null if the field is null or the object lacks it. */
     public @Nullable View follow(int field) {
-        int edge = path.indexOf(Path.Reach.ONE, field);
+        int edge = path.indexOf(ReadPath.Reach.ONE, field);
         if (edge < 0) throw new BadArgumentException("the read's path did not follow field " + field);
         return followed[edge];
     }
 
-    /** Whether the read's {@link Path} had a plain edge for this field. */
+    /** Whether the read's {@link ReadPath} had a plain edge for this field. */
     public boolean hasFollowed(int field) {
-        return path.indexOf(Path.Reach.ONE, field) >= 0;
+        return path.indexOf(ReadPath.Reach.ONE, field) >= 0;
     }
 
-    /** What {@link Path#each} found: for each reference field, what it points to, or null. */
+    /** What {@link ReadPath#each} found: for each reference field, what it points to, or null. */
     public Followed<@Nullable View> followEach() {
         if (elements == null) throw new BadArgumentException("the read's path did not follow each element");
         return elements;
     }
 
-    /** What {@link Path#chain} found, after this object. */
+    /** What {@link ReadPath#chain} found, after this object. */
     public Followed<View> followChain(int field) {
         Followed<View> links = chains.get(field);
         if (links == null) throw new BadArgumentException("the read's path did not follow a chain by field " + field);

@@ -30,7 +30,7 @@ class PassedRepliesTest {
 
     PassedRepliesTest() {
         lendSlowly(id(2, 1));
-        read = scope.async().read(lendSlowly(id(1, 1)), Path.edge(0, Path.NONE.immutable()));
+        read = scope.async().read(lendSlowly(id(1, 1)), ReadPath.edge(0, ReadPath.NONE.immutable()));
         first = stage.one(MessageType.READ);
     }
 

@@ -208,7 +208,8 @@ class RequestsTest {
 
     @Test
     void aPathGoesOnAcrossShardsInParallel() {
-        var read = async.read(a, Path.edge(0, Path.edge(0)).and(1).and(2).and(3));
+        var read =
+                async.read(a, ReadPath.edge(0, ReadPath.edge(0)).and(1).and(2).and(3));
         Writer root = image(id(2, 2), id(1, 2), id(3, 2), 0);
         stage.reply(
                 stage.one(MessageType.READ),
@@ -227,7 +228,7 @@ class RequestsTest {
 
     @Test
     void everyRemoteElementIsAskedForInTheSecondRound() {
-        var read = async.read(a, Path.each(Path.NONE.immutable()));
+        var read = async.read(a, ReadPath.each(ReadPath.NONE.immutable()));
         Writer list = image(id(2, 2), id(3, 2), id(1, 2), id(2, 3), 0);
         Writer count = new Writer().u16(5);
         Sent first = stage.one(MessageType.READ);
@@ -253,7 +254,7 @@ class RequestsTest {
 
     @Test
     void aWrongHintCostsOneMoreRequest() {
-        var read = async.read(a, Path.NONE.immutable());
+        var read = async.read(a, ReadPath.NONE.immutable());
         stage.reply(stage.one(MessageType.IMMUTABLE_READ), outcome(Outcome.UNCONFIRMED));
         stage.reply(stage.one(MessageType.READ), ok(image()));
         assertEquals(a.id(), result(read).id());

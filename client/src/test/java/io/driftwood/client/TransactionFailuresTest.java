@@ -41,8 +41,8 @@ class TransactionFailuresTest {
 
     /** Reads a and b, which come in two replies, and then goes on. */
     private CompletableFuture<Void> afterReadingBoth(Consumer<Transaction> rest) {
-        var attempt =
-                async.transactOnce(tx -> CompletableFuture.allOf(tx.readAsync(a, Path.NONE), tx.readAsync(b, Path.NONE))
+        var attempt = async.transactOnce(
+                tx -> CompletableFuture.allOf(tx.readAsync(a, ReadPath.NONE), tx.readAsync(b, ReadPath.NONE))
                         .thenRun(() -> rest.accept(tx)));
         for (Sent read : stage.take(MessageType.READ)) stage.reply(read, ok(image()));
         return attempt;

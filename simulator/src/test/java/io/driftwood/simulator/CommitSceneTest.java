@@ -16,8 +16,8 @@ import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
@@ -192,8 +192,8 @@ class CommitSceneTest {
     void x8ValuesThatChangeAndChangeBackDoNotPassForOneInstant() {
         CompletableFuture<Boolean> flipped = new CompletableFuture<>();
         CompletableFuture<Boolean> bodyMayEnd = new CompletableFuture<>();
-        var sum = one.heap.transactOnce(tx -> tx.readAsync(x, Path.NONE)
-                .thenCompose(first -> flipped.thenCompose(_ -> tx.readAsync(y, Path.NONE))
+        var sum = one.heap.transactOnce(tx -> tx.readAsync(x, ReadPath.NONE)
+                .thenCompose(first -> flipped.thenCompose(_ -> tx.readAsync(y, ReadPath.NONE))
                         .thenCombine(bodyMayEnd, (second, _) -> first.getLong(0) + second.getLong(0))));
         world.runFor(50 * MS);
         await(other.setBoth(othersX, othersY, 1));

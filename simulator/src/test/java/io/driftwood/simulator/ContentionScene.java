@@ -11,8 +11,8 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
 import io.driftwood.client.OutcomeUnknownException;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
@@ -88,7 +88,7 @@ final class ContentionScene implements AutoCloseable {
         /** Reads the cells, and adds one to each if it writes. */
         CompletableFuture<Void> visit(Transaction tx, List<Ref> some, boolean writes) {
             return CompletableFuture.allOf(some.stream()
-                    .map(cell -> tx.readAsync(cell, Path.NONE).thenAccept(view -> {
+                    .map(cell -> tx.readAsync(cell, ReadPath.NONE).thenAccept(view -> {
                         if (writes) tx.setLong(cell, 0, view.getLong(0) + 1);
                     }))
                     .toArray(CompletableFuture[]::new));

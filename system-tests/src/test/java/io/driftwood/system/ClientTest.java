@@ -20,8 +20,8 @@ import io.driftwood.client.Message;
 import io.driftwood.client.NoTicketException;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Result;
@@ -89,7 +89,8 @@ class ClientTest extends SmallCluster {
             batch.commit();
             assertTrue(linked.get());
             assertEquals(
-                    first.id(), walk(scope.read(anchor, Path.along(0, 0, 0)), 3).id());
+                    first.id(),
+                    walk(scope.read(anchor, ReadPath.along(0, 0, 0)), 3).id());
             Ref far = scope.allocate(node(1), Draft.of().longs(0));
             assertThrows(
                     BadArgumentException.class,
@@ -115,7 +116,7 @@ class ClientTest extends SmallCluster {
                 id = ring.get(2).id();
             }
             cycles(3);
-            assertEquals(2, walk(outer.read(start, Path.along(0, 0)), 2).getLong(0));
+            assertEquals(2, walk(outer.read(start, ReadPath.along(0, 0)), 2).getLong(0));
         }
         cycles(3);
         assertFalse(heap.automatic().exists(id));

@@ -10,8 +10,8 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.Operator;
 import io.driftwood.client.OutcomeUnknownException;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.collections.HeapList;
@@ -75,16 +75,16 @@ class LimitsTest extends SmallCluster {
             names(Limit.REWRITTEN_BYTES, () -> repeat(scope, 4, batch -> batch.setBytes(other, 1, new byte[1])));
             atLimit(Limit.NEW_OBJECTS, n -> repeat(scope, n, batch -> batch.allocate(Draft.of())));
             atLimit(Limit.PATH_EDGES, n -> {
-                Path path = Path.NONE;
+                ReadPath path = ReadPath.NONE;
                 for (int field = 0; field < n; field++) path = path.and(field);
                 scope.read(large, path);
             });
-            atLimit(Limit.PATH_REPEATS, n -> scope.read(large, Path.chain(0, n, Path.NONE)));
+            atLimit(Limit.PATH_REPEATS, n -> scope.read(large, ReadPath.chain(0, n, ReadPath.NONE)));
             Ref[] row = new Ref[256];
             Arrays.fill(row, scope.allocate(Draft.of()));
             Arrays.fill(row, scope.allocate(Draft.of().refs(row)));
             Ref table = scope.allocate(Draft.of().refs(row));
-            names(Limit.PATH_OBJECTS, () -> scope.read(table, Path.each(Path.each(Path.NONE))));
+            names(Limit.PATH_OBJECTS, () -> scope.read(table, ReadPath.each(ReadPath.each(ReadPath.NONE))));
         }
     }
 

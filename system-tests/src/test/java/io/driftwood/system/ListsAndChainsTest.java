@@ -9,8 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Followed;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Fetch;
@@ -51,7 +51,7 @@ class ListsAndChainsTest extends SmallCluster {
     }
 
     private static final Fetch<Voyage> STOPS = Fetch.each(Voyage.STOPS);
-    private static final Fetch<Entry> REST = Fetch.chain(Entry.NEXT, Path.MAX_REPEATS, Fetch.each(Entry.STOPS));
+    private static final Fetch<Entry> REST = Fetch.chain(Entry.NEXT, ReadPath.MAX_REPEATS, Fetch.each(Entry.STOPS));
 
     private TypedScope scope() {
         return Schema.declare(heap, Thing.class).scope();
@@ -167,17 +167,17 @@ class ListsAndChainsTest extends SmallCluster {
     @Test
     void theCallerIsToldOfWhatLiesPastTheBound() {
         try (TypedScope scope = scope()) {
-            var first =
-                    chain(scope, Path.MAX_REPEATS + 2, -1, i -> node(i / 1000)).getFirst();
+            var first = chain(scope, ReadPath.MAX_REPEATS + 2, -1, i -> node(i / 1000))
+                    .getFirst();
             var links = scope.read(first, Fetch.chain(Entry.NEXT)).followChain(Entry.NEXT);
-            assertEquals(upTo(1, Path.MAX_REPEATS + 1), numbers(links));
+            assertEquals(upTo(1, ReadPath.MAX_REPEATS + 1), numbers(links));
             assertTrue(links.reachedBound());
 
-            var log = Collections.nCopies(Path.MAX_REPEATS + 1, first);
+            var log = Collections.nCopies(ReadPath.MAX_REPEATS + 1, first);
             Snapshot<Voyage> voyage =
                     scope.read(scope.allocate(Voyage.class, new Voyage(List.of(), 0, log)), Fetch.each(Voyage.LOG));
             assertEquals(log, voyage.value().log());
-            assertEquals(Path.MAX_REPEATS, voyage.followEach(Voyage.LOG).size());
+            assertEquals(ReadPath.MAX_REPEATS, voyage.followEach(Voyage.LOG).size());
             assertTrue(voyage.followEach(Voyage.LOG).reachedBound());
         }
     }

@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Lookup;
-import io.driftwood.client.Path;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.collections.BranchCache.Route;
@@ -68,12 +68,12 @@ final class BTree implements AutoCloseable {
         return schema.heap().await(future);
     }
 
-    CompletableFuture<Lookup> lookUp(Source source, byte[] key, @Nullable Path path) {
+    CompletableFuture<Lookup> lookUp(Source source, byte[] key, @Nullable ReadPath path) {
         return call(source, key, node -> source.lookUp(node, key, path), 0);
     }
 
     /** Reads the node that covers a key, and unless the path is null, its values. */
-    CompletableFuture<TreeNode> read(Source source, byte[] key, @Nullable Path valuePath) {
+    CompletableFuture<TreeNode> read(Source source, byte[] key, @Nullable ReadPath valuePath) {
         Function<Source.Page, TreeNode> check = page -> {
             TreeNode node = TreeNode.of(page);
             if (!node.covers(key)) throw new ConflictException("the node no longer covers the key");

@@ -9,8 +9,8 @@ import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.OutcomeUnknownException;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
@@ -138,7 +138,7 @@ public final class HeapList<T> implements AutoCloseable {
         if (page == null) return null;
         if (context instanceof TypedScope scope)
             return Handle.ofNullable(type, scope.raw().getRef(page, offset(index)));
-        View found = heap.await(((TypedTransaction) context).raw().followAsync(page, offset(index), Path.NONE));
+        View found = heap.await(((TypedTransaction) context).raw().followAsync(page, offset(index), ReadPath.NONE));
         return found == null ? null : Handle.of(type, found.ref());
     }
 

@@ -5,7 +5,7 @@ import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Lookup;
 import io.driftwood.client.OutcomeUnknownException;
-import io.driftwood.client.Path;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
@@ -58,7 +58,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     final KeyCodec<K> codec;
     private final Schema schema;
     private final Class<V> type;
-    private final Path valuePath;
+    private final ReadPath valuePath;
     private final Spread spread;
     private final Reopening<Opened<V>> opened;
 
@@ -203,7 +203,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         return schema.<@Nullable V>watch(tx -> get(tx, key));
     }
 
-    private Lookup lookUp(Context context, K key, @Nullable Path path) {
+    private Lookup lookUp(Context context, K key, @Nullable ReadPath path) {
         byte[] bytes = encode(key);
         if (context instanceof TypedTransaction tx)
             return tree().await(TreeChanges.of(merger(), tx).lookUp(bytes, path));
@@ -337,7 +337,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         opened.close();
     }
 
-    private static Stream<Scan.Item> scan(Merger of, Context context, Scan.Bounds bounds, @Nullable Path valuePath) {
+    private static Stream<Scan.Item> scan(
+            Merger of, Context context, Scan.Bounds bounds, @Nullable ReadPath valuePath) {
         Source source = new Source(context);
         return new Scan(of.tree, () -> source, bounds, valuePath, ownChanges(of, context, bounds)).stream();
     }

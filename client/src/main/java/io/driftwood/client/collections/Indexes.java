@@ -2,8 +2,8 @@ package io.driftwood.client.collections;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Lookup;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
@@ -222,7 +222,7 @@ final class Indexes<V> implements AutoCloseable {
         Stored target = named(index.name);
         if (target == null || target.merger == null) return false;
         Kept<V> building = new Kept<>(index, target.merger);
-        Path valuePath = Fetch.<V>alone().path(type);
+        ReadPath valuePath = Fetch.<V>alone().path(type);
         forEachLeaf(map, valuePath, (tx, leaf) -> {
             if ((leaf.tag() & target.bit) != 0) return;
             List<Edit> edits = new ArrayList<>();
@@ -270,7 +270,7 @@ final class Indexes<V> implements AutoCloseable {
     }
 
     /** Each in a transaction of its own. A split passes a leaf's tag on, so no key escapes. */
-    private void forEachLeaf(BTree tree, @Nullable Path valuePath, BiConsumer<TypedTransaction, TreeNode> step) {
+    private void forEachLeaf(BTree tree, @Nullable ReadPath valuePath, BiConsumer<TypedTransaction, TreeNode> step) {
         for (byte[] next = Keys.FIRST; Keys.isBelow(next, Keys.END); ) {
             byte[] key = next;
             try (TypedScope scope = schema.scope()) {

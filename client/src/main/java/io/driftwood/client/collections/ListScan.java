@@ -1,7 +1,7 @@
 package io.driftwood.client.collections;
 
 import io.driftwood.client.Driftwood;
-import io.driftwood.client.Path;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Fetch;
@@ -24,7 +24,7 @@ final class ListScan<T> implements AutoCloseable {
     private final Driftwood heap;
     private final ListPages pages;
     private final Class<T> type;
-    private final Path valuePath;
+    private final ReadPath valuePath;
     private final long size;
     private final Supplier<Source> sources;
     private final Deque<Pending> reading = new ArrayDeque<>();

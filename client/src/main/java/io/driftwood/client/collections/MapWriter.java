@@ -4,8 +4,8 @@ import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.HeapFullException;
 import io.driftwood.client.Lookup;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Result;
 import io.driftwood.client.collections.Indexes.Version;
@@ -38,7 +38,7 @@ final class MapWriter<V> {
     private final Merger merger;
     private final Indexes<V> indexes;
     private final Class<V> type;
-    private final Path valuePath;
+    private final ReadPath valuePath;
 
     /** By leaf. There is at most one for each thread. */
     private final Map<Long, CompletableFuture<Boolean>> splitting = new ConcurrentHashMap<>();

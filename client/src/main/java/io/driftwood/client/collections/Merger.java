@@ -3,7 +3,7 @@ package io.driftwood.client.collections;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.driftwood.client.ConflictException;
-import io.driftwood.client.Path;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.collections.TreeNode.Entry;
 import io.driftwood.client.typed.TypedScope;
@@ -84,7 +84,7 @@ final class Merger {
         if (parent.size() == 1) return completedFuture(Step.ONLY_CHILD);
         int at = parent.entries().stream().map(Entry::value).toList().indexOf(node.ref());
         if (at < 0) throw new ConflictException("a node has left its parent");
-        return tx.readAsync(parent.value(at == 0 ? 1 : at - 1), Path.NONE).thenApply(view -> {
+        return tx.readAsync(parent.value(at == 0 ? 1 : at - 1), ReadPath.NONE).thenApply(view -> {
             TreeNode sibling = TreeNode.of(new Source.Page(view, null));
             // Leaves that differ in their tags are in different indexes.
             if (sibling.tag() != node.tag() || sibling.size() + node.size() > BTree.CAPACITY) return Step.STAYS;

@@ -1,6 +1,6 @@
 package io.driftwood.client.collections;
 
-import io.driftwood.client.Path;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.View;
 import io.driftwood.client.collections.BranchCache.Route;
 import io.driftwood.client.collections.TreeChanges.Change;
@@ -28,7 +28,7 @@ final class Scan implements AutoCloseable {
     private final BTree tree;
     private final Supplier<Source> sources;
     private final Bounds bounds;
-    private final @Nullable Path valuePath;
+    private final @Nullable ReadPath valuePath;
     private final NavigableMap<byte[], Change> ownChanges;
     private final Deque<Pending> reading = new ArrayDeque<>();
     private @Nullable Source current;
@@ -61,7 +61,7 @@ final class Scan implements AutoCloseable {
             BTree tree,
             Supplier<Source> sources,
             Bounds bounds,
-            @Nullable Path valuePath,
+            @Nullable ReadPath valuePath,
             NavigableMap<byte[], Change> ownChanges) {
         this.tree = tree;
         this.sources = sources;

@@ -3,7 +3,7 @@ package io.driftwood.client.collections;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Followed;
 import io.driftwood.client.Lookup;
-import io.driftwood.client.Path;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Context;
@@ -36,20 +36,20 @@ record Source(Context context, boolean isOwn) {
                 : tx().raw().keep(handle);
     }
 
-    CompletableFuture<View> read(Ref object, Path path) {
+    CompletableFuture<View> read(Ref object, ReadPath path) {
         if (context instanceof TypedScope scope) return scope.raw().async().read(object, path);
         return tx().raw().readAsync(object, path);
     }
 
-    CompletableFuture<Lookup> lookUp(Ref table, byte[] key, @Nullable Path path) {
+    CompletableFuture<Lookup> lookUp(Ref table, byte[] key, @Nullable ReadPath path) {
         if (context instanceof TypedScope scope) return scope.raw().async().lookUp(table, key, path);
         return tx().raw().lookUpAsync(table, key, path);
     }
 
     /** Unless the path is null, the values come with it, if they fit in one reply. */
-    CompletableFuture<Page> readPage(Ref page, @Nullable Path valuePath) {
-        if (valuePath == null) return read(page, Path.NONE).thenApply(view -> new Page(view, null));
-        return read(page, Path.each(valuePath))
+    CompletableFuture<Page> readPage(Ref page, @Nullable ReadPath valuePath) {
+        if (valuePath == null) return read(page, ReadPath.NONE).thenApply(view -> new Page(view, null));
+        return read(page, ReadPath.each(valuePath))
                 .thenApply(view -> new Page(view, view.followEach()))
                 .exceptionallyCompose(failure -> Parts.cause(failure) instanceof BadArgumentException
                         ? readPage(page, null)
@@ -57,7 +57,7 @@ record Source(Context context, boolean isOwn) {
     }
 
     /** What a field that is not null points to. It is read now unless it came with its page. */
-    CompletableFuture<View> value(Page page, int field, Path valuePath) {
+    CompletableFuture<View> value(Page page, int field, ReadPath valuePath) {
         View came = page.values == null || field >= page.values.size() ? null : page.values.get(field);
         if (came != null) return CompletableFuture.completedFuture(came);
         return read(Objects.requireNonNull(page.view.getRef(field)), valuePath);

@@ -7,8 +7,8 @@ import io.driftwood.client.ConflictException;
 import io.driftwood.client.Deferred;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Lookup;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.collections.TreeNode.Entry;
@@ -73,7 +73,7 @@ final class TreeChanges implements Deferred {
     }
 
     /** As {@link BTree#lookUp}, with this attempt's changes. */
-    CompletableFuture<Lookup> lookUp(byte[] key, @Nullable Path path) {
+    CompletableFuture<Lookup> lookUp(byte[] key, @Nullable ReadPath path) {
         Change change = known.get(key);
         if (change == null)
             return tree.lookUp(source, key, path).thenApply(found -> {
@@ -146,7 +146,7 @@ final class TreeChanges implements Deferred {
         int capacity = splitsOnlyToInsert && added == 0 ? TableLayout.MAX_ENTRIES : CAPACITY;
         boolean fits = kept + Math.max(1, added) <= capacity && !(added > 0 && isCramped(node.homeShard()));
         if (!fits || changes.size() > MAX_SINGLE_WRITES)
-            return tx.readAsync(node, Path.NONE)
+            return tx.readAsync(node, ReadPath.NONE)
                     .thenApply(view -> rewrite(TreeNode.of(new Source.Page(view, null)), changes, added > 0));
         changes.stream()
                 .sorted(Comparator.comparingInt(Change::growth))

@@ -1,12 +1,12 @@
 package io.driftwood.client.typed;
 
-import io.driftwood.client.Path;
+import io.driftwood.client.ReadPath;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The objects to read along with a {@code T}: a typed {@link Path}. Keep it in a constant.
+ * The objects to read along with a {@code T}: a typed {@link ReadPath}. Keep it in a constant.
  *
  * <pre>{@code
  * Fetch<Order> plan = Fetch.of(Order.SHIPMENT, Fetch.of(Shipment.HOLD).and(Shipment.ROUTE, Fetch.each(Route.LEGS)));
@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fetch<T> {
     /** What every read of a type follows: its lists, which are objects of their own. */
-    private static final ClassValue<Path> OWN_PATH = new ClassValue<>() {
+    private static final ClassValue<ReadPath> OWN_PATH = new ClassValue<>() {
         @Override
-        protected Path computeValue(Class<?> type) {
-            Path path = isImmutable(type) ? Path.NONE.immutable() : Path.NONE;
+        protected ReadPath computeValue(Class<?> type) {
+            ReadPath path = isImmutable(type) ? ReadPath.NONE.immutable() : ReadPath.NONE;
             if (!type.isRecord()) return path;
             for (int field : RecordLayout.of(type).listFields) path = path.and(field, Lists.ALONE);
             return path;
@@ -27,12 +27,12 @@ public final class Fetch<T> {
     };
 
     /** Null for {@link #alone}, which does not know its type. */
-    private final @Nullable Path path;
+    private final @Nullable ReadPath path;
 
     /** Whether it leads to a handle that may be of several types, whose lists it therefore cannot name. */
     private final boolean meetsOpenType;
 
-    private Fetch(@Nullable Path path, boolean meetsOpenType) {
+    private Fetch(@Nullable ReadPath path, boolean meetsOpenType) {
         this.path = path;
         this.meetsOpenType = meetsOpenType;
     }
@@ -56,7 +56,7 @@ public final class Fetch<T> {
         return Fetch.<T>alone().and(field, then);
     }
 
-    /** The elements of a list, up to {@link Path#MAX_REPEATS}. See {@link Snapshot#followEach}. */
+    /** The elements of a list, up to {@link ReadPath#MAX_REPEATS}. See {@link Snapshot#followEach}. */
     public static <T, U> Fetch<T> each(Field<T, List<Handle<U>>> list) {
         return each(list, alone());
     }
@@ -67,10 +67,10 @@ public final class Fetch<T> {
 
     /**
      * What a link leads to, and that object's link, and so on: to null, once around a ring, or for {@link
-     * Path#MAX_REPEATS} links. See {@link Snapshot#followChain}.
+     * ReadPath#MAX_REPEATS} links. See {@link Snapshot#followChain}.
      */
     public static <T> Fetch<T> chain(Field<T, Handle<T>> link) {
-        return chain(link, Path.MAX_REPEATS, alone());
+        return chain(link, ReadPath.MAX_REPEATS, alone());
     }
 
     /** @param then what to read along with each object that a link leads to */
@@ -95,27 +95,27 @@ public final class Fetch<T> {
     }
 
     public Fetch<T> andChain(Field<T, Handle<T>> link) {
-        return andChain(link, Path.MAX_REPEATS, alone());
+        return andChain(link, ReadPath.MAX_REPEATS, alone());
     }
 
     public Fetch<T> andChain(Field<T, Handle<T>> link, int maxLinks, Fetch<T> then) {
         return with(pathAt(link).andChain(link.slot.refField(), maxLinks, then.pathBeyond(link)), link, then);
     }
 
-    private Fetch<T> with(Path longer, Field<T, ?> field, Fetch<?> then) {
+    private Fetch<T> with(ReadPath longer, Field<T, ?> field, Fetch<?> then) {
         return new Fetch<>(longer, meetsOpenType || then.mayMissLists(field.slot.target()));
     }
 
-    private Path pathAt(Field<?, ?> field) {
+    private ReadPath pathAt(Field<?, ?> field) {
         return path(field.layout.type);
     }
 
-    private Path pathBeyond(Field<?, ?> field) {
+    private ReadPath pathBeyond(Field<?, ?> field) {
         return path(field.slot.target());
     }
 
     /** The same for an untyped read, of an object of this type. */
-    public Path path(Class<?> type) {
+    public ReadPath path(Class<?> type) {
         return path != null ? path : OWN_PATH.get(type);
     }
 

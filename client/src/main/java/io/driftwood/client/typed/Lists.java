@@ -2,7 +2,7 @@ package io.driftwood.client.typed;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Draft;
-import io.driftwood.client.Path;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import io.driftwood.client.WrongTypeException;
@@ -22,7 +22,7 @@ import java.util.function.Function;
  */
 final class Lists {
     static final int TYPE = 0xF006;
-    static final Path ALONE = Path.NONE.immutable();
+    static final ReadPath ALONE = ReadPath.NONE.immutable();
     static final Lists NONE = new Lists(Map.of());
 
     private final Map<Long, CompletableFuture<View>> reads;
@@ -37,7 +37,7 @@ final class Lists {
 
     /** Reads, all at once, the lists that are missing from a view and from what its path found. */
     static CompletableFuture<Lists> missingFrom(
-            View tree, Function<View, int[]> listFields, BiFunction<Ref, Path, CompletableFuture<View>> read) {
+            View tree, Function<View, int[]> listFields, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
         Map<Long, CompletableFuture<View>> reads = new HashMap<>();
         tree.forEach(view -> {
             for (int field : listFields.apply(view)) {

@@ -3,7 +3,7 @@ package io.driftwood.client.typed;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.OutcomeUnknownException;
-import io.driftwood.client.Path;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
@@ -151,7 +151,7 @@ public final class Schema {
 
     /** Reads an object, what the fetch leads to, and the lists of them all. */
     <T> CompletableFuture<Snapshot<T>> read(
-            Handle<T> object, Fetch<T> fetch, BiFunction<Ref, Path, CompletableFuture<View>> read) {
+            Handle<T> object, Fetch<T> fetch, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
         CompletableFuture<View> tree = read.apply(object.ref(), fetch.path(object.type()));
         if (!fetch.mayMissLists(object.type())) return tree.thenApply(view -> snapshot(object, view, Lists.NONE));
         return tree.thenCompose(view ->

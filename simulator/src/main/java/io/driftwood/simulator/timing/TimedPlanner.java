@@ -6,8 +6,8 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.OverloadedException;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
@@ -39,10 +39,10 @@ final class TimedPlanner {
     /** The rest of a replan's cost comes after its reads. */
     private static final int PERCENT_SPENT_TO_BEGIN = 10;
 
-    private static final Path ROUTE = Path.edge(1).and(2).and(3).immutable();
-    private static final Path SHIPMENT =
-            Path.edge(1, ROUTE).and(2, Path.NONE.immutable()).immutable();
-    private static final Path ORDER = Path.edge(ORDER_SHIPMENT, SHIPMENT);
+    private static final ReadPath ROUTE = ReadPath.edge(1).and(2).and(3).immutable();
+    private static final ReadPath SHIPMENT =
+            ReadPath.edge(1, ROUTE).and(2, ReadPath.NONE.immutable()).immutable();
+    private static final ReadPath ORDER = ReadPath.edge(ORDER_SHIPMENT, SHIPMENT);
 
     final SimulatedProcess process;
     private final SeededRandom random;

@@ -2,8 +2,8 @@ package io.driftwood.simulator.workload;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Followed;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
@@ -32,8 +32,8 @@ final class ImmutablePlanWorkload {
     private static final int LEGS = 1;
     private static final int INDEX = 2;
 
-    private static final Path WHOLE =
-            Path.edge(LINK, Path.each(Path.edge(LINK))).immutable();
+    private static final ReadPath WHOLE =
+            ReadPath.edge(LINK, ReadPath.each(ReadPath.edge(LINK))).immutable();
 
     private final World world;
     private final RootedFixtures fixtures;
@@ -138,7 +138,7 @@ final class ImmutablePlanWorkload {
 
     private void readOn(SimulatedProgram program, Ref leg) {
         int bound = program.random.nextInt(1, MAX_LEGS + 1);
-        Path rest = Path.chain(LINK, bound, Path.NONE).immutable();
+        ReadPath rest = ReadPath.chain(LINK, bound, ReadPath.NONE).immutable();
         program.start(new WorkloadCall<>(
                         WorkloadCall.PATH_READ, scope -> scope.async().read(leg, rest), leg)
                 .whenDone(first -> {

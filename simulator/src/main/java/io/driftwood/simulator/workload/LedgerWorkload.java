@@ -4,7 +4,7 @@ import static io.driftwood.simulator.world.World.MS;
 
 import io.driftwood.client.AsyncScope;
 import io.driftwood.client.Draft;
-import io.driftwood.client.Path;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
@@ -274,7 +274,7 @@ final class LedgerWorkload {
         /** By a path from the index, all at once, or one by one and slowly. */
         private CompletableFuture<?> read(Transaction tx, TransactionHistory.Call attempt, List<Integer> reads) {
             if (random.chance(25) && !reads.isEmpty() && !reads.contains(ledger.size)) {
-                Path path = Path.NONE;
+                ReadPath path = ReadPath.NONE;
                 for (int cell : reads) path = path.and(cell);
                 return tx.readAsync(index, path).thenAccept(view -> {
                     for (int cell : reads) attempt.read(cell, valueOf(view.follow(cell)));
@@ -292,7 +292,7 @@ final class LedgerWorkload {
         private CompletableFuture<?> read(Transaction tx, TransactionHistory.Call attempt, int cell) {
             if (cell == ledger.size)
                 return tx.getRootAsync(rootCell).thenAccept(named -> attempt.read(cell, cells.indexOf(named) + 1));
-            return tx.readAsync(cells.get(cell), Path.NONE).thenAccept(view -> attempt.read(cell, valueOf(view)));
+            return tx.readAsync(cells.get(cell), ReadPath.NONE).thenAccept(view -> attempt.read(cell, valueOf(view)));
         }
 
         private static long valueOf(@Nullable View cell) {

@@ -2,8 +2,8 @@ package io.driftwood.simulator.workload;
 
 import io.driftwood.client.AsyncScope;
 import io.driftwood.client.Draft;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.simulator.check.RegisterHistory;
@@ -136,8 +136,8 @@ final class RegisterWorkload {
     }
 
     private static CompletableFuture<Long> readHinted(AsyncScope heap, Ref start, Ref ref) {
-        if (start == ref) return heap.read(ref, Path.NONE.immutable()).thenApply(view -> view.getLong(0));
-        return heap.read(start, Path.edge(0).immutable())
+        if (start == ref) return heap.read(ref, ReadPath.NONE.immutable()).thenApply(view -> view.getLong(0));
+        return heap.read(start, ReadPath.edge(0).immutable())
                 .thenApply(view -> Objects.requireNonNull(view.follow(0)).getLong(0));
     }
 

@@ -1,8 +1,8 @@
 package io.driftwood.simulator.workload;
 
 import io.driftwood.client.Draft;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Transaction;
 import io.driftwood.simulator.world.World;
@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * objects of which two are on another shard, and point the order at it. Orders are spread over all the shards.
  */
 public final class ReplanWorkload {
-    private static final Path PLAN = Path.along(0, 0, 0, 0, 0);
+    private static final ReadPath PLAN = ReadPath.along(0, 0, 0, 0, 0);
     private static final int PLAN_OBJECTS = 5;
     private static final int ORDERS_EACH = 64;
 

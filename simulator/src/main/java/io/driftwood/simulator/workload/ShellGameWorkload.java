@@ -1,8 +1,8 @@
 package io.driftwood.simulator.workload;
 
 import io.driftwood.client.Batch;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import io.driftwood.simulator.world.SeededRandom;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShellGameWorkload {
     private static final ShellMove[] MOVES = ShellMove.values();
-    private static final Path AHEAD = Path.along(0, 0).and(1);
+    private static final ReadPath AHEAD = ReadPath.along(0, 0).and(1);
     private static final List<String> CUPS = List.of("cup 1", "cup 2", "cup 3");
     private static final String SPINE = "spine";
 

@@ -4,7 +4,7 @@ import static io.driftwood.simulator.world.World.MS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.driftwood.client.Draft;
-import io.driftwood.client.Path;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
@@ -102,7 +102,7 @@ final class ShellTransaction {
 
     CompletableFuture<@Nullable Ref> get(Transaction tx, Ref shell, int field) {
         long began = shells.touches();
-        return tx.readAsync(own(shell), Path.NONE)
+        return tx.readAsync(own(shell), ReadPath.NONE)
                 .thenApply(view -> {
                     shells.seen(view, began);
                     came(view.getRef(1 - field));

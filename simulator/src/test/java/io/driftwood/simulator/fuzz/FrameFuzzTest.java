@@ -8,8 +8,8 @@ import io.driftwood.client.AsyncScope;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.platform.Link;
@@ -155,7 +155,7 @@ class FrameFuzzTest {
         return scope.allocate(Draft.of().longs(1).bytes(new byte[9]))
                 .thenCompose(leaf -> scope.allocate(Draft.of().refs(leaf).longs(2)))
                 .thenCompose(object -> CompletableFuture.allOf(
-                        scope.read(object, Path.edge(0)),
+                        scope.read(object, ReadPath.edge(0)),
                         scope.getAndAdd(object, 0, 1),
                         scope.replaceRoot("root", object),
                         scope.listRoots("", 5),

@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import io.driftwood.admin.local.LocalCluster;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.wire.ObjectLayout;
@@ -60,12 +60,12 @@ class ImmutableReadsTest extends ClusterCase {
         Ref counter = scope.allocate(Draft.of().longs(0));
         Ref pointer =
                 scope.allocate(Place.near(counter), Draft.of().refs(counter).immutable());
-        Path hinted = Path.edge(0).immutable();
+        ReadPath hinted = ReadPath.edge(0).immutable();
         for (int number = 1; number <= 3; number++) {
             cluster.pause(number);
             scope.setLong(counter, 0, number);
             cluster.resume(number);
-            assertEquals(number, scope.read(counter, Path.NONE.immutable()).getLong(0));
+            assertEquals(number, scope.read(counter, ReadPath.NONE.immutable()).getLong(0));
             assertEquals(
                     number,
                     Objects.requireNonNull(scope.read(pointer, hinted).follow(0))

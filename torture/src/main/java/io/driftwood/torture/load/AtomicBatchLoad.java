@@ -2,8 +2,8 @@ package io.driftwood.torture.load;
 
 import io.driftwood.client.Batch;
 import io.driftwood.client.Draft;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Result;
 import io.driftwood.client.Scope;
@@ -20,7 +20,7 @@ import java.util.Objects;
 final class AtomicBatchLoad {
     private static final int TWIN = 0;
     private static final int TOKEN = 1;
-    private static final Path FAMILY = Path.edge(TWIN).and(TOKEN);
+    private static final ReadPath FAMILY = ReadPath.edge(TWIN).and(TOKEN);
     private static final long TURN_US = 20_000;
 
     private final RecordingSession session;

@@ -1,7 +1,7 @@
 package io.driftwood.torture.load;
 
 import io.driftwood.client.Draft;
-import io.driftwood.client.Path;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
@@ -96,7 +96,7 @@ final class Attempt {
     List<View> read(List<Ref> objects) {
         List<View> views = new ArrayList<>();
         objects.stream()
-                .map(object -> tx.readAsync(object, Path.NONE))
+                .map(object -> tx.readAsync(object, ReadPath.NONE))
                 .toList()
                 .forEach(read -> views.add(tx.await(read)));
         views.forEach(view -> reads.putIfAbsent(view.ref().toString(), view.getLong(VERSION)));

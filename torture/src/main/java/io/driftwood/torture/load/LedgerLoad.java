@@ -1,7 +1,7 @@
 package io.driftwood.torture.load;
 
 import io.driftwood.client.Draft;
-import io.driftwood.client.Path;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
@@ -236,7 +236,7 @@ final class LedgerLoad {
         View view = session.call(
                         session.begin(LoadNames.TRANSACTION, "read", account.toString()),
                         View.class,
-                        () -> scope.read(account, Plans.withAnyHint(Path.edge(PLAN, Plans.anyPath()))),
+                        () -> scope.read(account, Plans.withAnyHint(ReadPath.edge(PLAN, Plans.anyPath()))),
                         read -> Plans.check(read.follow(PLAN), read.getLong(PLAN_NUMBER)))
                 .orElseThrow();
         Footprint seen = Footprint.ofRead(account.toString(), view.getLong(Attempt.VERSION));

@@ -1,8 +1,8 @@
 package io.driftwood.torture.load;
 
 import io.driftwood.client.Draft;
-import io.driftwood.client.Path;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * they hold follows from its number, as does whether they are immutable.
  */
 record Plans(RecordingSession session) {
-    private static final Path BY_EDGES = Path.edge(0).and(1).and(2);
+    private static final ReadPath BY_EDGES = ReadPath.edge(0).and(1).and(2);
 
     /** The chain comes back to the head after one link. */
-    private static final Path AS_LIST = Path.each(Path.NONE).andChain(0, 8, Path.NONE);
+    private static final ReadPath AS_LIST = ReadPath.each(ReadPath.NONE).andChain(0, 8, ReadPath.NONE);
 
     private static final int PART_COUNT = 3;
 
@@ -42,12 +42,12 @@ record Plans(RecordingSession session) {
     }
 
     /** One of the ways to read a head's parts. */
-    static Path anyPath() {
+    static ReadPath anyPath() {
         return withAnyHint(RecordingSession.random().nextBoolean() ? BY_EDGES : AS_LIST);
     }
 
     /** The hint that all is immutable is often wrong, which must never give a stale answer (I2). */
-    static Path withAnyHint(Path path) {
+    static ReadPath withAnyHint(ReadPath path) {
         return RecordingSession.random().nextBoolean() ? path.immutable() : path;
     }
 

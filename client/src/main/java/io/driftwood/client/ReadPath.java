@@ -16,9 +16,9 @@ import java.util.Arrays;
  * What lies together on a shard is read in one request, at one instant. Where edges leave the shard, the read goes on
  * by itself, in parallel; there is no atomicity across shards.
  */
-public final class Path {
+public final class ReadPath {
     /** Follows nothing. */
-    public static final Path NONE = new Path(new Edge[0], false);
+    public static final ReadPath NONE = new ReadPath(new Edge[0], false);
 
     /** The most elements of one object, or links of one chain, that a path follows. */
     public static final int MAX_REPEATS = Limit.PATH_REPEATS.max();
@@ -36,22 +36,22 @@ public final class Path {
     }
 
     /** @param times the most objects that it leads to */
-    record Edge(Reach reach, int field, int times, Path then) {
+    record Edge(Reach reach, int field, int times, ReadPath then) {
         /** Only the program knows where a chain ends. */
         boolean mayBePassedOn() {
             return reach != Reach.CHAIN && then.isImmutable;
         }
 
         /** What to read from a link of this chain, if so many more may follow it. The chain's own edge comes last. */
-        Path fromLink(int linksLeft) {
+        ReadPath fromLink(int linksLeft) {
             if (linksLeft == 0) return then;
             Edge[] all = Arrays.copyOf(then.edges, then.edges.length + 1);
             all[then.edges.length] = new Edge(reach, field, linksLeft, then);
-            return new Path(all, then.isImmutable);
+            return new ReadPath(all, then.isImmutable);
         }
     }
 
-    private Path(Edge[] edges, boolean isImmutable) {
+    private ReadPath(Edge[] edges, boolean isImmutable) {
         this.edges = edges;
         this.isImmutable = isImmutable;
         Writer out = new Writer();
@@ -64,24 +64,24 @@ public final class Path {
     }
 
     /** Reads what a reference field points to. */
-    public static Path edge(int field) {
+    public static ReadPath edge(int field) {
         return NONE.and(field, NONE);
     }
 
     /** Reads what a reference field points to, and goes on from there. */
-    public static Path edge(int field, Path then) {
+    public static ReadPath edge(int field, ReadPath then) {
         return NONE.and(field, then);
     }
 
     /** The first field of the object, the second field of what that points to, and so on. */
-    public static Path along(int... fields) {
-        Path path = NONE;
+    public static ReadPath along(int... fields) {
+        ReadPath path = NONE;
         for (int i = fields.length - 1; i >= 0; i--) path = edge(fields[i], path);
         return path;
     }
 
     /** Reads what each reference field points to, and goes on from each. See {@link View#followEach}. */
-    public static Path each(Path then) {
+    public static ReadPath each(ReadPath then) {
         return NONE.andEach(then);
     }
 
@@ -89,25 +89,25 @@ public final class Path {
      * Follows a field from object to object, and goes on from each. It stops at null, at an object that it has passed
      * already, or after so many links. See {@link View#followChain}.
      */
-    public static Path chain(int field, int maxLinks, Path then) {
+    public static ReadPath chain(int field, int maxLinks, ReadPath then) {
         return NONE.andChain(field, maxLinks, then);
     }
 
     /** This path, and another edge from the same start. */
-    public Path and(int field) {
+    public ReadPath and(int field) {
         return and(field, NONE);
     }
 
     /** This path, and another edge from the same start. If it has that edge already, the two are merged. */
-    public Path and(int field, Path then) {
+    public ReadPath and(int field, ReadPath then) {
         return and(new Edge(Reach.ONE, checkField(field), 1, then));
     }
 
-    public Path andEach(Path then) {
+    public ReadPath andEach(ReadPath then) {
         return and(new Edge(Reach.EACH, PathLayout.EACH, MAX_REPEATS, then));
     }
 
-    public Path andChain(int field, int maxLinks, Path then) {
+    public ReadPath andChain(int field, int maxLinks, ReadPath then) {
         if (maxLinks < 1)
             throw new BadArgumentException("a chain must be followed for 1 link or more, not " + maxLinks);
         if (maxLinks > MAX_REPEATS) throw new BadArgumentException(Limit.PATH_REPEATS.exceededBy(maxLinks));
@@ -115,13 +115,13 @@ public final class Path {
     }
 
     /** Every edge of both paths. */
-    public Path and(Path other) {
-        Path both = isImmutable && !other.isImmutable ? new Path(edges, false) : this;
+    public ReadPath and(ReadPath other) {
+        ReadPath both = isImmutable && !other.isImmutable ? new ReadPath(edges, false) : this;
         for (Edge edge : other.edges) both = both.and(edge);
         return both;
     }
 
-    private Path and(Edge edge) {
+    private ReadPath and(Edge edge) {
         int at = indexOf(edge.reach, edge.field);
         Edge[] more = Arrays.copyOf(edges, at < 0 ? edges.length + 1 : edges.length);
         if (at < 0) more[edges.length] = edge;
@@ -129,7 +129,7 @@ public final class Path {
             int times = Math.max(edge.times, edges[at].times);
             more[at] = new Edge(edge.reach, edge.field, times, edges[at].then.and(edge.then));
         }
-        Path path = new Path(more, isImmutable && edge.then.isImmutable);
+        ReadPath path = new ReadPath(more, isImmutable && edge.then.isImmutable);
         if (path.size() > Limit.PATH_EDGES.max())
             throw new BadArgumentException(Limit.PATH_EDGES.exceededBy(path.size()));
         return path;
@@ -139,11 +139,11 @@ public final class Path {
      * The same edges, with the hint that the start and all that they lead to are {@link Draft#immutable immutable}. Those
      * are read without confirming who leads their shard, which can save a round trip. A wrong hint only costs one.
      */
-    public Path immutable() {
+    public ReadPath immutable() {
         if (isImmutable) return this;
         Edge[] hinted = new Edge[edges.length];
         Arrays.setAll(hinted, i -> new Edge(edges[i].reach, edges[i].field, edges[i].times, edges[i].then.immutable()));
-        return new Path(hinted, true);
+        return new ReadPath(hinted, true);
     }
 
     static int checkField(int field) {
