@@ -172,7 +172,8 @@ class CommandsTest {
 
     @Test
     void evictingAProgramLetsGoOfWhatItHolds() {
-        try (Driftwood heap = Driftwood.connect(cluster.options().name("hoarder"));
+        try (Driftwood heap =
+                        Driftwood.connect(cluster.options().name("hoarder").neverRejoin());
                 Scope scope = heap.scope()) {
             String held = text(scope.allocate(Draft.of()));
             driftwood.succeeds("programs", "hoarder");
@@ -255,7 +256,7 @@ class CommandsTest {
                         .freePorts(15_100, 15_999)
                         .tls(true)
                         .nodeOptions("--programs-per-token=2"));
-                Driftwood first = Driftwood.connect(small.options());
+                Driftwood first = Driftwood.connect(small.options().neverRejoin());
                 Driftwood _ = Driftwood.connect(small.options())) {
             Options hasty = small.options().connectTimeout(Duration.ofSeconds(5));
             var thrown = assertThrows(RefusedException.class, () -> Driftwood.connect(hasty));
