@@ -52,6 +52,8 @@ public final class OutcomeCheck {
                     add(Promise.IMMUTABLE, "an immutable object took a write", call);
                 else if (call.load().equals(LoadNames.TRANSACTION))
                     add(Promise.TRANSACTIONS, "a transaction was seen in part: " + call.note(), call);
+                else if (call.load().equals(LoadNames.YARD) || call.load().equals(LoadNames.FOLLOW))
+                    add(Promise.COLLECTIONS, "collections disagreed in one transaction", call);
                 else add(Promise.NEVER_FREED, "an object did not hold what was put in it", call);
             }
             case ERROR -> add(Promise.OUTCOMES, "a call ended in an error that no promise allows", call);

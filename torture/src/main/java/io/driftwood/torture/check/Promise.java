@@ -21,7 +21,9 @@ public enum Promise {
     TRANSACTIONS("transactions are strictly serializable"),
     IMMUTABLE("an immutable object never changes"),
     MID_COMMIT("a program that stops in mid-commit holds nobody up"),
-    OVERLOAD("an overload is refused at once, and passes");
+    OVERLOAD("an overload is refused at once, and passes"),
+    WATCHES("a watch comes to the latest value"),
+    COLLECTIONS("an index agrees with its map, and a scan in a transaction is a snapshot");
 
     private final String words;
 

@@ -6,6 +6,8 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
+import io.driftwood.client.typed.TypedScope;
+import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.torture.record.CallOutcome;
 import io.driftwood.torture.record.Footprint;
 import io.driftwood.torture.record.LoadNames;
@@ -16,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +43,31 @@ final class Attempt {
 
     /** Runs a transaction that writes. */
     static <T> T commit(RecordingSession session, Scope scope, String op, Class<T> type, Function<Attempt, T> body) {
-        Series series = new Series(session);
         Entry call = session.begin(LoadNames.TRANSACTION, op, "");
+        return commit(session, call, type, series -> scope.transact(tx -> series.run(tx, body)));
+    }
+
+    /** The same, for a body that uses collections. */
+    static void commit(
+            RecordingSession session,
+            TypedScope scope,
+            String load,
+            String op,
+            BiConsumer<TypedTransaction, Attempt> body) {
+        commit(
+                session,
+                session.begin(load, op, ""),
+                Attempt.class,
+                series -> scope.transact(tx -> series.run(tx.raw(), attempt -> {
+                    body.accept(tx, attempt);
+                    return attempt;
+                })));
+    }
+
+    private static <T> T commit(RecordingSession session, Entry call, Class<T> type, Function<Series, T> transact) {
+        Series series = new Series(session);
         try {
-            T result = session.call(call, type, () -> scope.transact(tx -> series.run(tx, body)), _ -> 0)
+            T result = session.call(call, type, () -> transact.apply(series), _ -> 0)
                     .orElseThrow();
             series.end(CallOutcome.DONE);
             return result;
@@ -86,6 +110,19 @@ final class Attempt {
                 .since(startUs)
                 .expect(expect)
                 .done(seen.result());
+    }
+
+    /** Writes down what something that only read has just seen, unless that is nothing. */
+    static void saw(RecordingSession session, Footprint seen, long startUs) {
+        if (seen.reads().isEmpty()) return;
+        session.begin(LoadNames.LEDGER, "read", seen.format()).since(startUs).done(0);
+    }
+
+    /** For something that keeps its version in its own way. Returns the one to give it. */
+    long replace(String object, long oldVersion) {
+        reads.put(object, oldVersion);
+        writes.add(object);
+        return version;
     }
 
     View read(Ref object) {

@@ -96,6 +96,7 @@ public final class LoadProgram {
             new AtomicBatchLoad(session, held, root).start(intensity);
             new LedgerLoad(session, held, root).start(intensity);
             new CollectionsLoad(session, held, root).start(intensity);
+            new YardLoad(session, held, root).start(intensity);
         }
         System.out.println(ProgramProcess.STARTED);
     }

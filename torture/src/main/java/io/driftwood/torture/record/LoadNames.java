@@ -22,6 +22,12 @@ public final class LoadNames {
     /** A {@code HeapList}, as a counter: {@code add} and {@code read}. A {@code get} checks what was just added. */
     public static final String LIST = "list";
 
+    /** Transactions on a sorted map, its index and a plain map: {@code move}, {@code search} and {@code survey}. */
+    public static final String YARD = "yard";
+
+    /** Each value that a watch gives ({@code next}), and after each second without one, whether it {@code is-behind}. */
+    public static final String FOLLOW = "follow";
+
     /** Transactions, and plain calls on objects that they lock or deliver. Each may depend on several shards. */
     public static final String TRANSACTION = "transaction";
 
@@ -65,7 +71,7 @@ public final class LoadNames {
     public static final String WATCH = "watch";
 
     private static final Set<String> NOT_CALLS = Set.of(LEDGER, LEASE, CONTROL, FAULT, WATCH);
-    private static final Set<String> SEVERAL_CALLS = Set.of(REPLAN, MAP, LIST);
+    private static final Set<String> SEVERAL_CALLS = Set.of(REPLAN, MAP, LIST, YARD, FOLLOW);
 
     private LoadNames() {}
 
