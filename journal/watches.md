@@ -21,6 +21,12 @@ These were reasoned about. Only the last was built, so there are no figures for 
 | The read itself arms the watch | No digest is needed. But it is edge-triggered: reads are repeated, and a late repeat can arm a watch again after a change whose wake was lost. To be safe it must then read the whole value now and then |
 | **The wait says what was seen** | Level-triggered: every loss, of a wait, a wake or a leader, is mended by saying it again. Channels already worked so, with the one condition "it is empty" |
 
+## How it was checked
+
+In the simulator, 400 seeds passed, with 7,282 changes seen and 3,126 wakes that showed none. A leader that takes a wait without comparing it was caught at seed 2, and a program that never repeats its waits at seed 14.
+A third planted bug, a program that never checks that its leader still leads, **survived 1,500 seeds**, probably because the workload's other calls find the new leader for it. `WaitsTest` scripts that case instead.
+Torture catches a leader that ignores changes to keys, and an index that keeps its old keys. How long a wake takes, and what the one test of a null field costs a write, were not measured.
+
 ## What changed on the way
 
 - **The first plan was two calls, for an object and for a key, each with a plain read.** But a plain `get` of a key whose value is on another shard is two reads. Between them a transaction can replace

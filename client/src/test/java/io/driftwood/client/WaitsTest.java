@@ -88,7 +88,7 @@ class WaitsTest {
 
     private Transaction read(Ref object) {
         var committed =
-                scope.async().transact(tx -> tx.readAsync(object, Path.NONE).thenApply(view -> tx));
+                scope.async().transact(tx -> tx.readAsync(object, ReadPath.NONE).thenApply(view -> tx));
         List<Sent> reads = new ArrayList<>(stage.take(MessageType.READ));
         reads.addAll(stage.take(MessageType.PROVISIONAL_READ));
         stage.reply(reads.get(0), ok(image()));
