@@ -26,4 +26,4 @@ The same step of the build therefore renames `LoggerFactory` to `NodeLoggers` in
 Every build has the same version, and Maven never asks twice for a release. So a test that used the user's local repository would pass for ever against the first jars that it saw. Maven 3.8 can't
 layer one local repository on another, and a wholly separate one would download everything again. `./driftwood` makes one of symbolic links to all of the user's but `io/driftwood`.
 
-The two Boots are tested one after the other, since two Mavens would be downloading into one directory. The slowest test, which uses nothing of Spring, runs only under one.
+The two Boots are tested one after the other, since two Mavens would be downloading into one directory. The slowest test, which uses nothing of Spring, runs only under one. With the release it all takes 79 s on twelve quiet cores, once the libraries have been downloaded.
