@@ -7,6 +7,7 @@ import static io.driftwood.client.collections.ListPages.USED;
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
+import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
@@ -24,6 +25,7 @@ import io.driftwood.client.typed.Snapshot;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.Limit;
+import io.driftwood.wire.Utf8;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +79,7 @@ public final class HeapList<T> implements AutoCloseable {
     private ListPages open(Ref found) {
         try (Scope scope = heap.scope()) {
             View header = scope.read(found);
+            if (header.type() == Parts.LIST && header.bytesCount() > 0) ElementTypes.expect(header.getString(0), type);
             ListPages pages = new ListPages(heap, header);
             fullPages.accumulateAndGet((int) header.getLong(FULL_PAGES), Math::max);
             return pages;
@@ -89,8 +92,10 @@ public final class HeapList<T> implements AutoCloseable {
 
     /** The list under a named root, which is made if there is none. Any number of programs may do this at once. */
     public static <T> HeapList<T> open(Schema schema, String name, Class<T> type) {
-        return new HeapList<>(
-                schema, name, type, scope -> Parts.openRoot(scope, name, ListPages.header(0, DEFAULT_PAGE_SIZE)));
+        // Only a list with a name remembers its type: the others may be many and short.
+        Draft empty = ListPages.header(0, DEFAULT_PAGE_SIZE)
+                .bytes(Utf8.encode(ElementTypes.nameOf(type), BadArgumentException::new));
+        return new HeapList<>(schema, name, type, scope -> Parts.openRoot(scope, name, empty));
     }
 
     /** A list that was {@link #create created}, by its {@link #ref}. */

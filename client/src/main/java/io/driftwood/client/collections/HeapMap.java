@@ -53,6 +53,9 @@ import org.jspecify.annotations.Nullable;
 public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap {
     public static final int MAX_KEY_BYTES = Limit.MAP_KEY_BYTES.max();
 
+    /** In the header's declaration, it comes between the keys' type and the values'. No type's name has a space. */
+    private static final String TO = " to ";
+
     private static final NavigableMap<byte[], TreeChanges.Change> NO_CHANGES = new TreeMap<>(Keys.ORDER);
 
     final KeyCodec<K> codec;
@@ -96,12 +99,13 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         this.type = type;
         this.spread = spread;
         codec = KeyCodec.of(keyType);
+        String values = ElementTypes.nameOf(type);
         valuePath = Fetch.<V>alone().path(type);
         keyAt = spread == Spread.BY_HASH ? 1 + Integer.BYTES : 1;
         String declaration = (spread == Spread.BY_HASH ? "HeapMap by " : "HeapSortedMap by ") + codec.name();
         try (TypedScope scope = schema.scope()) {
             Draft empty = Draft.of(Parts.MAP, 1, 1, 1)
-                    .setBytes(0, declaration.getBytes(StandardCharsets.UTF_8))
+                    .setBytes(0, (declaration + TO + values).getBytes(StandardCharsets.UTF_8))
                     .setPart(0, BTree.empty(Parts.MAP_NODE));
             Ref header = where.locate(scope, empty);
             opened = new Reopening<>(
@@ -115,8 +119,10 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         try (TypedScope scope = schema.scope()) {
             View view = scope.raw().read(found);
             Parts.expect(view, view.type() == Parts.MAP && view.longCount() == 1 && view.bytesCount() > 0, "a map");
-            if (!view.getString(0).equals(declaration))
-                throw new DeclarationException("expected a " + declaration + ", but found a " + view.getString(0));
+            String remembered = view.getString(0);
+            if (!remembered.startsWith(declaration + TO))
+                throw new DeclarationException("expected a " + declaration + ", but found a " + remembered);
+            ElementTypes.expect(remembered.substring(declaration.length() + TO.length()), type);
             Ref header = kept.keep(view.ref());
             BTree tree = new BTree(schema, kept.keep(Objects.requireNonNull(view.getRef(0))), Parts.MAP_NODE, spread);
             Merger merger = new Merger(tree);
@@ -249,7 +255,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /**
      * Replaces the value with what a function makes of it, atomically, and returns that. Null, going in or coming out, means
-     * that the key is absent. The function may run more than once.
+     * that the key is absent. The function may run more than once. The new value is a new object, so handles of the old one
+     * go on showing the old: to change a value that others point to, {@link #set} its fields.
      */
     public final @Nullable V update(Context context, K key, UnaryOperator<@Nullable V> change) {
         return Parts.transact(context, tx -> {

@@ -7,6 +7,11 @@ import java.util.Map;
 
 /** A type as the heap remembers it, for tools that show objects and don't have their classes. */
 public record Declaration(String name, List<Component> components) {
+    /** What the heap calls a class: its {@link HeapName}, or else {@link Class#getName}. */
+    public static String nameOf(Class<?> type) {
+        return RecordShape.nameOf(type);
+    }
+
     /** All that any program has declared, by the type number that its objects have. */
     public static Map<Integer, Declaration> inHeap(Scope scope) {
         Map<Integer, Declaration> declarations = new HashMap<>();

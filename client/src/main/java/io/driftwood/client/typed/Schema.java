@@ -129,6 +129,7 @@ public final class Schema {
         if (layout != null && expected.isAssignableFrom(layout.type)) return expected.cast(layout.decode(view, lists));
         String found =
                 line >= 0 && line < layouts.length ? "a " + entries.get(line).name() : "of an undeclared type";
+        if (layout == null && line >= 0 && line < layouts.length) found += ", which this schema does not declare";
         throw new WrongTypeException("expected a " + RecordShape.nameOf(expected) + ", but " + view + " is " + found);
     }
 
