@@ -10,7 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A way to find a map's entries by something in their values. Keep it in a constant, and give it to {@link HeapMap#open}.
+ * A way to find a map's entries by something in their values. Keep it in a constant, and give it to {@code HeapMap.open}.
  *
  * <pre>{@code
  * static final Index<Shipment, Status> BY_STATUS = Index.of("status", Status.class, Shipment::status);

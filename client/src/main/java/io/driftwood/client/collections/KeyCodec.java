@@ -118,11 +118,40 @@ record KeyCodec<K>(Class<K> type, String name, BiConsumer<K, Writer> writer, Fun
                 + "an enum, a UUID, a date, a time, or a record of those");
     }
 
+    /** The bytes with which a string's key begins, if and only if the string begins with this text. */
+    static byte[] prefix(String text) {
+        Writer out = new Writer();
+        STRING.write(text, out);
+        return Arrays.copyOf(out.array(), out.length() - END_BYTES);
+    }
+
+    /** The bytes with which a record's key begins, if and only if these are its first components. */
+    static byte[] prefix(Class<? extends Record> type, Object... first) {
+        RecordComponent[] components = type.getRecordComponents();
+        if (first.length > components.length)
+            throw new BadArgumentException(type.getSimpleName() + " has only " + components.length + " components");
+        Writer out = new Writer();
+        for (int i = 0; i < first.length; i++) {
+            KeyCodec<?> part = find(components[i].getType(), true);
+            if (first[i] != null && !part.type.isInstance(first[i]))
+                throw new BadArgumentException(type.getSimpleName() + "." + components[i].getName() + " has the type "
+                        + part.type.getSimpleName() + ", and not "
+                        + first[i].getClass().getSimpleName());
+            part.writeAny(first[i], out);
+        }
+        checkLength(out.length());
+        return out.toArray();
+    }
+
+    private static void checkLength(int written) {
+        int length = written - END_BYTES;
+        if (length > MAX_BYTES) throw new BadArgumentException(Limit.MAP_KEY_BYTES.exceededBy(length));
+    }
+
     void write(K key, Writer out) {
         int start = out.length();
         writeAny(key, out);
-        int length = out.length() - start - END_BYTES;
-        if (length > MAX_BYTES) throw new BadArgumentException(Limit.MAP_KEY_BYTES.exceededBy(length));
+        checkLength(out.length() - start);
     }
 
     private void writeAny(Object key, Writer out) {
