@@ -1,10 +1,13 @@
 package io.driftwood.client;
 
-/** The program was silent past its lease, or was evicted. All its handles are void; connect again (T3). */
+/**
+ * The program was silent past its lease, or was evicted. All its scopes and handles are void (T3). The client joins again by
+ * itself, so open a new scope. Before you repeat a write, ask {@link #mayHaveTakenEffect}.
+ */
 public final class ExpiredException extends DriftwoodException {
     private static final long serialVersionUID = 1;
 
     public ExpiredException(String message, boolean mayHaveTakenEffect) {
-        super(message, mayHaveTakenEffect);
+        super(mayHaveTakenEffect ? message + ". This write may have taken effect" : message, mayHaveTakenEffect);
     }
 }

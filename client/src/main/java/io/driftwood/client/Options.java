@@ -6,6 +6,7 @@ import io.driftwood.wire.Utf8;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How to connect. Each method gives a changed copy: {@code Options.seeds("10.0.0.1:7400").name("planner-3")}. */
@@ -35,15 +36,19 @@ public final class Options {
         this.seeds = List.copyOf(seeds);
     }
 
-    /** Nodes to ask for the cluster's map, each as {@code host:port}. Any one that is up will do. */
+    /** Nodes to ask for the cluster's map, each as {@code host:port}, singly or joined by commas. Any one that is up will do. */
     public static Options seeds(String... addresses) {
         return seeds(List.of(addresses));
     }
 
     public static Options seeds(List<String> addresses) {
         if (addresses.isEmpty()) throw new BadArgumentException("give the address of at least one node");
-        addresses.forEach(Options::checkAddress);
-        return new Options(addresses);
+        List<String> each = addresses.stream()
+                .flatMap(joined -> Stream.of(joined.split(",", -1)))
+                .map(String::strip)
+                .toList();
+        each.forEach(Options::checkAddress);
+        return new Options(each);
     }
 
     /** What the cluster's status calls this program. */

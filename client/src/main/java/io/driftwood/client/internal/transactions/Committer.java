@@ -237,6 +237,8 @@ public final class Committer {
                     patienceMs = Math.max(patienceMs, Math.min(MAX_PATIENCE_MS, 2 * patienceGivenMs));
                     failed(new CallFailure(Kind.CONFLICT, "the transaction held its locks too long, and was aborted"));
                 }
+                case CLAIMED ->
+                    failed(new CallFailure(Kind.CONFLICT, "other transactions were queueing for one of its objects"));
                 default ->
                     failed(new CallFailure(Kind.CONFLICT, "an object of the transaction was in use: " + outcome));
             }
