@@ -21,7 +21,7 @@ public final class Checker {
         for (History timeline : RestoreBranches.of(history)) violations.addAll(checkObjects(timeline));
         violations.addAll(OutcomeCheck.check(history));
         for (List<Call> calls : history.byKey(LoadNames.FOLLOW))
-            FollowerCheck.check(calls).ifPresent(violations::add);
+            WatchCheck.check(calls).ifPresent(violations::add);
         violations.addAll(LeaseCheck.check(history));
         violations.addAll(GarbageCheck.check(history));
         violations.addAll(TicketCheck.check(history));

@@ -1,6 +1,5 @@
 package io.driftwood.torture.load;
 
-import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.torture.record.LoadNames;
@@ -81,20 +80,10 @@ public record FixtureManager(ClusterAccess access, Recorder recorder) {
             for (Ref ring : Fixtures.elements(session, scope, Fixtures.root(session, scope, longLivedRoot)))
                 parts.add(() -> Rings.inspect(session, ring));
             Stream.concat(fixtures.roaming().stream(), fixtures.cups().stream())
-                    .forEach(object -> parts.add(() -> moveAwayFromHome(session, scope, object)));
+                    .forEach(object -> parts.add(() -> Fixtures.moveAwayFromHome(session, scope, object)));
             inParallel(parts, Runnable::run);
             entry.done(0);
             return entry;
-        });
-    }
-
-    /** An object that has moved back home looks from outside as if it had never left, and the census would miscount. */
-    static void moveAwayFromHome(RecordingSession session, Scope scope, Ref object) {
-        List<Integer> shards = session.shards();
-        Place away = Place.onShard(shards.get((shards.indexOf(object.homeShard()) + 1) % shards.size()));
-        session.insist(() -> {
-            session.step("migrate", object, () -> scope.migrate(object, away));
-            return object;
         });
     }
 

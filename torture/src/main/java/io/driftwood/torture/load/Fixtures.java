@@ -86,6 +86,16 @@ record Fixtures(
         return elements;
     }
 
+    /** An object that has moved back home looks from outside as if it had never left, and the census would miscount. */
+    static void moveAwayFromHome(RecordingSession session, Scope scope, Ref object) {
+        List<Integer> shards = session.shards();
+        Place away = Place.onShard(shards.get((shards.indexOf(object.homeShard()) + 1) % shards.size()));
+        session.insist(() -> {
+            session.step("migrate", object, () -> scope.migrate(object, away));
+            return object;
+        });
+    }
+
     private static Fixtures of(List<List<Ref>> kinds) {
         return new Fixtures(
                 kinds.get(0),

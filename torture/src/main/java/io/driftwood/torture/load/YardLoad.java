@@ -102,16 +102,16 @@ final class YardLoad {
         session.atRate(0.5 * intensity, scope -> session.migrate(scope, tagOf(scope, any(BUSY_CRATES))));
 
         for (int id : List.of(any(BUSY_CRATES), any(CRATES), any(CRATES)))
-            Follower.start(session, schema, "tag " + id, tags.watch(id), tx -> tags.get(tx, id), tag -> seen(id, tag));
+            WatchLoad.start(session, schema, "tag " + id, tags.watch(id), tx -> tags.get(tx, id), tag -> seen(id, tag));
         int bay = any(BAYS);
-        Follower.start(session, schema, "bay " + bay, schema.watch(bay(bay)), bay(bay), YardLoad::seen);
+        WatchLoad.start(session, schema, "bay " + bay, schema.watch(bay(bay)), bay(bay), YardLoad::seen);
     }
 
     void audit(Scope scope) {
         session.insist(() -> survey(scope));
         for (int id = 0; id < BUSY_CRATES; id++) {
             int busy = id;
-            FixtureManager.moveAwayFromHome(session, scope, session.insist(() -> tagOf(scope, busy)));
+            Fixtures.moveAwayFromHome(session, scope, session.insist(() -> tagOf(scope, busy)));
         }
     }
 

@@ -9,10 +9,10 @@ import java.util.Optional;
  * A watch comes to the latest value. No fault excuses one that stays silent for seconds on end while its own program can read,
  * each second, that the value is another.
  */
-final class FollowerCheck {
+final class WatchCheck {
     static final int MAX_SECONDS_BEHIND = 4;
 
-    private FollowerCheck() {}
+    private WatchCheck() {}
 
     /** @param calls those of one watch, in order */
     static Optional<Violation> check(List<Call> calls) {

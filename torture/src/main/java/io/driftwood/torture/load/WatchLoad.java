@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Follows a watch until its session stops. Each value is a reading in the ledger, which shows one that is stale or was never
  * committed. Whenever the watch has had nothing to say for a second, a plain transaction looks whether it should have.
  */
-final class Follower<T extends @Nullable Object> {
+final class WatchLoad<T extends @Nullable Object> {
     private static final Duration QUIET = Duration.ofSeconds(1);
 
     private final RecordingSession session;
@@ -26,7 +26,7 @@ final class Follower<T extends @Nullable Object> {
     private final Function<T, Footprint> footprint;
     private @Nullable Footprint latest;
 
-    private Follower(
+    private WatchLoad(
             RecordingSession session,
             String name,
             Watch<T> watch,
@@ -48,8 +48,8 @@ final class Follower<T extends @Nullable Object> {
             Function<TypedTransaction, T> query,
             Function<T, Footprint> footprint) {
         String unique = name + " #" + RecordingSession.freshValue();
-        session.flatOut(
-                new Follower<>(session, unique, watch, scope -> schema.in(scope).transact(query), footprint)::step);
+        session.flatOut(new WatchLoad<>(
+                session, unique, watch, scope -> schema.in(scope).transact(query), footprint)::step);
     }
 
     private void step(Scope scope) {

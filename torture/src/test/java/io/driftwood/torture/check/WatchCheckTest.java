@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class FollowerCheckTest {
+class WatchCheckTest {
     private static final String BEHIND_FOUR_TIMES = """
             1000-1001 follow is_behind done result=1
             2000-2001 follow is_behind done result=1
