@@ -709,3 +709,8 @@ The example's test booked a shipment, cancelled it, and found 23 objects where t
 
 Found by trying the documents as a new user would. They said to `create` a map and then `setRoot`. On the second start that replaced the root, and 50,000 shipments were freed within 1.5 s. Now a collection is opened or made by its name,
 and `setRoot` refuses a name that another object has (`MisuseTest`, `MapsTest`).
+
+## `why` blamed a program for what a named root held
+
+It stopped at the first root that it met, and a program that is using an object is always nearer to it than a named root. It now goes on until it finds
+a named root or runs out, and says which (`CommandsTest`). That costs more scans for an object that only a program holds.

@@ -2,8 +2,10 @@ package io.driftwood.admin;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Operator;
+import io.driftwood.client.collections.StoredKeys;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Referrer;
@@ -15,14 +17,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches backwards from an object for a root. Each step asks every shard what points to the objects found so far, so
- * it costs a scan of the heap, in the background. The heap goes on changing meanwhile.
+ * it costs a scan of the heap, in the background. The heap goes on changing meanwhile. A program holds whatever
+ * it is working on, so the search goes on past one, until it finds a named root or runs out.
  */
 public final class Why {
     private static final int MAX_STEPS = 200;
     private static final int TARGETS_PER_STEP = 1000;
+
+    private static final List<Referrer.Kind> LASTING_FIRST =
+            List.of(Referrer.Kind.ROOT, Referrer.Kind.TICKET, Referrer.Kind.PROGRAM, Referrer.Kind.MIGRATION);
 
     private final Operator operator;
     private final ClusterStatus status;
@@ -31,6 +38,15 @@ public final class Why {
     /** For each object found, the edge by which it leads towards the one asked about. */
     private final Map<Long, Referrer> onward = new HashMap<>();
 
+    private final ArrayDeque<Long> frontier = new ArrayDeque<>();
+
+    /** Followed last: an index's map has the same values, under keys that can be shown. */
+    private final ArrayDeque<Long> indexNodes = new ArrayDeque<>();
+
+    private @Nullable Referrer best;
+    private boolean sawAll = true;
+
+    /** For one search. */
     public Why(Operator operator, ClusterStatus status, Types types) {
         this.types = types;
         this.operator = operator;
@@ -40,30 +56,52 @@ public final class Why {
     public String explain(long ref) {
         if (!exists(ref))
             return Refs.format(ref) + " is not in the heap. If it ever was, it has been freed as garbage.";
-        ArrayDeque<Long> frontier = new ArrayDeque<>(List.of(ref));
-        boolean sawAll = true;
-        for (int step = 0; step < MAX_STEPS && !frontier.isEmpty(); step++) {
-            List<String> targets = new ArrayList<>();
-            while (!frontier.isEmpty() && targets.size() < TARGETS_PER_STEP)
-                targets.add(Refs.format(frontier.remove()));
-            for (var answer : status.shards().stream()
-                    .filter(ClusterStatus.Group::open)
-                    .map(shard -> ask(shard, targets))
-                    .toList()) {
-                List<Referrer> referrers = Reader.of(answer.join()).list(Referrer::read);
-                sawAll &= referrers.size() < Referrer.MAX_LISTED;
-                for (Referrer referrer : referrers) {
-                    if (referrer.kind() != Referrer.Kind.OBJECT) return path(referrer, ref);
-                    if (referrer.holder() != ref && onward.putIfAbsent(referrer.holder(), referrer) == null)
-                        frontier.add(referrer.holder());
-                }
-            }
-        }
+        frontier.add(ref);
+        for (int step = 0; step < MAX_STEPS && !isExhausted() && !isNamed(best); step++) step(ref);
+        boolean complete = sawAll && isExhausted();
         String others = Units.count(onward.size(), "other object");
-        if (sawAll && frontier.isEmpty())
+        if (best != null) {
+            if (isNamed(best)) return path(best, ref);
+            return path(best, ref)
+                    + (complete
+                            ? "\nNo named root leads to it."
+                            : "\nA named root may lead to it too: the search gave up after " + others + ".");
+        }
+        if (complete)
             return Refs.format(ref) + " is garbage awaiting collection: no root leads to it"
                     + (onward.isEmpty() ? "." : ", nor to the " + others + " from which it can be reached.");
         return "The search gave up before it found a root for " + Refs.format(ref) + ", after " + others + ".";
+    }
+
+    private boolean isExhausted() {
+        return frontier.isEmpty() && indexNodes.isEmpty();
+    }
+
+    private static boolean isNamed(@Nullable Referrer root) {
+        return root != null && root.kind() == Referrer.Kind.ROOT;
+    }
+
+    private void step(long end) {
+        ArrayDeque<Long> next = frontier.isEmpty() ? indexNodes : frontier;
+        List<String> targets = new ArrayList<>();
+        while (!next.isEmpty() && targets.size() < TARGETS_PER_STEP) targets.add(Refs.format(next.remove()));
+        for (var answer : status.shards().stream()
+                .filter(ClusterStatus.Group::open)
+                .map(shard -> ask(shard, targets))
+                .toList()) {
+            List<Referrer> referrers = Reader.of(answer.join()).list(Referrer::read);
+            sawAll &= referrers.size() < Referrer.MAX_LISTED;
+            for (Referrer referrer : referrers) found(referrer, end);
+        }
+    }
+
+    private void found(Referrer referrer, long end) {
+        if (referrer.kind() != Referrer.Kind.OBJECT) {
+            if (best == null || LASTING_FIRST.indexOf(referrer.kind()) < LASTING_FIRST.indexOf(best.kind()))
+                best = referrer;
+        } else if (referrer.holder() != end && onward.putIfAbsent(referrer.holder(), referrer) == null) {
+            (referrer.type() == StoredKeys.INDEX_NODE_TYPE ? indexNodes : frontier).add(referrer.holder());
+        }
     }
 
     private boolean exists(long ref) {
@@ -86,15 +124,30 @@ public final class Why {
     private String path(Referrer root, long end) {
         StringBuilder text = new StringBuilder(Refs.format(end) + " is alive because of " + describe(root) + ":\n");
         long at = root.target();
+        long map = Refs.NULL;
         for (Referrer edge = onward.get(at); edge != null; edge = onward.get(at)) {
+            if (edge.type() == StoredKeys.MAP_TYPE) map = at;
+            String key = edge.type() == StoredKeys.MAP_NODE_TYPE && map != Refs.NULL ? keyOf(map, edge) : null;
             text.append("  ")
                     .append(Refs.format(at))
                     .append(", ")
-                    .append(describe(edge))
+                    .append(
+                            key == null
+                                    ? describe(edge)
+                                    : "a leaf of that map, whose key " + Table.printable(key) + " has")
                     .append('\n');
             at = edge.target();
         }
         return text.append("  ").append(Refs.format(at)).toString();
+    }
+
+    private @Nullable String keyOf(long map, Referrer edge) {
+        try {
+            return new StoredMap(operator, status, map).keyOf(edge.holder(), edge.target());
+        } catch (BadArgumentException | IllegalArgumentException | MalformedException notAsItWas) {
+            // It has been freed since, or only has a map's type. The path is worth showing all the same.
+            return null;
+        }
     }
 
     private String describe(Referrer referrer) {

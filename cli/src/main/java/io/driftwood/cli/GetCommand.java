@@ -3,6 +3,7 @@ package io.driftwood.cli;
 import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.CommandException;
 import io.driftwood.admin.ObjectText;
+import io.driftwood.admin.StoredMap;
 import io.driftwood.admin.Table;
 import io.driftwood.admin.Types;
 import io.driftwood.client.Driftwood;
@@ -10,6 +11,7 @@ import io.driftwood.client.Operator;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.wire.Refs;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +19,22 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "get", description = "Shows an object or a named root, or lists the roots.")
+@Command(name = "get", description = "Shows an object, a named root or a key of a map, or lists the roots.")
 final class GetCommand implements Runnable {
     private static final int PAGE = 1000;
 
-    @Parameters(arity = "0..1", paramLabel = "ROOT|REF", description = "A root's name, or shard:slot:generation.")
+    @Parameters(
+            index = "0",
+            arity = "0..1",
+            paramLabel = "ROOT|REF",
+            description = "A root's name, or shard:slot:generation.")
     private @Nullable String what;
+
+    @Parameters(
+            index = "1..*",
+            paramLabel = "KEY",
+            description = "If that is a map: a key, with a word for each part of a record.")
+    private List<String> key = new ArrayList<>();
 
     @Mixin
     private ClusterOptions cluster = new ClusterOptions();
@@ -63,7 +75,10 @@ final class GetCommand implements Runnable {
 
     private void show(long ref) {
         try (Operator operator = Operator.connect(cluster.options())) {
-            System.out.print(ObjectText.of(operator, new Types(cluster), ref));
+            long shown = key.isEmpty() ? ref : new StoredMap(operator, operator.status(), ref).lookUp(key);
+            if (!key.isEmpty() && shown == Refs.NULL)
+                throw new CommandException("the map has no key '" + String.join(" ", key) + "'");
+            System.out.print(ObjectText.of(operator, new Types(cluster), shown));
         }
     }
 }

@@ -18,7 +18,10 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.collections.HeapMap;
+import io.driftwood.client.collections.HeapSortedMap;
+import io.driftwood.client.collections.Index;
 import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.platform.Actor;
@@ -34,6 +37,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -146,6 +150,36 @@ class CommandsTest {
         driftwood.succeeds("get berths", "of type HeapMap,");
     }
 
+    @Immutable
+    record Quay(String name, long cranes) {}
+
+    record Call(String port, int number, LocalDate day) {}
+
+    @Test
+    void whyPrefersANamedRootAndShowsTheKeyThatGetLooksUp() {
+        try (Driftwood heap = Driftwood.connect(cluster.options().name("reader"))) {
+            Schema schema = Schema.declare(heap, Quay.class);
+            Index<Quay, Long> byCranes = Index.of("cranes", Long.class, Quay::cranes);
+            try (var quays = HeapMap.open(schema, "quays", String.class, Quay.class, byCranes);
+                    var calls = HeapSortedMap.open(schema, "calls", Call.class, Quay.class);
+                    TypedScope scope = schema.scope()) {
+                // Enough for a tree with a branch.
+                for (int i = 0; i < 100; i++) quays.put(scope, "Q" + i, new Quay("quay " + i, i));
+                Handle<Quay> held = scope.allocate(Quay.class, new Quay("held", 1));
+                calls.put(scope, new Call("Oslo", -3, LocalDate.of(2027, 1, 5)), held);
+                String call = "whose key (\"Oslo\", -3, 2027-01-05) has";
+                driftwood.succeeds("why " + text(held.ref()), "the named root \"calls\"", call);
+
+                String found = driftwood.succeeds("get quays Q77", "\"quay 77\"");
+                driftwood.succeeds("why " + found.substring(0, found.indexOf(' ')), "whose key \"Q77\" has");
+                driftwood.succeeds("get calls Oslo -3 2027-01-05", text(held.ref()));
+                driftwood.fails("get quays Q100", "has no key 'Q100'");
+                driftwood.fails("get calls Oslo", "(String, Integer, LocalDate)");
+                driftwood.fails("get " + text(held.ref()) + " Q1", "is not a map");
+            }
+        }
+    }
+
     @Test
     void whyNamesTicketsChannelsAndGarbage() {
         String ticketed;
@@ -177,7 +211,7 @@ class CommandsTest {
                 Scope scope = heap.scope()) {
             String held = text(scope.allocate(Draft.of()));
             driftwood.succeeds("programs", "hoarder");
-            driftwood.succeeds("why " + held, "(hoarder)");
+            driftwood.succeeds("why " + held, "(hoarder)", "No named root leads to it");
             driftwood.fails(
                     "evict " + heap.programId() + " --credentials " + cluster.programCredentials(),
                     "not an operator's");

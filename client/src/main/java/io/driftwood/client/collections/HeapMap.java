@@ -65,7 +65,6 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     private final Spread spread;
     private final Reopening<Opened<V>> opened;
 
-    /** Where a tree's key has the user's: after the level, and the hash if there is one. */
     private final int keyAt;
 
     /** Finds a map's header, or makes it. */
@@ -101,7 +100,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         codec = KeyCodec.of(keyType);
         String values = ElementTypes.nameOf(type);
         valuePath = Fetch.<V>alone().path(type);
-        keyAt = spread == Spread.BY_HASH ? 1 + Integer.BYTES : 1;
+        keyAt = spread.keyAt();
         String declaration = (spread == Spread.BY_HASH ? "HeapMap by " : "HeapSortedMap by ") + codec.name();
         try (TypedScope scope = schema.scope()) {
             Draft empty = Draft.of(Parts.MAP, 1, 1, 1)
@@ -368,17 +367,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         out.reserve(keyAt);
         codec.write(key, out);
         byte[] bytes = out.toArray();
-        if (spread == Spread.BY_HASH) ByteBuffer.wrap(bytes).putInt(1, hash(bytes));
+        if (spread == Spread.BY_HASH)
+            ByteBuffer.wrap(bytes).putInt(1, Spread.hash(bytes, tree().root.id()));
         return bytes;
-    }
-
-    /** Part of the stored format: it can never change. Keys that collide only lie side by side. */
-    private int hash(byte[] key) {
-        long hash = tree().root.id();
-        for (int i = keyAt; i < key.length; i++) {
-            hash = (hash ^ (key[i] & 0xFF)) * 0x9E3779B97F4A7C15L;
-            hash ^= hash >>> 29;
-        }
-        return (int) ((hash * 0xBF58476D1CE4E5B9L) >>> Integer.SIZE);
     }
 }

@@ -19,6 +19,21 @@ enum Spread {
 
     private static final int RUN_LEAVES = 4;
 
+    /** Where a tree's key has the user's: after the level, and the hash if there is one. */
+    int keyAt() {
+        return this == BY_HASH ? 1 + Integer.BYTES : 1;
+    }
+
+    /** Part of the stored format: it can never change. Keys that collide only lie side by side. */
+    static int hash(byte[] key, long treeRoot) {
+        long hash = treeRoot;
+        for (int i = BY_HASH.keyAt(); i < key.length; i++) {
+            hash = (hash ^ (key[i] & 0xFF)) * 0x9E3779B97F4A7C15L;
+            hash ^= hash >>> 29;
+        }
+        return (int) ((hash * 0xBF58476D1CE4E5B9L) >>> Integer.SIZE);
+    }
+
     /**
      * @param key one from the middle of the new leaf
      * @param mayLeave whether it has hardly any values yet, or the tree is so small that its shard would get too large a share
