@@ -12,12 +12,26 @@ import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Refs;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * R4's last resort. One node is gone for good, and others restart before it has been replaced, so some groups wait for
  * an operator. Only one disk is lost, so forcing them on must break no promise, and no check is relaxed.
  */
-public record LostMajority(World world, SeededRandom random, Cluster cluster, SimulatedOperator operator) {
+public final class LostMajority {
+    private final World world;
+    private final SeededRandom random;
+    private final Cluster cluster;
+    private final SimulatedOperator operator;
+    private int goneNode;
+
+    LostMajority(World world, SeededRandom random, Cluster cluster, SimulatedOperator operator) {
+        this.world = world;
+        this.random = random;
+        this.cluster = cluster;
+        this.operator = operator;
+    }
+
     /** Returns false if this cluster could not come back from it. It must be whole. */
     public boolean strike() {
         if (cluster.tuning().directory().graceNs() > 5 * SECOND) return false;
@@ -28,6 +42,8 @@ public record LostMajority(World world, SeededRandom random, Cluster cluster, Si
         if (seeds.equals(List.of(victim))) return false;
         world.log("FAULT: " + victim + " is gone for good, and " + cluster.addMachine() + " joins");
         world.count("fault: " + FaultKind.LOST_MAJORITY.word());
+        goneNode = Objects.requireNonNull(cluster.map().nodeAt(victim.host().address()))
+                .id();
         victim.destroy();
         int percent = random.oneOf(40, 100);
         for (Machine machine : cluster.machines()) {
@@ -43,8 +59,16 @@ public record LostMajority(World world, SeededRandom random, Cluster cluster, Si
         world.after(random.below(300 * MS), machine::start);
     }
 
-    /** Asks for every group without a leader to be forced on. The command must refuse those that need no forcing. */
+    /** Half of the operators name the node. They accept no loss, so the cluster must prove that there is none. */
     public void forceWhatIsStuck() {
+        if (goneNode % 2 == 0) forceEachGroup();
+        else if (cluster.leaderOf(Refs.DIRECTORY) != null)
+            operator.ask(AdminCommand.RECOVER, "gone " + goneNode + " force");
+        else operator.ask(random.pick(cluster.machines()), AdminCommand.RECOVER, "gone " + goneNode + " force");
+    }
+
+    /** The command must refuse those that need no forcing. */
+    private void forceEachGroup() {
         if (cluster.leaderOf(Refs.DIRECTORY) == null) {
             operator.ask(random.pick(cluster.machines()), AdminCommand.RECOVER, Refs.DIRECTORY + " force");
             return;
