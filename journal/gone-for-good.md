@@ -48,3 +48,6 @@ that says it keeps up, or an open port. The last catches a paused process. If on
 `RecoverCommandTest` runs both scenes with real processes, under a program that counts on every shard. `GoneForGoodTest` has the refusals and
 repeats, and a random test that compares each claim with the logs. Its first form picked victims blindly, and only one group in 40 seeds lost an entry,
 so it proved little. It now cuts off a shard's leader, and strikes that shard's other members.
+
+In the simulator, half of the operators who meet a lost majority now use this command, and accept no loss. So the cluster has to prove each case safe, or the seed
+fails. 1,500 seeds of `./driftwood simulate --faults lost-majority` passed, in which over 4,000 groups were forced on by one command or the other.
