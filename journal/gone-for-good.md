@@ -51,3 +51,4 @@ so it proved little. It now cuts off a shard's leader, and strikes that shard's 
 
 In the simulator, half of the operators who meet a lost majority now use this command, and accept no loss. So the cluster has to prove each case safe, or the seed
 fails. 1,500 seeds of `./driftwood simulate --faults lost-majority` passed, in which over 4,000 groups were forced on by one command or the other.
+The random test passed 400 seeds. With the rule planted as "two may be missing", it failed on the first.
