@@ -714,3 +714,9 @@ and `setRoot` refuses a name that another object has (`MisuseTest`, `MapsTest`).
 
 It stopped at the first root that it met, and a program that is using an object is always nearer to it than a named root. It now goes on until it finds
 a named root or runs out, and says which (`CommandsTest`). That costs more scans for an object that only a program holds.
+## A map's put was refused while the cluster had room
+
+`ElasticityTest` was refused at 84% of the capacity, and in one of 12 more runs on a crowded machine at 79%. The handover of memory was suspected, wrongly: in 8 of the 12, that one among them, the first
+refusal was of a map's transaction. A tree moves a node off a full shard only once the cluster's map says that it is full. Until then it grows it in place, and a commit that
+takes locks may not wait for room (X5), so it was refused at once. Now `transact` lets go of its locks, pauses and runs the body again, for as long as the map shows room anywhere and a quarter
+of its deadline is left (`FullShardCommitTest`). In 24 runs the first refusal then came at 94 or 95%.

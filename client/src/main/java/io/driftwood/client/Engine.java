@@ -100,7 +100,7 @@ final class Engine implements Actor {
         return expired == null || isClientClosed.getAsBoolean() ? STOPPED : expired;
     }
 
-    CompletableFuture<Void> after(long delayNs) {
+    CallFuture<Void> after(long delayNs) {
         CallFuture<Void> promise = new CallFuture<>();
         start(
                 () -> {

@@ -48,8 +48,8 @@ public final class Scope implements AutoCloseable {
 
     /**
      * Runs a strictly serializable transaction, over any objects on any shards, and returns what its body did. After a
-     * conflict the body runs again, until the deadline brings a refusal. If the body throws, nothing has changed. Once it has
-     * committed, its handles belong to this scope.
+     * conflict the body runs again, until the deadline brings a refusal. So it does for a while if one shard is full and
+     * another is not. If the body throws, nothing has changed. Once it has committed, its handles belong to this scope.
      */
     public <T extends @Nullable Object> T transact(Function<Transaction, T> body) {
         return async.<T>runner(true).run(body);

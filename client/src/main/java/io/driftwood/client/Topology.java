@@ -12,9 +12,11 @@ import java.util.Map;
 final class Topology {
     final long cluster;
     final List<Node> nodes;
+    /** Whether any open shard is not full. */
+    final boolean hasRoom;
+
     private final int[] nodeOfShard;
     private final BitSet full = new BitSet();
-    private final boolean hasRoom;
 
     Topology(ClusterMap map) {
         cluster = map.cluster();

@@ -1,5 +1,7 @@
 package io.driftwood.client;
 
+import static io.driftwood.client.internal.common.ProgramLoop.MS;
+
 import io.driftwood.client.internal.transactions.ChangeSet;
 import io.driftwood.client.internal.transactions.Contention.Contender;
 import java.util.concurrent.CompletableFuture;
@@ -8,12 +10,22 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a transaction's body and commits it, again after each conflict, until its deadline. */
+/** Runs a transaction's body and commits it, again after each conflict or passing lack of room, until its deadline. */
 final class TransactionRunner<T extends @Nullable Object> {
+    private static final long MIN_ROOM_PAUSE_NS = 10 * MS;
+    private static final long MAX_ROOM_PAUSE_NS = 250 * MS;
+
     private final HandleOwner scope;
     private final Engine engine;
     private final long deadlineNs;
     private final boolean retries;
+
+    /** A quarter before the deadline. A commit that takes no locks spends the first half waiting at the full shard. */
+    private final long seeksRoomUntilNs;
+
+    private long roomPauseNs;
+    /** Whether the latest commit was refused for want of room, and another attempt may fare better. */
+    private boolean seeksRoom;
 
     private long attemptStartNs;
     /** What the latest attempt tried to commit. */
@@ -26,6 +38,7 @@ final class TransactionRunner<T extends @Nullable Object> {
         this.engine = scope.engine;
         this.deadlineNs = engine.deadline(timeoutNs);
         this.retries = retries;
+        seeksRoomUntilNs = deadlineNs - timeoutNs / 4;
     }
 
     /** Every attempt's body runs on the caller's thread. */
@@ -53,6 +66,9 @@ final class TransactionRunner<T extends @Nullable Object> {
             } catch (ConflictException conflict) {
                 if (!retries) throw conflict;
                 engine.await(awaitTurn(conflict));
+            } catch (HeapFullException full) {
+                if (!seeksRoom) throw full;
+                engine.await(awaitRoom());
             } catch (CompletionException wrapped) {
                 Throwable thrown = outcome.handle((value, failure) -> failure).join();
                 if (thrown instanceof Error error) throw error;
@@ -67,26 +83,46 @@ final class TransactionRunner<T extends @Nullable Object> {
         CompletableFuture<T> last = retries ? new CompletableFuture<>() : outcome;
         engine.report(CallListener.Kind.TRANSACTION, last);
         attempt(body, outcome);
-        if (retries) retryOnConflict(body, outcome, last);
+        if (retries) retry(body, outcome, last);
         return last;
     }
 
-    private void retryOnConflict(
+    private void retry(
             Function<Transaction, ? extends CompletionStage<T>> body,
             CompletableFuture<T> outcome,
             CompletableFuture<T> last) {
         var unused = outcome.whenComplete((value, failure) -> {
+            if (last.isDone()) return;
             if (failure == null) last.complete(value);
-            else if (!(failure instanceof ConflictException conflict) || last.isDone())
-                last.completeExceptionally(failure);
-            else
-                awaitTurn(conflict).whenDone((none, tooLate) -> {
-                    CompletableFuture<T> next = new CompletableFuture<>();
-                    if (tooLate != null) next.completeExceptionally(tooLate);
-                    else attempt(body, next);
-                    retryOnConflict(body, next, last);
-                });
+            else if (failure instanceof ConflictException conflict) attemptAfter(awaitTurn(conflict), body, last);
+            else if (seeksRoom) attemptAfter(awaitRoom(), body, last);
+            else last.completeExceptionally(failure);
         });
+    }
+
+    private void attemptAfter(
+            CallFuture<Void> wait,
+            Function<Transaction, ? extends CompletionStage<T>> body,
+            CompletableFuture<T> last) {
+        wait.whenDone((none, tooLate) -> {
+            CompletableFuture<T> next = new CompletableFuture<>();
+            if (tooLate != null) next.completeExceptionally(tooLate);
+            else attempt(body, next);
+            retry(body, next, last);
+        });
+    }
+
+    /**
+     * A commit that takes locks cannot wait at a full shard (X5), so it waits here, with none. The shard's limit may be about
+     * to rise. And the body runs again, since it may have chosen what to grow by a map from before the shard filled.
+     */
+    private CallFuture<Void> awaitRoom() {
+        roomPauseNs = Math.min(MAX_ROOM_PAUSE_NS, Math.max(MIN_ROOM_PAUSE_NS, 2 * roomPauseNs));
+        return engine.after(roomPauseNs);
+    }
+
+    private boolean maySeekRoom() {
+        return retries && engine.topology().hasRoom && engine.deadline(roomPauseNs) - seeksRoomUntilNs < 0;
     }
 
     private CallFuture<Void> awaitTurn(ConflictException conflict) {
@@ -100,7 +136,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     }
 
     private void attempt(Function<Transaction, ? extends CompletionStage<T>> body, CompletableFuture<T> outcome) {
-
+        seeksRoom = false;
         attemptStartNs = engine.deadline(0);
         Attempt attempt = new Attempt(outcome);
         try {
@@ -171,6 +207,7 @@ final class TransactionRunner<T extends @Nullable Object> {
                 // X8. One shard can refuse a write before another has found the stale reading that led to it.
                 bodyEnded(null, failure);
             } else if (!(failure instanceof OutcomeUnknownException unknown)) {
+                seeksRoom = failure instanceof HeapFullException && maySeekRoom();
                 settle(outcome, value, failure != null ? failure : thrown);
             } else if (changes.writes().isEmpty() && changes.created().isEmpty()) {
                 settle(outcome, null, new RefusedException("the transaction's reads could not be validated in time"));

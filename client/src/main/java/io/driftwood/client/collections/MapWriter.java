@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,9 +112,15 @@ final class MapWriter<V> {
     }
 
     private @Nullable Handle<V> transact(TypedScope scope, byte[] key, Condition condition, Value<V> value) {
+        AtomicBoolean inserts = new AtomicBoolean();
         try {
-            return scope.transact(tx -> change(tx, key, condition, value));
+            return scope.transact(tx -> {
+                Handle<V> old = change(tx, key, condition, value);
+                inserts.set(old == null);
+                return old;
+            });
         } catch (HeapFullException e) {
+            if (inserts.get()) throw e;
             // Letting go of a value must not depend on a split.
             return scope.transact(tx -> {
                 TreeChanges.of(merger, tx).splitOnlyToInsert();
