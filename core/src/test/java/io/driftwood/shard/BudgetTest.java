@@ -26,8 +26,10 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** M1 and M2: whatever programs send, a shard keeps within its limit, and its leader within the node's budget. */
+@Isolated("It measures the Java heap")
 class BudgetTest {
     private static final int MIB = 1 << 20;
     private static final long SECOND_NS = 1_000_000_000;

@@ -16,8 +16,10 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** What is in the log runs on every member, and again at each restart. So no request may cost a member without bound. */
+@Isolated("It measures the Java heap")
 class LimitsTest {
     private static final int MIB = 1 << 20;
 
