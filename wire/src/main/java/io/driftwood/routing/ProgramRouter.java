@@ -30,7 +30,15 @@ public final class ProgramRouter extends Router {
         MessageType type = MessageType.read(frame);
         int group = frame.u16();
         if (takes(type)) receiveFromNode(type, from, frame);
-        else handle(type, group, Objects.requireNonNullElse(routes.find(from), from), frame);
+        else receiveDirect(type, group, from, frame);
+    }
+
+    private void receiveDirect(MessageType type, int group, Link from, Reader body) {
+        RoutedLink route = routes.find(from);
+        // Only an answer shows that the link works both ways.
+        boolean isAnswer = type == MessageType.REPLY || type == MessageType.PROVISIONAL_REPLY;
+        if (isAnswer && route != null && route.direct.isSilent()) route.answeredNs = loop.nanoTime();
+        handle(type, group, Objects.requireNonNullElse(route, from), body);
     }
 
     @Override

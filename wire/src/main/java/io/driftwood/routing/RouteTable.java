@@ -213,7 +213,9 @@ final class RouteTable {
         // N5: an answer from before the relay last gave up on the node says nothing of it now.
         if (pong.sentNs() - route.doubtedNs <= 0 || pong.sentNs() - nowNs > 0) return;
         Neighbor relay = toRelay.direct;
-        boolean isNeeded = route.relay() == null && route.direct.isSilent();
+        // N6: pings also wait behind a program's own requests. A detour would send all of those again, past the queue.
+        boolean isAnswering = nowNs - route.answeredNs < DETOUR_AFTER_NS;
+        boolean isNeeded = route.relay() == null && route.direct.isSilent() && !isAnswering;
         if (isNeeded || (relay == route.wanted && relay != route.relay())) change(route, relay);
     }
 

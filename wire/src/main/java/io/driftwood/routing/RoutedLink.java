@@ -19,6 +19,9 @@ final class RoutedLink implements ForwardingLink {
     Neighbor wanted;
 
     long usedNs;
+    /** When the node last answered a program's request over the direct link, while that was silent. */
+    long answeredNs;
+
     long doubtedNs;
     long probedNs;
     int probes;
@@ -31,6 +34,7 @@ final class RoutedLink implements ForwardingLink {
         this.direct = direct;
         this.envelopes = envelopes;
         usedNs = nowNs;
+        answeredNs = nowNs;
         doubtedNs = nowNs - 1;
         probedNs = nowNs;
     }
