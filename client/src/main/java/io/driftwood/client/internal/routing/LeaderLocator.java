@@ -21,6 +21,10 @@ public final class LeaderLocator {
     private static final long MIN_PATIENCE_NS = 50 * MS;
     private static final long MAX_PATIENCE_NS = 300 * MS;
     private static final long SEARCH_NS = 20 * MS;
+
+    /** For so long after it has heard of a new term, the search goes on at every tick: a leader is about to serve. */
+    private static final long ELECTION_NS = 100 * MS;
+
     private static final long MAX_CONGESTED_PATIENCE_NS = 2000 * MS;
     private static final int CONGESTED_ROUND_TRIPS = 10;
     private static final int USUAL_ROUND_TRIPS = 4;
@@ -42,6 +46,8 @@ public final class LeaderLocator {
     private boolean expecting;
     private long quietSinceNs;
     private long nextSearchNs;
+    private long term;
+    private long electionEndsNs;
     private final RoundTrip roundTrip = RoundTrip.toShard();
 
     /** Whoever talks to the shard. */
@@ -59,8 +65,8 @@ public final class LeaderLocator {
         this.all = all;
         this.shard = shard;
         this.pinger = pinger;
-
         routes = maps.routes();
+        electionEndsNs = loop.now();
     }
 
     public boolean isSilent() {
@@ -133,6 +139,11 @@ public final class LeaderLocator {
 
     /** True if it changes the guess. */
     public boolean redirected(Link from, RedirectMessage redirect) {
+        if (silent && redirect.term() > Math.max(term, routes.term(shard))) {
+            term = redirect.term();
+            electionEndsNs = loop.now() + ELECTION_NS;
+            nextSearchNs = loop.now() + crowdingNs();
+        }
         return maps.redirected(shard, from, redirect);
     }
 
@@ -189,7 +200,8 @@ public final class LeaderLocator {
         if (!silent || nowNs - nextSearchNs < 0) return;
         // A failover takes a few hundred milliseconds. After that, look less often, and less still for nobody.
         long silentNs = silentNs();
-        nextSearchNs = nowNs + Math.max(SEARCH_NS, Math.min(silentNs / 16, hasWork ? 100 * MS : 1000 * MS));
+        long usualNs = Math.max(SEARCH_NS, Math.min(silentNs / 16, hasWork ? 100 * MS : 1000 * MS));
+        nextSearchNs = nowNs + (hasWork && nowNs - electionEndsNs < 0 ? 0 : usualNs);
         nextSearchNs += crowdingNs() + (isCongested() ? roundTripNs() : 0);
         Link leader = leader();
         if (leader != null) pinger.ping(leader);

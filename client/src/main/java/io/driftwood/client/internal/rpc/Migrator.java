@@ -42,6 +42,7 @@ public final class Migrator {
         private final long home;
         private final int destination;
         private final Caller<Void> caller;
+        private long lookedNs;
 
         Move(long home, int destination, Caller<Void> caller) {
             super(19);
@@ -65,16 +66,20 @@ public final class Migrator {
             loop.after(Math.max(0, deadlineNs - loop.now()), () -> {
                 if (!caller.hasGivenUp()) caller.overdue("the move to shard " + destination + " is not over yet");
             });
+            lookedNs = loop.now();
             watch(source, MS);
         }
 
-        private void watch(long source, long delayNs) {
+        private void watch(long source, long gapNs) {
+            // From one look to the next, so that a slow answer is not followed by a pause as well.
+            long delayNs = Math.max(0, lookedNs + gapNs - loop.now());
+            lookedNs = loop.now() + delayNs;
             ObjectProbe probe = new ObjectProbe(home, source) {
                 @Override
                 void found(Presence presence, long next) {
                     switch (presence) {
                         case MOVING ->
-                            watch(source, Math.min(2 * delayNs, Dispatcher.pauseNs(loop.now() - startNs, MAX_POLL_NS)));
+                            watch(source, Math.min(2 * gapNs, Dispatcher.pauseNs(loop.now() - startNs, MAX_POLL_NS)));
                         case HERE -> caller.failed(dispatcher.heapFull(destination, " had no room"));
                         case FORWARDED, GONE -> {
                             if (presence == Presence.FORWARDED) forwarding.put(home, next);
