@@ -93,17 +93,38 @@ class CrowdedRelayTest implements Loop {
         assertEquals(16, destination.detours().size());
     }
 
+    /** N6. The program's pings don't get through, as when they wait behind its own requests. */
+    @Test
+    void aLinkThatBringsAnswersIsNotTakenForCut() {
+        Party program = party(PROGRAM);
+        RoutedLink crowded = requireNonNull(program.router.routes.to(RELAY));
+        cut.add(List.of(PROGRAM, RELAY));
+        for (int i = 0; i < 20; i++) {
+            program.receive(
+                    program.to(RELAY),
+                    Reader.of(new Writer().begin(MessageType.REPLY, 1).toArray()));
+            ask(PROGRAM, crowded, 5);
+            assertNull(crowded.relay());
+        }
+        ask(PROGRAM, crowded, 30);
+        assertNotNull(crowded.relay());
+    }
+
     private void goThroughRelay(int id) {
         ask(id, 200);
         assertNotNull(route(id).relay());
         assertEquals(RELAY, requireNonNull(route(id).relay()).node);
     }
 
-    /** Asks every 10 ms, and returns how many answers came. */
     private int ask(int id, int times) {
+        return ask(id, route(id), times);
+    }
+
+    /** Asks every 10 ms, and returns how many answers came. */
+    private int ask(int id, RoutedLink route, int times) {
         party(id).answers = 0;
         for (int turn = 0; turn < 10 * times; turn++, nowNs += MS) {
-            if (turn % 10 == 0) route(id).send(new Writer().begin(MessageType.GET_MAP, 0));
+            if (turn % 10 == 0) route.send(new Writer().begin(MessageType.GET_MAP, 0));
             for (int left = due.size(); left > 0; left--) due.remove().run();
             for (Party party : parties.values()) party.router.flush();
         }
