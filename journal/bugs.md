@@ -720,3 +720,33 @@ a named root or runs out, and says which (`CommandsTest`). That costs more scans
 refusal was of a map's transaction. A tree moves a node off a full shard only once the cluster's map says that it is full. Until then it grows it in place, and a commit that
 takes locks may not wait for room (X5), so it was refused at once. Now `transact` lets go of its locks, pauses and runs the body again, for as long as the map shows room anywhere and a quarter
 of its deadline is left (`FullShardCommitTest`). In 24 runs the first refusal then came at 94 or 95%.
+## A busy link was taken for a cut one
+
+In `OverloadTest`'s scene with ten thousand callers, 3 of 100 seeds did 16,000 to 35,000 calls where the rest did 55,000 or more. Found by varying the seed, and tracing each frame and each long turn.
+A program's pings wait at a node behind its own requests. After 200 ms it took the link for cut, though answers were still coming, and a ping through another node came back at once, since nodes' frames go first.
+Each change of route sends all that is unanswered again (N5): in the seed that was traced, about 4,000 requests, six times in 0.7 s, as the route went back and forth. Now a program takes no detour within 200 ms of an answer on the direct link
+(`CrowdedRelayTest.aLinkThatBringsAnswersIsNotTakenForCut`). That cured two of the three seeds, and spoiled none.
+
+**The third (19) is not cured.** A backlog of 3,600 requests left in one packet, and the node served it in one turn of 366 ms. It was deposed, the program sent the backlog to the next leader, and that was deposed in turn.
+These simulated nodes take 100 µs for a request, and serve a packet whole. A real one drops a program's frames once they have had 50 ms of a turn (M4), but counts at most 2 ms for each, so one as slow would probably do the same.
+
+| tried, and not kept | bad seeds |
+|---|---|
+| While a queue stands, at most twice the admission window in flight, of reads and of writes | 13 of 100 |
+| The same at all times | 4 of 64 |
+
+In the two seeds of the last row that were traced, the window had grown from about 300 to over 4,000, so the bound only gathered a backlog and then let it go at once. Pacing by the rate of answers was not tried.
+
+## Calls waited for a timer after a slow election
+
+In `PauseTest`'s scene with plans and delays of up to 20 ms, 9 of 600 seeds had a call over 580 ms, which is just the share that the test allows. All nine were traced. A new leader served 370 to 440 ms after the pause, or 500 and 600 in the two
+with a split vote; four of the calls were migrations. Most of the rest is round trips that are needed, but two waits were not. A program looked for the leader only every 30 ms or so by then, and now does at every tick for 100 ms after it hears of a new term.
+And it paused for 12 ms after each look at a move, however long the look had taken; that time now runs from one look to the next.
+
+| seeds with a call over 580 ms | before | after |
+|---|---|---|
+| 0 to 599, which were traced | 9 | 2 |
+| 600 to 1,799 | 16 | 15 |
+
+So the first row flatters it. Over all 1,800 the 98th percentile went from 575 ms to 558, and the test still has little slack. Of the 17 that are left, three had a split vote. The rest are calls of several rounds that began
+up to 160 ms before the pause: migrations, commits, and reads of plans. The three reads that were looked at ended just after a delivery. No further timer was found, but those were not followed request by request.
