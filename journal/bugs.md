@@ -750,3 +750,12 @@ And it paused for 12 ms after each look at a move, however long the look had tak
 
 So the first row flatters it. Over all 1,800 the 98th percentile went from 575 ms to 558, and the test still has little slack. Of the 17 that are left, three had a split vote. The rest are calls of several rounds that began
 up to 160 ms before the pause: migrations, commits, and reads of plans. The three reads that were looked at ended just after a delivery. No further timer was found, but those were not followed request by request.
+## A map took values of any type
+
+Found by [a new user's trial](new-user-trial.md). A map remembered only its keys' type. Opened with another record it took a `put`, and from then on every other program's stream failed with `WrongTypeException`.
+Maps and named lists now remember their values' type (`OpeningTest`).
+
+## A plain get showed a value as it was after it had left
+
+A value on another shard than its key is a second read. If a transaction replaced it and changed it between the two, `get` gave a state that the key never had: a ticket that was voided as it was replaced. Found by reasoning,
+and then `DistantValuesTest` showed it for maps and lists on its first run. Such a read now looks at the key again, and becomes a transaction if that has changed. [One case remains](new-user-trial.md#a-distant-value).

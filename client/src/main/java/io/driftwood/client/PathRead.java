@@ -63,6 +63,11 @@ final class PathRead implements Runnable {
         root = view;
     }
 
+    private void setLaterRoot(View view) {
+        view.cameLater = true;
+        root = view;
+    }
+
     @Override
     public void run() {
         if (start.owner.rootSet.isReleased() || owner.rootSet.isReleased()) {
@@ -269,7 +274,7 @@ final class PathRead implements Runnable {
             program.hold(owner.rootSet, value);
             if (path == null) return;
             if (in.bool()) root = visit(value, path, in);
-            else goOn(value, path, PathRead.this::setRoot);
+            else goOn(value, path, PathRead.this::setLaterRoot);
         }
     }
 
@@ -290,7 +295,7 @@ final class PathRead implements Runnable {
             if (target == Refs.NULL) return;
             program.hold(owner.rootSet, target);
             if (in.bool()) root = visit(target, path, in);
-            else goOn(target, path, PathRead.this::setRoot);
+            else goOn(target, path, PathRead.this::setLaterRoot);
         }
     }
 }

@@ -34,6 +34,9 @@ public final class View {
     private @Nullable Followed<@Nullable View> elements;
     private Map<Integer, Followed<View>> chains = Map.of();
 
+    /** Whether the key or field that a read began at was read in an earlier request than this object. */
+    boolean cameLater;
+
     View(HandleOwner owner, long id, int shard, byte[] bytes, int at, ReadPath path) {
         this.shard = shard;
         this.owner = owner;
@@ -66,6 +69,14 @@ public final class View {
 
     public boolean isImmutable() {
         return ObjectLayout.isImmutable(header);
+    }
+
+    /**
+     * For the result of a lookup, or of following a field: whether this may show a change that was made after the key or field
+     * had ceased to point to it. That takes a mutable object on another shard.
+     */
+    public boolean mayHaveChangedSinceFound() {
+        return cameLater && !isImmutable();
     }
 
     public int refCount() {

@@ -44,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  * scope.update(tx -> orders.find(tx, BY_CUSTOMER, "Acme").forEach(order -> orders.remove(tx, order.key())));
  * }</pre>
  *
- * Each call takes a {@link Context}. In a scope, a call on one key is linearizable. In a transaction, every call is a part
+ * Each call takes a {@link Context}. In a scope, a call on one key is linearizable, unless the same mutable object leaves the
+ * key and returns during a read. In a transaction, every call is a part
  * of it, streams included. All of them block.
  *
  * <p>A key is a {@code String}, a {@code byte[]}, a number, a boolean, a character, an enum, a {@code UUID}, an {@code Instant},
@@ -184,14 +185,24 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** A copy of the key's value, or null if it has none. */
     public final @Nullable V get(Context context, K key) {
-        View value = lookUp(context, key, valuePath).view();
-        return value == null ? null : context.snapshot(value, type).value();
+        Snapshot<V> found = read(context, key, valuePath);
+        return found == null ? null : found.value();
     }
 
     /** The value, its handle, and what it leads to. */
     public final @Nullable Snapshot<V> read(Context context, K key, Fetch<V> fetch) {
-        View value = lookUp(context, key, fetch.path(type)).view();
-        return value == null ? null : context.snapshot(value, type);
+        return read(context, key, fetch.path(type));
+    }
+
+    private @Nullable Snapshot<V> read(Context context, K key, ReadPath path) {
+        View value = lookUp(context, key, path).view();
+        if (value == null) return null;
+        // Between the two reads a transaction may have taken it out and changed it, which no reader of the key may see.
+        if (context instanceof TypedScope scope
+                && value.mayHaveChangedSinceFound()
+                && !Objects.equals(value.ref(), lookUp(scope, key, null).value()))
+            return scope.<@Nullable Snapshot<V>>transact(tx -> read(tx, key, path));
+        return context.snapshot(value, type);
     }
 
     /** The value's object, without reading it. */
