@@ -47,6 +47,5 @@ The trial did not meet this [bug](bugs.md#a-plain-get-showed-a-value-as-it-was-a
 - Nothing detects a scope's call inside a transaction's body.
 - A key's record can't be widened or added to. Enums in keys sort by name.
 - A handle made in a transaction can't be an index's key in that transaction, and the message does not mention the index.
-- `driftwood get` shows a map's header, and can't look up a key.
 - A closed map's error speaks of a scope. A list with no name does not remember its type.
 - Under heavy contention less gets done than under light.
