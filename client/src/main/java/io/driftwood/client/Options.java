@@ -3,6 +3,7 @@ package io.driftwood.client;
 import io.driftwood.transport.Address;
 import io.driftwood.transport.Credentials;
 import io.driftwood.wire.Utf8;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -141,7 +142,7 @@ public final class Options {
     }
 
     /** Uses TLS, with the {@code program} or {@code operator} directory that {@code driftwood certs} makes. */
-    public Options credentials(java.nio.file.Path directory) {
+    public Options credentials(Path directory) {
         return with(() -> Credentials.ofToken(directory));
     }
 

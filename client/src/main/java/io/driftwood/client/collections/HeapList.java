@@ -40,8 +40,7 @@ import org.jspecify.annotations.Nullable;
  * A list of objects that grows at its end. An element keeps its index for good; set it to null to let it go. This Java
  * object is one program's way in: open it once, share it between threads, and close it.
  *
- * <p>Each call takes a {@link Context}. In a scope, a call on one element is linearizable, unless the same mutable object leaves
- * the index and returns during a read. In a transaction, every call is a
+ * <p>Each call takes a {@link Context}. In a scope, a call on one element is linearizable. In a transaction, every call is a
  * part of it.
  *
  * <p>Its {@link ListPages pages} go round the nodes. A page counts the elements that it holds, so appending is one batch on
@@ -162,13 +161,9 @@ public final class HeapList<T> implements AutoCloseable {
         return scope.raw().async().follow(page, offset(index), fetch.path(type)).thenCompose(view -> {
             if (view == null) return CompletableFuture.completedFuture(null);
             if (!view.mayHaveChangedSinceFound()) return scope.snapshotAsync(view, type);
-            // Between the two reads a transaction may have taken it out and changed it.
-            return scope.raw()
-                    .async()
-                    .getRef(page, offset(index))
-                    .thenCompose(now -> Objects.equals(view.ref(), now)
-                            ? scope.snapshotAsync(view, type)
-                            : scope.transactAsync(tx -> tx.followAsync(page, offset(index), type, fetch)));
+            // Between the two reads a transaction may have taken it out and changed it. Looking again proves nothing
+            // (X8).
+            return scope.transactAsync(tx -> tx.followAsync(page, offset(index), type, fetch));
         });
     }
 

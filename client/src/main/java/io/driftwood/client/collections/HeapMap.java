@@ -44,8 +44,7 @@ import org.jspecify.annotations.Nullable;
  * scope.update(tx -> orders.find(tx, BY_CUSTOMER, "Acme").forEach(order -> orders.remove(tx, order.key())));
  * }</pre>
  *
- * Each call takes a {@link Context}. In a scope, a call on one key is linearizable, unless the same mutable object leaves the
- * key and returns during a read. In a transaction, every call is a part
+ * Each call takes a {@link Context}. In a scope, a call on one key is linearizable. In a transaction, every call is a part
  * of it, streams included. All of them block.
  *
  * <p>A key is a {@code String}, a {@code byte[]}, a number, a boolean, a character, an enum, a {@code UUID}, an {@code Instant},
@@ -198,9 +197,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         View value = lookUp(context, key, path).view();
         if (value == null) return null;
         // Between the two reads a transaction may have taken it out and changed it, which no reader of the key may see.
-        if (context instanceof TypedScope scope
-                && value.mayHaveChangedSinceFound()
-                && !Objects.equals(value.ref(), lookUp(scope, key, null).value()))
+        // Looking at the key again proves nothing, since it may have been put back (X8).
+        if (context instanceof TypedScope scope && value.mayHaveChangedSinceFound())
             return scope.<@Nullable Snapshot<V>>transact(tx -> read(tx, key, path));
         return context.snapshot(value, type);
     }
