@@ -178,12 +178,19 @@ public final class NodeRemoval {
                 .filter(member -> member.status().role() == MemberStatus.Role.FOLLOWER)
                 .toList();
         for (MemberReport candidate : voting) {
+            if (lacksCommitted(candidate.status(), group)) continue;
             List<Integer> voters = candidate.status().voters();
             long votes =
                     voting.stream().filter(each -> voters.contains(each.node())).count();
             if (2 * votes > voters.size()) return true;
         }
         return false;
+    }
+
+    /** Such a member can't win. It may have been removed without hearing of it, and still see a majority among the old voters. */
+    private boolean lacksCommitted(MemberStatus member, ShardEntry group) {
+        return survivors(group).stream()
+                .anyMatch(other -> other.epoch() == member.epoch() && other.appliedIndex() > member.lastIndex());
     }
 
     /** Not if it only has yet to hear of an epoch that does without the node: a repeat must not force another. */

@@ -12,7 +12,6 @@ import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Refs;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * R4's last resort. One node is gone for good, and others restart before it has been replaced, so some groups wait for
@@ -42,8 +41,8 @@ public final class LostMajority {
         if (seeds.equals(List.of(victim))) return false;
         world.log("FAULT: " + victim + " is gone for good, and " + cluster.addMachine() + " joins");
         world.count("fault: " + FaultKind.LOST_MAJORITY.word());
-        goneNode = Objects.requireNonNull(cluster.map().nodeAt(victim.host().address()))
-                .id();
+        var listed = cluster.map().nodeAt(victim.host().address());
+        goneNode = listed == null ? 0 : listed.id();
         victim.destroy();
         int percent = random.oneOf(40, 100);
         for (Machine machine : cluster.machines()) {
