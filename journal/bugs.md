@@ -387,6 +387,7 @@ permissions, and torture runs everything as one user.
 
 A program with too many tickets was told only that its shard was busy, and `listRoots` silently gave fewer names than were asked for. Found by listing every bound in the code.
 One enum now has each limit and words its error, and a test holds `docs/limits.md` to it.
+
 ## One dead program filled the heap
 
 With the default lease of ten minutes, killing a program that held nothing had every allocation refused after 145 s. Found by a review,
@@ -506,6 +507,7 @@ size, and one frame of aborts restores them all in one turn. The shard now bound
 
 Found by a review. The outbox's bounds counted what it held, and a buffer shrank only at an acknowledgement. One failed request for each of 400 shards left
 108 MB on every member, outside any budget, and could be repeated at each shard of a node. Buffers are now counted, and trimmed whenever they empty (`LimitsTest`).
+
 ## One client could use up the programs' ids
 
 Found by the same review. One client joined and left 5,009,000 times in 40 s, so the 2,147,483,647 ids would have lasted five hours, and nobody could
@@ -575,6 +577,7 @@ that kept reading a large object could hold the link there. The relay still hear
 Frames between nodes, such as marks and their acknowledgements, had the same limit. In `CrowdedRelayTest`, 0 of 100 of a node's requests were answered. Now the destination
 says `UNREACHABLE` through the relay, at most once for each frame that it takes, and the limit is only for programs' frames.
 Likewise, sixteen programs that claimed detours filled a node's list of them, and `status` then named no cut between nodes. Programs now give way.
+
 ## Full disks stayed full
 
 Nothing tied the log to the disk's size, and the checkpoint that would have let it be trimmed needed room too. Every fault that filled a disk
@@ -598,6 +601,7 @@ Both were found by an independent reading, before the rule had been released.
 - Patience followed the last two first rounds, so that one election would not count. But two commits in flight meet the same election. After one stall of 2 s, a
   program that stopped between its rounds held its locks past the promised second (`CommitSceneTest`). Time spent waiting for locks counted too, and that wait is itself a share
   of the patience. A round is now timed only if it met no lock, and its commit began after the last was timed.
+
 ## A shard that was given up still counted against its nodes
 
 Found by `BootstrapTest` and by seed 479, before the change was merged. Limits count the members that have yet to leave a node. A shard that was dropped before it had opened stayed
@@ -607,11 +611,13 @@ in that list, though it was no longer in the map, and the planner threw. Only op
 
 Seed 603829 found no cycles while a program could hear only node 4. That node had joined 0.3 s before the cut, and was not yet in the program's map, so no system could have found the way round.
 The scene now waits for the program to know every node. What it showed remains a limit: a program that the coordinator hears, and that hears nobody, keeps its lease and holds up every cycle until it is evicted.
+
 ## A map refused an entry while other shards had room
 
 Found by `ElasticityTest`, at 78% of the capacity. A put decided between growing its bucket and splitting it early by the cluster's map. If the shard filled up before the
 next map came, the put waited there for room, and was refused. It now looks again, and splits. It still waits for half of its deadline first. The cause was found by
 reading the code, and from the figure: the old shards can hold 75%.
+
 ## A slow disk made a replan wait for six syncs
 
 With syncs of 100 ms, a replan of two rounds took 635 ms. The simulator's `OverloadTest` had failed on that, and its limit had been raised instead. Two windows were used
@@ -696,6 +702,7 @@ Each was found by reading, and shown by a test before it was mended (`MapsTest`,
 - **A listener that threw after a rejoin** silenced those behind it, and nothing was logged. This one was mended before its test (`ClientTest`) was run.
 
 The same review found that packing had blunted a test: `ReplicationTest` wrote 2 MB of zeros to see the log trimmed to 300 KB, and those pack to 250 KB. It now writes ones, and the storage tests' entries are packed half of the time.
+
 ## A mark lost its pace in bursts
 
 At the highest rates stored objects came within 2% of their bound. Marking that was due but did not fit in a turn's slice was forgotten, and a few long turns hold much of the allocation. It is now owed
@@ -705,6 +712,7 @@ At the highest rates stored objects came within 2% of their bound. Marking that 
 
 The example's test booked a shipment, cancelled it, and found 23 objects where there had been 9. A transaction that makes an object on another shard reserves a stock of blanks there, and
 `awaitCollection` counted them until the program gave them up. A shard now reports its blanks, and the count leaves them out (`EmbeddedClusterTest.whatAProgramHasOnlyReservedIsNotCounted`).
+
 ## A service's second start lost its map
 
 Found by trying the documents as a new user would. They said to `create` a map and then `setRoot`. On the second start that replaced the root, and 50,000 shipments were freed within 1.5 s. Now a collection is opened or made by its name,
@@ -714,12 +722,14 @@ and `setRoot` refuses a name that another object has (`MisuseTest`, `MapsTest`).
 
 It stopped at the first root that it met, and a program that is using an object is always nearer to it than a named root. It now goes on until it finds
 a named root or runs out, and says which (`CommandsTest`). That costs more scans for an object that only a program holds.
+
 ## A map's put was refused while the cluster had room
 
 `ElasticityTest` was refused at 84% of the capacity, and in one of 12 more runs on a crowded machine at 79%. The handover of memory was suspected, wrongly: in 8 of the 12, that one among them, the first
 refusal was of a map's transaction. A tree moves a node off a full shard only once the cluster's map says that it is full. Until then it grows it in place, and a commit that
 takes locks may not wait for room (X5), so it was refused at once. Now `transact` lets go of its locks, pauses and runs the body again, for as long as the map shows room anywhere and a quarter
 of its deadline is left (`FullShardCommitTest`). In 24 runs the first refusal then came at 94 or 95%.
+
 ## A busy link was taken for a cut one
 
 In `OverloadTest`'s scene with ten thousand callers, 3 of 100 seeds did 16,000 to 35,000 calls where the rest did 55,000 or more. Found by varying the seed, and tracing each frame and each long turn.
@@ -750,6 +760,7 @@ And it paused for 12 ms after each look at a move, however long the look had tak
 
 So the first row flatters it. Over all 1,800 the 98th percentile went from 575 ms to 558, and the test still has little slack. Of the 17 that are left, three had a split vote. The rest are calls of several rounds that began
 up to 160 ms before the pause: migrations, commits, and reads of plans. The three reads that were looked at ended just after a delivery. No further timer was found, but those were not followed request by request.
+
 ## A map took values of any type
 
 Found by [a new user's trial](new-user-trial.md). A map remembered only its keys' type. Opened with another record it took a `put`, and from then on every other program's stream failed with `WrongTypeException`.
@@ -758,4 +769,9 @@ Maps and named lists now remember their values' type (`OpeningTest`).
 ## A plain get showed a value as it was after it had left
 
 A value on another shard than its key is a second read. If a transaction replaced it and changed it between the two, `get` gave a state that the key never had: a ticket that was voided as it was replaced. Found by reasoning,
-and then `DistantValuesTest` showed it for maps and lists on its first run. Such a read now looks at the key again, and becomes a transaction if that has changed. [One case remains](new-user-trial.md#a-distant-value).
+and then `DistantValuesTest` showed it for maps and lists on its first run. Such a read is now a transaction, since [looking at the key again is not enough](new-user-trial.md#a-distant-value).
+
+## `recover --gone` waited for an election that could not be won
+
+Seed 342. A member had been removed without hearing of it, and two of the three voters that it remembered were up. So the command said for ever that the shard "may go on by itself", though that member lacked
+committed entries, and the real configuration had no majority. A member that is behind what another has applied no longer counts as a candidate.

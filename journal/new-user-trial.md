@@ -1,6 +1,6 @@
 # A new user's trial
 
-**Decision.** Refuse a wrong type when a collection is opened, find keys by how they begin, and look at a key again after reading a distant value. The rest of what stood in the way was a message or a document.
+**Decision.** Refuse a wrong type when a collection is opened, find keys by how they begin, and read a distant mutable value in a transaction. The rest of what stood in the way was a message or a document.
 
 Driftwood was tried independently, as a Java developer who knows Hazelcast would, from README.md, docs/ and the released jars' Javadoc alone.
 
@@ -38,8 +38,8 @@ The machine was crowded: one load gave 50 calls a second, and a little later 360
 
 The trial did not meet this [bug](bugs.md#a-plain-get-showed-a-value-as-it-was-after-it-had-left), but it was mended with the rest. Two ways were weighed, and neither was timed.
 
-- **Always read a distant mutable value in a transaction.** It is exact, but takes shared locks, which are writes, and a full shard can refuse them. A part of every sorted map's values is distant.
-- **Read the key again**, and use a transaction only if it has changed. That is one more read, and was chosen. It misses an object that leaves, is changed and returns, all between the two looks. A version in each leaf would close that.
+- **Always read a distant mutable value in a transaction.** It is exact, and so was chosen. But it takes shared locks, which are writes, and a part of every sorted map's values is distant.
+- **Read the key again**, and use a transaction only if it has changed. That is one more read, and came first (`cb205526`). It misses an object that leaves, is changed and returns, all between the two looks. A version in each leaf would close that.
 
 ## Not mended
 

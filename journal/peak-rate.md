@@ -46,3 +46,23 @@ against 11 to 13, were under steady load. Most were during loading, where the ou
 - **The commit is about 70% of a replan's mean time** at 120,000 to 200,000 a second: 3 to 5.5 ms for two synced writes. Whether it is slower than at `1c855ed`, which has no such trace, is not known.
 - **At 240,000 the planners fall behind.** Nearly all of the slowest 1% waited to begin. A planner makes 11 KB of garbage for each replan, and its profile is flat.
 - **Loading is slower,** by a tenth to a half, and nodes are busier for the first 15 s after it. The loader's objects are delivered, so that may be the compiler meeting the other path.
+
+## After the work on the log, the shard and the client
+
+[disk-bytes.md](disk-bytes.md), [java-garbage.md](java-garbage.md), [shard-cost.md](shard-cost.md) and [planner-cpu.md](planner-cpu.md) each removed some work. **The peak did not gain, and is now shown to be lower than `1c855ed`'s.**
+On a quiet machine, in turn, searches found 119,000, 148,000 and 96,000, against 141,000, 176,000 and 176,000, and Redis's 48,000 to 53,000 ([throughput.csv](../results/throughput.csv)).
+
+Fixed steps of 3 to 6 s, after 24 s of warming, show how small the difference is that moves a search so far. Each cell has the runs' p50, and then their p99, in ms.
+
+| replans a second | `1c855ed`, five runs | `e98137f8`, two | without the log's linger, two | always delivering, one |
+|---|---|---|---|---|
+| 50,000 | 2.6 to 3.0; 4.0 to 4.6 | 2.8, 3.0; 15.4, 5.5 | 3.0, 3.2; 4.7, 5.6 | 1.6; 3.0 |
+| 150,000 | 3.8 to 5.5; 7.4 to 10.2 | 4.9, 5.0; 12.0, 12.2 | 4.8, 4.7; 10.0, 11.0 | 3.0; 7.7 |
+| 180,000 | 3.9 to 6.3; 7.6 to 30.6 | 5.4, 6.2; 13.4, 13.8 | 5.9, 5.5; 14.4, 11.2 | 3.8; 12.4 |
+
+- **The limit is latency, and not processor time.** Both builds saturate somewhere from 180,000 to 290,000, with the nodes at 6.5 of their 8 cores. p99 crosses 10 ms well before that, and rises slowly, so 2 ms there is a fifth of the rate.
+- **The commit is seven tenths of a replan,** and a little over half of the slowest 1%: 2.9 to 4.9 ms at 180,000, for two writes in turn. A read takes 0.4 to 0.8 ms, and a sync 0.3 to 0.4. So a write waits for several turns of busy loops. Which of those are ours to remove is not known.
+- **The linger is not the cause.** Nor are more planners a cure: with 6 and 8 the p99 at 190,000 was no better than with 4, and they took longer to warm.
+- **Always delivering** has the lower median by 0.7 to 1.4 ms in most steps below 180,000, and the same or a worse p99 from there on. In an earlier set its p99 at 150,000 was 6.7 and 11.1, against 8.4, 8.2 and 6.0, and one run collapsed at 210,000.
+  It makes nine times the Java garbage, 58 MB/s. Removing that is the next thing to try, since it has only one write to wait for. A third run of it ended after 130 s, before its first step. Its output was not kept, and 22 more loads did not repeat that.
+- **Warming takes over half a minute** in both builds, and a search whose first probes fail never looks higher.
