@@ -687,6 +687,7 @@ It now does so too when only attacks have been left for 30 s, and fails the roun
 
 In torture, with cold JVMs or too few cores, transactions on the same few objects conflicted until their 2 s are over, with no fault at all. Each is refused and has no effect. One that happens to end during a pause then breaks
 the limit of promise 7 or 19. Wait-die lets one of those in a conflict win, but a rank is drawn afresh for each attempt, and a read that has gone stale fails whatever its rank. So an old transaction has no advantage over a new one. Now one that keeps losing queues for its objects ([contention.md](contention.md), `ContentionTest`).
+That did not end it: at e98137f, on 8 cores, [three runs](../results/torture-notes.md#with-queues-for-contended-objects) still broke promises 7, 13 or 19 so. **Open.**
 
 ## Faults in maps and records, found by an independent review
 
@@ -775,3 +776,25 @@ and then `DistantValuesTest` showed it for maps and lists on its first run. Such
 
 Seed 342. A member had been removed without hearing of it, and two of the three voters that it remembered were up. So the command said for ever that the shard "may go on by itself", though that member lacked
 committed entries, and the real configuration had no majority. A member that is behind what another has applied no longer counts as a candidate.
+and then `DistantValuesTest` showed it for maps and lists on its first run. Such a read now looks at the key again, and becomes a transaction if that has changed. [One case remains](new-user-trial.md#a-distant-value).
+
+## A node stayed out of disk
+
+**Open.** Seed 950105 at e98137f, "the cluster does not repair itself". With a `disk` setting of 256 KB, and after several returns to an old disk, one node had a write to its log refused for lack of room, and then a checkpoint.
+With no checkpoint it could trim nothing, and it acknowledged nothing for the remaining 41 s. The other two served on. The reserve is there to prevent this; how it was used up has not been found.
+
+## `recover --gone` did not force a shard that had lost one disk
+
+**Open.** Seeds 918438 and 966983 at e98137f, "the cluster does not repair itself". One member of a shard was gone for good, and the other two had their logs. The simulator's operator names the node and accepts no loss, and the shard
+stayed without a leader for 80 s. In both, a former member still had an old copy, whose witnesses were five nodes. By reading, `NodeRemoval.ofStuck` joins the witnesses of every copy, so it would count a second node as absent, though that
+is up and merely has no copy any more, and ask for `--accept-loss`. That errs on the safe side. The plan itself is not in the trace, so this is not proved.
+
+## The simulator struck a node that was not in the map
+
+**Open.** Ten seeds of 48,000 at e98137f, 901116 among them, end in a `NullPointerException` in `LostMajority.strike`. It looks up its victim's id in the cluster's map, which does not have it. The exception is the simulator's own,
+and no node's, but those seeds check nothing from there on.
+
+## The status did not name a cut link
+
+**Open.** Torture's seed 185003 at e98137f, with `--grouping always`, broke promise 16. By reading, `RouteTable.detour` claims no detour for a route that already goes through the relay that its group wants, and the status names
+only links with a detour. So a cut link that relay groups already avoid would go unreported. No test has shown that yet. Calls and cycles went on.
