@@ -787,12 +787,12 @@ With no checkpoint it could trim nothing, and it acknowledged nothing for the re
 
 **Open.** Seeds 918438 and 966983 at e98137f, "the cluster does not repair itself". One member of a shard was gone for good, and the other two had their logs. The simulator's operator names the node and accepts no loss, and the shard
 stayed without a leader for 80 s. In both, a former member still had an old copy, whose witnesses were five nodes. By reading, `NodeRemoval.ofStuck` joins the witnesses of every copy, so it would count a second node as absent, though that
-is up and merely has no copy any more, and ask for `--accept-loss`. That errs on the safe side. The plan itself is not in the trace, so this is not proved.
+is up and merely has no copy any more, and ask for `--accept-loss`. That errs on the safe side. The plan itself is not in the trace, so this is not proved. Both still fail at c28172f.
 
 ## The simulator struck a node that was not in the map
 
-**Open.** Ten seeds of 48,000 at e98137f, 901116 among them, end in a `NullPointerException` in `LostMajority.strike`. It looks up its victim's id in the cluster's map, which does not have it. The exception is the simulator's own,
-and no node's, but those seeds check nothing from there on.
+Ten seeds of 48,000 at e98137f, 901116 among them, ended in a `NullPointerException` in `LostMajority.strike`. It looked up its victim's id in the cluster's map, which did not have it. The exception was the simulator's own,
+and no node's. Since c28172f it does without the id, and all ten pass.
 
 ## The status did not name a cut link
 
