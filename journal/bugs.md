@@ -799,3 +799,7 @@ and no node's. Since c28172f it does without the id, and all ten pass.
 
 **Open.** Torture's seed 185003 at e98137f, with `--grouping always`, broke promise 16. By reading, `RouteTable.detour` claims no detour for a route that already goes through the relay that its group wants, and the status names
 only links with a detour. So a cut link that relay groups already avoid would go unreported. No test has shown that yet. Calls and cycles went on.
+
+## The bench's slowest 1% could be empty
+
+`BenchTest` failed. The bound was the p99 of all replans, but hand-offs and migrations are not traced, and they can be the whole of that tail. The bound now comes down until it takes in 1% of the traced ones.

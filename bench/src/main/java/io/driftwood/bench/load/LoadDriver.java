@@ -56,7 +56,7 @@ public final class LoadDriver implements AutoCloseable {
      *
      * @param cores how many the planners kept busy
      * @param all the replans that were traced
-     * @param slowest by planner, those of them that were among the slowest 1% of the acknowledged ones
+     * @param slowest by planner, the slowest 1% of them, or a few more
      */
     public record Totals(
             Tally tally, double seconds, double cores, double packetsPerS, TimeSpent all, List<TimeSpent> slowest) {}
@@ -173,13 +173,22 @@ public final class LoadDriver implements AutoCloseable {
                         .orElseThrow()
                 / 1e9;
         double cpuS = efforts.stream().mapToLong(OpenLoopRun.Effort::cpuNs).sum() / 1e9;
+        TimeSpent traced = TimeSpent.sum(timeSpent(0));
         return new Totals(
                 total,
                 seconds,
                 cpuS / seconds,
                 efforts.stream().mapToLong(OpenLoopRun.Effort::packets).sum() / seconds,
-                TimeSpent.sum(timeSpent(0)),
-                timeSpent(total.acknowledgedPercentileMs(99)));
+                traced,
+                slowestOf(traced.replans(), total.acknowledgedPercentileMs(99)));
+    }
+
+    /** Hand-offs and migrations are not traced, and can be all of the slowest 1%. So it looks lower until it has 1% of those that are. */
+    private List<TimeSpent> slowestOf(long traced, double p99Ms) throws InterruptedException {
+        for (double fromMs = p99Ms; ; fromMs *= 0.9) {
+            List<TimeSpent> slowest = timeSpent(fromMs);
+            if (100 * TimeSpent.sum(slowest).replans() >= traced || fromMs < 0.001) return slowest;
+        }
     }
 
     private List<TimeSpent> timeSpent(double fromMs) throws InterruptedException {
