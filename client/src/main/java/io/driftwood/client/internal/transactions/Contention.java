@@ -178,9 +178,8 @@ public final class Contention {
                 turnsToWait = Math.max(turnsToWait, turns);
                 if (--unanswered > 0) return;
                 quickestRoundNs = Math.min(quickestRoundNs, loop.now() - startNs);
-                // A queue that is too long would bring each of its members to the front with no time left. One round is
-                // too
-                // few to judge that by: it may have met an election.
+                // A queue that is too long would bring each of its members to the front with no time left.
+                // One round is too few to judge that by: it may have met an election.
                 long queueNs = isFirst ? 0 : quickestRoundNs * ROUNDS_PER_TURN * turnsToWait;
                 if (turnsToWait == 0) stopWaiting(null);
                 else if (!hasTimeAfter(queueNs)) stopWaiting(outOfTime());
