@@ -15,6 +15,7 @@
   </licenses>
 
   <modules>
+    <module>testing</module>
     <module>wire</module>
     <module>transport</module>
     <module>client</module>

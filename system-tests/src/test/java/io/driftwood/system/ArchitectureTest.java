@@ -52,7 +52,8 @@ class ArchitectureTest {
             Map.entry("admin", "client server transport"),
             Map.entry("bench", "admin client freight"),
             Map.entry("cli", "admin bench client directory node server simulator storage torture transport"),
-            Map.entry("build", ""));
+            Map.entry("build", ""),
+            Map.entry("testing", ""));
 
     private static final Pattern PROTOCOL = Pattern.compile("io\\.driftwood\\."
             + "(wire|platform|routing|heap|storage|raft|gc|shard|directory|node|client\\.internal)\\..*");
