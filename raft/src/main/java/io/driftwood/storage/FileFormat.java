@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
  * The checksum tells another version's file, which must be left alone, from a corrupt one, which is repaired.
  */
 final class FileFormat {
-    static final int VERSION = 3;
+    static final int VERSION = 4;
     static final int STAMP_BYTES = 12;
 
     private static final int MAGIC = 0x44575244; // "DRWD"
