@@ -1,7 +1,6 @@
 package io.driftwood.gc;
 
 import io.driftwood.heap.Heap;
-import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Refs;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +25,9 @@ public final class SatbBarrier {
         /** Any reference has been deleted, in a cycle or not. */
         void onDelete(long ref);
 
+        /** Whether it has any use for {@link #onDelete} just now. */
+        boolean isTracingLocally();
+
         void onMarkRoot(int slot);
     }
 
@@ -38,17 +40,16 @@ public final class SatbBarrier {
         leader = listener;
     }
 
+    /** Whether either trace must hear of the edges that this object loses. */
+    boolean watches(int holder) {
+        return isActiveFor(holder) || (leader != null && leader.isTracingLocally());
+    }
+
     /** The object in this slot is about to lose the reference. */
-    public void onDelete(int holder, long ref) {
+    void onDelete(int holder, long ref) {
         if (ref == Refs.NULL) return;
         if (leader != null) leader.onDelete(ref);
         if (isActiveFor(holder)) enqueue(ref);
-    }
-
-    public void onDeleteAll(int holder) {
-        for (int field = ObjectLayout.refs(heap.header(holder)) - 1; field >= 0; field--) {
-            onDelete(holder, heap.getRef(holder, field));
-        }
     }
 
     public void onUnpin(long ref) {
@@ -71,7 +72,7 @@ public final class SatbBarrier {
     }
 
     /** A holder that was allocated black is never scanned, and holds only what a program could reach after its report. */
-    public boolean isActiveFor(int holder) {
+    boolean isActiveFor(int holder) {
         return state.phase().isMarking() && !state.allocatedBlack().get(holder);
     }
 

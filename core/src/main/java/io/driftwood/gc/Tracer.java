@@ -81,6 +81,10 @@ public final class Tracer {
         this.fetched = new ScanBatch(heap, BATCH);
     }
 
+    static boolean scansInPieces(int refs) {
+        return refs > PIECE;
+    }
+
     /** Starts afresh. From now on, whatever is allocated must be marked. */
     public void begin(RootProvider.@Nullable PinWalk roots) {
         pins = roots;
@@ -182,7 +186,7 @@ public final class Tracer {
         int work = searches ? most : count;
         for (int i = 0; i < count; i++) {
             int refs = fetched.refCount(i);
-            if (refs <= PIECE) {
+            if (!scansInPieces(refs)) {
                 gather(i, 0, refs);
                 work += refs;
             } else if (wideSlot < 0) {

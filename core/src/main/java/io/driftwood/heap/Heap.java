@@ -436,6 +436,10 @@ public final class Heap {
         return snapshot;
     }
 
+    public boolean isInSnapshot() {
+        return snapshot != null;
+    }
+
     void end(HeapSnapshot ended) {
         if (snapshot == ended) snapshot = null;
     }

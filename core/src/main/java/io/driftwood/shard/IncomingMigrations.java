@@ -77,8 +77,7 @@ final class IncomingMigrations {
         int slot = Refs.slot(home);
         if (!heap.contains(home) || heap.type(slot) != ObjectLayout.FORWARDER) return;
         if (heap.getRef(slot, 0) != from) return;
-        collector.barrier().onDelete(slot, from);
-        heap.setRef(slot, 0, to);
+        collector.edges().setRef(slot, 0, to);
     }
 
     private void unpin(Source source, long id) {

@@ -12,8 +12,8 @@ import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Writer;
 
 /**
- * Every change that a request makes to objects goes through here, so that none misses the barrier and all can be taken
- * back if a later operation of the request fails. What the barrier kept is not taken back, which only errs on the side
+ * Every change that a request makes to objects goes through here, so that all can be taken back
+ * if a later operation of the request fails. What the barrier kept is not taken back, which only errs on the side
  * of keeping.
  */
 final class Mutator {
@@ -34,6 +34,9 @@ final class Mutator {
 
     /** What this request has cost beyond its own bytes and its results: all that it rewrote or took back. */
     private int workBytes;
+
+    /** What its before-images have cost. The bound on locked bytes is their limit, so a write's is the same on any shard. */
+    private int copiedBytes;
 
     Mutator(Heap heap, ShardCollector collector, LockTable locks) {
         this.locks = locks;
@@ -96,10 +99,7 @@ final class Mutator {
         return ref;
     }
 
-    /**
-     * Gives a blank object its image. Even one that this request has just made may be filled already, by a guessed
-     * reference. To fill it again would drop its references past the barrier.
-     */
+    /** Gives a blank object its image. Even one that this request has just made may be filled already, by a guessed reference. */
     void fill(int slot, byte[] image, int at, int size) {
         if (heap.type(slot) != ObjectLayout.BLANK)
             throw new RequestFailure(Refs.format(heap.refAt(slot)) + " has been filled already");
@@ -108,7 +108,7 @@ final class Mutator {
 
     private void replace(int slot, byte[] image, int at, int size) {
         if (!heap.hasRoomToReplace(slot, size, limitBytes)) throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
-        undo.replace(slot, image, at, size);
+        collector.edges().replace(undo, slot, image, at, size);
     }
 
     /** Makes one of the runtime's own objects, with two references and two longs at most, all zero. */
@@ -128,18 +128,12 @@ final class Mutator {
     }
 
     void setRef(int slot, int field, long ref) {
-        long old = heap.getRef(slot, field);
-        if (old == ref) return;
-        collector.barrier().onDelete(slot, old);
-        undo.setRef(slot, field, ref);
+        if (heap.getRef(slot, field) != ref) collector.edges().setRef(undo, slot, field, ref);
     }
 
-    /**
-     * Puts a reference in place of a name, in an image that this request has just put in. The name stands for nothing
-     * that the barrier could keep, and to undo the image is to undo this (H4).
-     */
+    /** Puts a reference in place of a name, in an image that this request has just put in. To undo that is to undo this (H4). */
     void bind(int slot, int field, long ref) {
-        heap.setRef(slot, field, ref);
+        collector.edges().setRef(slot, field, ref);
     }
 
     void setBlob(int slot, int blob, byte[] bytes, int at, int length) {
@@ -159,14 +153,12 @@ final class Mutator {
     }
 
     void removeEntry(int table, int entry) {
-        collector.barrier().onDelete(table, heap.getRef(table, entry));
         TableLayout.writeWithout(beginRewrite(table), entry, scratch);
         endRewrite(table);
     }
 
     void setImage(int slot, byte[] image, int at, int size) {
         beginRewrite(slot);
-        collector.barrier().onDeleteAll(slot);
         scratch.raw(image, at, size);
         endRewrite(slot);
     }
@@ -175,7 +167,7 @@ final class Mutator {
     long copy(int slot, int type) {
         byte[] image = beginRewrite(slot);
         Bytes.putI64(image, 0, ObjectLayout.withType(Bytes.i64(image, 0), type));
-        workBytes += before.length();
+        copiedBytes += before.length();
         long copy = create();
         replace(Refs.slot(copy), image, 0, before.length());
         return copy;
@@ -215,8 +207,9 @@ final class Mutator {
     /** Ends a request, making its changes final. Returns its work, in bytes. */
     int finish() {
         undo.commit();
-        int spentBytes = workBytes;
+        int spentBytes = workBytes + copiedBytes;
         workBytes = 0;
+        copiedBytes = 0;
         if (spentBytes > 64 << 10) {
             before = new Writer();
             scratch = new Writer();

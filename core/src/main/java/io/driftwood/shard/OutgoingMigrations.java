@@ -111,12 +111,12 @@ final class OutgoingMigrations {
             finish(move);
             return;
         }
-        // G1. The copy may have been allocated since TRACE, and then nothing else would lead the mark to these.
-        collector.barrier().onDeleteAll(slot);
         Writer forwarder = new Writer()
                 .i64(ObjectLayout.header(ObjectLayout.FORWARDER, 1, 0, 0))
                 .i64(copy);
-        heap.replace(slot, forwarder.array(), 0, forwarder.length());
+        // G1. The copy may have been allocated since TRACE, and then only the barrier leads the mark to the body's
+        // targets.
+        collector.edges().replace(slot, forwarder.array(), 0, forwarder.length());
         move.copy = copy;
         if (heap.isLocal(move.home)) IncomingMigrations.shorten(heap, collector, move.home, move.object, copy);
         move.stage = heap.isLocal(move.home) ? Move.Stage.UNPIN : Move.Stage.SHORTEN;

@@ -279,6 +279,14 @@ public final class Shard implements StateMachine {
         return pins.toLongArray();
     }
 
+    public boolean isTracingLocally() {
+        return leader != null && leader.collector.isTracingLocally();
+    }
+
+    public boolean isInSnapshot() {
+        return state.heap.isInSnapshot();
+    }
+
     public int preparedTransactions() {
         return state.locks.prepared().size();
     }

@@ -20,10 +20,6 @@ import io.driftwood.wire.message.DeliveryKind;
  * has been tried by the time that it answers, and neither decision needs any room.
  */
 final class TransactionParticipant {
-    private static final byte[] SPENT = new Writer()
-            .i64(ObjectLayout.header(ObjectLayout.BEFORE_IMAGE, 0, 0, 0))
-            .toArray();
-
     private final Heap heap;
     private final ShardCollector collector;
     private final Mutator mutator;
@@ -58,21 +54,20 @@ final class TransactionParticipant {
         for (LockTable.Lock lock : locks.release(id)) {
             if (!lock.isExclusive()) continue;
             int before = Refs.slot(lock.beforeImage());
+            int slot = Refs.slot(lock.object());
             // A lock keeps nothing alive, so an object that became garbage meanwhile may have gone.
-            if (!commits && heap.contains(lock.object())) restore(Refs.slot(lock.object()), before);
-            // G1. After an abort these edges are in an object that the mark may have passed.
-            collector.barrier().onDeleteAll(before);
-            heap.replace(before, SPENT, 0, SPENT.length);
+            Writer former = !commits && heap.contains(lock.object()) ? formerImage(slot, before) : null;
+            collector.edges().spend(before, lock.object());
+            if (former != null) collector.edges().replace(slot, former.array(), 0, former.length());
             collector.barrier().onUnpin(lock.beforeImage());
         }
     }
 
-    private void restore(int slot, int before) {
+    private Writer formerImage(int slot, int before) {
         Writer image = new Writer(heap.imageBytes(before));
         heap.copyImage(before, image);
         Bytes.putI64(image.array(), 0, ObjectLayout.withType(heap.header(before), heap.type(slot)));
-        collector.barrier().onDeleteAll(slot);
-        heap.replace(slot, image.array(), 0, image.length());
+        return image;
     }
 
     /** Takes the body of a DELIVER frame, which was checked before it was logged. */
@@ -91,6 +86,6 @@ final class TransactionParticipant {
         int at = image.position();
         int size = ObjectLayout.skip(image);
         if (heap.contains(blank) && heap.type(Refs.slot(blank)) == ObjectLayout.BLANK)
-            heap.replace(Refs.slot(blank), image.array(), at, size);
+            collector.edges().replace(Refs.slot(blank), image.array(), at, size);
     }
 }

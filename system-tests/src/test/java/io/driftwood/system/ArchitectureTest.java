@@ -198,6 +198,18 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
+    /** L6. An edge that went any other way would be missed by both barriers. */
+    @Test
+    void onlyTheEdgeWriterCanCutAnEdge() {
+        var cuts = Pattern.compile("io\\.driftwood\\.heap\\.(Heap|UndoLog)\\.(setRef|replace|free)\\(.*");
+        Set<String> cutters = new TreeSet<>();
+        for (JavaClass from : CLASSES) {
+            for (JavaAccess<?> access : from.getAccessesFromSelf())
+                if (cuts.matcher(access.getTarget().getFullName()).matches()) cutters.add(from.getSimpleName());
+        }
+        assertEquals(Set.of("EdgeWriter", "Heap", "UndoLog"), cutters);
+    }
+
     @Test
     void onePackageNamesMicroRaft() {
         noClasses()

@@ -110,6 +110,11 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     }
 
     @Override
+    public boolean isTracingLocally() {
+        return local.isTracing();
+    }
+
+    @Override
     public void onMarkRoot(int slot) {
         marker.onMarkRoot(slot);
     }

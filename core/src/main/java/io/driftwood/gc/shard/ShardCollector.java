@@ -3,6 +3,7 @@ package io.driftwood.gc.shard;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.gc.CycleState;
+import io.driftwood.gc.EdgeWriter;
 import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.GcContext;
@@ -22,8 +23,8 @@ import io.driftwood.wire.ShardStats;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One member's collector. The shard tells it of every allocation, tells its {@link #barrier} of every reference that is
- * deleted, and passes it its records from the log. Only these records ever free an object.
+ * One member's collector. The shard tells it of every allocation, changes references only through its {@link #edges},
+ * tells its {@link #barrier} of every pin that goes, and passes it its records from the log. Only these ever free an object.
  */
 public final class ShardCollector {
     private final Heap heap;
@@ -32,6 +33,7 @@ public final class ShardCollector {
     private final CycleState state;
     private final GcCounters counters = new GcCounters();
     private final SatbBarrier barrier;
+    private final EdgeWriter edges;
     private final Reader ahead = new Reader();
     private @Nullable LeaderCollector leader;
 
@@ -41,6 +43,7 @@ public final class ShardCollector {
         this.context = context;
         this.state = new CycleState(heap, context.settings().maxRemoteSatb());
         this.barrier = new SatbBarrier(heap, state);
+        this.edges = new EdgeWriter(heap, barrier);
     }
 
     /** @param clientRoots what the sets of client roots are counted in, for the term */
@@ -61,6 +64,10 @@ public final class ShardCollector {
         if (leader == null) return;
         leader.marker.onAllocate(slot);
         leader.local.onAllocate(slot);
+    }
+
+    public EdgeWriter edges() {
+        return edges;
     }
 
     public SatbBarrier barrier() {
@@ -196,8 +203,6 @@ public final class ShardCollector {
             // L5, again: a cycle may have begun since the leader looked.
             if (!heap.contains(ref) || !state.mayFreeLocally(slot)) continue;
             if (heap.isFrozen(slot)) continue; // a rogue program has since moved what it did not hold
-            // L5. A program may have read one of its fields after reporting, and only then let go of it.
-            if (barrier.isActiveFor(slot)) barrier.onDeleteAll(slot);
             counters.freedLocally++;
             free(slot, true);
         }
@@ -205,7 +210,7 @@ public final class ShardCollector {
 
     private void free(int slot, boolean locally) {
         roots.freeing(heap.refAt(slot), locally);
-        heap.free(slot);
+        edges.free(slot);
     }
 
     private void end(Phase outcome) {
