@@ -111,7 +111,7 @@ final class GcCycle {
                     .filter(program -> !boundary.lacksProgram(program))
                     .boxed()
                     .collect(Collectors.toCollection(TreeSet::new));
-            overdue = new OverdueReports(directory, tracker, shards, resendNs, loop.nanoTime());
+            overdue = new OverdueReports(directory, tracker, loop, shards, resendNs);
             askPrograms(unreported);
             traceIfAllReported();
         });
@@ -246,9 +246,7 @@ final class GcCycle {
 
     /** For how long the program has kept this cycle waiting, through no fault of the shards. */
     long overdueNs(int program) {
-        return overdue != null && unreported != null && unreported.contains(program)
-                ? overdue.overdueNs(loop.nanoTime())
-                : 0;
+        return overdue != null && unreported != null && unreported.contains(program) ? overdue.overdueNs() : 0;
     }
 
     int[] waitingForShards() {
