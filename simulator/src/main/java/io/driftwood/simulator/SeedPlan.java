@@ -18,6 +18,7 @@ import java.util.Set;
  * @param stormNs how long the faults go on
  * @param stormWhileForming whether they begin before the cluster has formed
  * @param groupings each process takes one of these
+ * @param relinks whether the programs also relink long-lived trees, while collections crawl
  */
 record SeedPlan(
         int nodes,
@@ -27,7 +28,8 @@ record SeedPlan(
         Set<FaultKind> faults,
         Tuning tuning,
         WorkloadMix mix,
-        List<Grouping> groupings) {
+        List<Grouping> groupings,
+        boolean relinks) {
     private static final List<List<Grouping>> GROUPINGS =
             List.of(List.of(Grouping.MEASURED), List.of(Grouping.ALWAYS), List.of(Grouping.MEASURED, Grouping.ALWAYS));
 
@@ -47,19 +49,26 @@ record SeedPlan(
                 faults,
                 Tuning.draw(random),
                 WorkloadMix.draw(random),
-                random.pick(GROUPINGS));
-        return random.chance(30) ? plan.withTightDisks() : plan;
+                random.pick(GROUPINGS),
+                false);
+        if (random.chance(30)) return plan.withTightDisks();
+        return random.chance(15) ? plan.withRelinking(random) : plan;
+    }
+
+    private SeedPlan withRelinking(SeededRandom random) {
+        Tuning slow = tuning.withMemory(1 << 28).withCrawlingTraces(random);
+        return new SeedPlan(nodes, Math.min(latencyNs, MS), 6000 * MS, false, faults, slow, mix, groupings, true);
     }
 
     /** A disk's size limits the heap, so a heap that is not meant to be cramped needs some megabytes. */
     private SeedPlan withTightDisks() {
         Tuning tight = tuning.withDisk(tuning.memoryLimitBytes() < 1 << 20 ? 256 << 10 : 3 << 20);
-        return new SeedPlan(nodes, latencyNs, stormNs, stormWhileForming, faults, tight, mix, groupings);
+        return new SeedPlan(nodes, latencyNs, stormNs, stormWhileForming, faults, tight, mix, groupings, relinks);
     }
 
     @Override
     public String toString() {
-        return "%d nodes, latency %d us, a storm of %d ms with %s%n%s%n%s%ngrouping %s"
+        return "%d nodes, latency %d us, a storm of %d ms with %s%n%s%n%s%ngrouping %s%s"
                 .formatted(
                         nodes,
                         latencyNs / US,
@@ -67,6 +76,7 @@ record SeedPlan(
                         faults.stream().map(FaultKind::word).toList(),
                         tuning,
                         mix,
-                        groupings);
+                        groupings,
+                        relinks ? ", relinking" : "");
     }
 }

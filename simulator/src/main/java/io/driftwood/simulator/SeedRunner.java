@@ -47,6 +47,8 @@ public final class SeedRunner {
             "members: went on from a checkpoint",
             "reads: seen failing",
             "starts: given up for a read error",
+            "sweeps: under a checkpoint",
+            "sweeps: under a local trace",
             "transactions: run again",
             "watches: saw a change",
             "watches: woken for nothing");

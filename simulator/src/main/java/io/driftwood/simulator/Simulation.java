@@ -62,7 +62,8 @@ public final class Simulation {
         workload = new Workload(world, net, random.split(), cluster, shadows, plan.mix());
         oracle = new Oracle(world, shadows, workload);
         injector = new FaultInjector(world, net, random.split(), cluster, workload, plan.faults(), plan.latencyNs());
-        oracle.tapSweeps(injector::sweeping);
+        oracle.tapSweeps(this::sweeping);
+        if (plan.relinks()) workload.beginRelinking();
         if (detail == Detail.FRAMES) net.tapArrivals(frame -> world.log("    " + frame));
     }
 
@@ -82,6 +83,15 @@ public final class Simulation {
             simulation.shadows.close();
         }
         return new SeedResult(seed, world.violation(), world.hash(), world.events(), world.nowNs(), world.counts());
+    }
+
+    private void sweeping(int shard) {
+        injector.sweeping(shard);
+        Machine leader = cluster.leaderOf(shard);
+        Shard member = leader == null ? null : leader.shard(shard);
+        if (member == null) return;
+        if (member.isTracingLocally()) world.count("sweeps: under a local trace");
+        if (member.isInSnapshot()) world.count("sweeps: under a checkpoint");
     }
 
     private void run() {

@@ -68,6 +68,30 @@ public record Tuning(
         return new Tuning(memoryLimitBytes, turnNs, diskNs, directory, collector, replication, other, budgetBytes);
     }
 
+    /** Slices so small, and cycles so close together, that local traces, marks, sweeps and checkpoints all overlap. */
+    public Tuning withCrawlingTraces(SeededRandom random) {
+        var crawling = new CollectorSettings(
+                random.oneOf(1, 2),
+                collector.resendNs(),
+                collector.absentNs(),
+                random.oneOf(50, 100) * MS,
+                collector.garbagePercent(),
+                collector.minGarbage(),
+                collector.maxRemoteSatb(),
+                collector.filterSize(),
+                collector.directShards(),
+                collector.deepHops());
+        return new Tuning(
+                memoryLimitBytes,
+                random.oneOf(100, 300) * US,
+                random.oneOf(100, 1000) * US,
+                directory,
+                crawling,
+                replication,
+                storage,
+                budgetBytes);
+    }
+
     /** Sizes so tiny that a few hundred requests meet every bound, slice, checkpoint and copy. */
     public static Tuning draw(SeededRandom random) {
         var directory = new DirectorySettings(

@@ -98,6 +98,19 @@ public final class Workload implements ExternalRoots {
         programs.add(new SimulatedProgram(context, host, random.split(), options, leaseMs == LONG_LEASE_MS, connected));
     }
 
+    /** From now on the programs also relink long-lived trees, on top of the games. */
+    public void beginRelinking() {
+        relinkLater(new RelinkingWorkload(fixtures, random.split()));
+    }
+
+    private void relinkLater(RelinkingWorkload relinking) {
+        world.after(relinking.nextGapNs(), () -> {
+            if (stopped) return;
+            relinking.playInOneOf(programs());
+            relinkLater(relinking);
+        });
+    }
+
     public StaleReadScenario staleReadScenario() {
         return new StaleReadScenario(this, registers);
     }
