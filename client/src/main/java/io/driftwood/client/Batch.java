@@ -193,11 +193,18 @@ public final class Batch {
     /**
      * Looks up a key in a {@link io.driftwood.wire.TableLayout table}. Until the next look-up, the batch can work on the
      * value by the handle that this returns. If it does so, and there is none on this shard, that is a conflict.
+     * Once the batch has committed, it is an ordinary handle, if the key had a value.
      */
     public Ref lookUp(Ref table, byte[] key) {
         begin(Op.GET_ENTRY).target(table).ops.bytes(key).bool(false).u16(0);
-        end((self, in) -> in.skip(2 * Long.BYTES + 2));
-        return new Ref(call.owner, Refs.FOUND);
+        Ref found = call.lookedUp();
+        end((self, in) -> {
+            in.skip(Long.BYTES + 1);
+            found.id = in.i64();
+            if (found.id != Refs.NULL) self.owner.engine.program.hold(found.owner.rootSet, found.id);
+            return in.skip(1);
+        });
+        return found;
     }
 
     /** Unless the key has this value, or for null has none, the batch fails with a {@link ConflictException}. */

@@ -14,12 +14,12 @@ final class Chain {
     Chain(View start, ReadPath.Edge edge) {
         this.edge = edge;
         last = start;
-        passed.add(start.id());
+        passed.add(start.idOrName());
     }
 
     /** The next link to read, or NULL at the end, at the bound, or once around a ring. */
     long next() {
-        long next = edge.field() < last.refCount() ? last.getId(edge.field()) : Refs.NULL;
+        long next = edge.field() < last.refCount() ? last.getIdOrName(edge.field()) : Refs.NULL;
         if (next == Refs.NULL || passed.contains(next)) return Refs.NULL;
         links.reachedBound = links.size() == edge.times();
         return links.reachedBound ? Refs.NULL : next;
@@ -32,7 +32,7 @@ final class Chain {
 
     void add(View link) {
         last = link;
-        passed.add(link.id());
+        passed.add(link.idOrName());
         links.found.add(link);
     }
 }

@@ -35,6 +35,9 @@ class ClientCall extends Request implements Runnable {
 
     private @Nullable List<Mention> mentions;
 
+    /** The one handle that {@link Refs#FOUND} stands for just now. */
+    private @Nullable Ref found;
+
     /** A place where the request speaks of an object that it creates, whose name may not be settled yet. */
     private record Mention(int at, Ref ref) {}
 
@@ -79,6 +82,9 @@ class ClientCall extends Request implements Runnable {
             ops.i64(Refs.NULL);
         } else if (ref.isPending()) {
             ref.owner.checkOpen();
+            // The shard would take it for the latest look-up's value, and change the wrong object.
+            if (ref.id == Refs.FOUND && ref != found)
+                throw new BadArgumentException("a looked-up handle works only until its batch's next look-up");
             if (mentions == null) mentions = new ArrayList<>();
             mentions.add(new Mention(ops.reserve(8), ref));
         } else {
@@ -86,6 +92,11 @@ class ClientCall extends Request implements Runnable {
             ref(ref.id, use);
         }
         return this;
+    }
+
+    final Ref lookedUp() {
+        found = new Ref(owner.forNext(), Refs.FOUND);
+        return found;
     }
 
     private void borrow(Ref ref) {

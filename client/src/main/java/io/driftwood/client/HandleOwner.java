@@ -135,6 +135,11 @@ final class HandleOwner {
         return declared;
     }
 
+    /** Takes back the latest declarations, whose handles nobody has been given. */
+    void forgetDeclaredFrom(int name) {
+        created.subList(name, created.size()).clear();
+    }
+
     /** This attempt has committed, and these are its new objects. */
     void name(long[] ids) {
         for (int i = 0; i < ids.length; i++) created.get(i).id = ids[i];

@@ -79,12 +79,13 @@ final class OwnChanges {
             ReadPath.Edge edge = then.edges[index];
             switch (edge.reach()) {
                 case ONE -> {
-                    if (edge.field() < view.refCount()) view.found(index, visit(view.getId(edge.field()), edge.then()));
+                    if (edge.field() < view.refCount())
+                        view.found(index, visit(view.getIdOrName(edge.field()), edge.then()));
                 }
                 case EACH -> {
                     List<@Nullable View> elements = view.beginEach(index).found;
                     for (int field = 0; field < Math.min(view.refCount(), edge.times()); field++)
-                        elements.add(visit(view.getId(field), edge.then()));
+                        elements.add(visit(view.getIdOrName(field), edge.then()));
                 }
                 case CHAIN -> follow(view.beginChain(index));
             }

@@ -39,6 +39,8 @@ public final class Transaction {
     private final List<ChangeSet.NewObject> created = new ArrayList<>();
     /** Handles of other scopes that it names. */
     private final List<Ref> borrowed = new ArrayList<>(4);
+    /** How many of those it holds itself already. */
+    private int borrowedHeld;
     /** The latest reading of each mutable object. */
     private final Map<Long, View> seen = new HashMap<>(4);
 
@@ -102,7 +104,7 @@ public final class Transaction {
 
     private CompletableFuture<@Nullable View> readUnlessNull(@Nullable Ref object, ReadPath path) {
         if (object == null) return CompletableFuture.completedFuture(null);
-        return readAsync(stored(object), path).thenApply(view -> view);
+        return readAsync(object, path).thenApply(view -> view);
     }
 
     private synchronized @Nullable View noteField(long object, int field, PathRead read, @Nullable View tree) {
@@ -171,13 +173,15 @@ public final class Transaction {
         @Override
         public CompletableFuture<View> read(long id, ReadPath path) {
             synchronized (Transaction.this) {
-                return readCommitted(stored(owner.handle(id)), path);
+                keepBorrowed();
+                return readCommitted(owner.handle(id), path);
             }
         }
 
         @Override
         public @Nullable View changed(long id, @Nullable View read, ReadPath path) {
             synchronized (Transaction.this) {
+                keepBorrowed();
                 if (Refs.isName(id)) return new View(owner, id, 0, image(owner.handle(id)), 0, path);
                 if (read == null) return null;
                 byte[] image = read.image();
@@ -187,10 +191,12 @@ public final class Transaction {
         }
     }
 
-    /** What was stored may be another scope's, which the attempt does not hold until it commits. */
-    private Ref stored(Ref target) {
-        for (Ref handle : borrowed) if (handle.id == target.id) return handle;
-        return target;
+    /**
+     * Before any of its writes is shown. What they store would otherwise be held only at the commit, and a handle on it
+     * could outlive the lender's, and the object.
+     */
+    private void keepBorrowed() {
+        for (; borrowedHeld < borrowed.size(); borrowedHeld++) keep(borrowed.get(borrowedHeld));
     }
 
     /** A handle on an object that will be {@link #define defined} later, so that others can point to it first. */
@@ -215,19 +221,32 @@ public final class Transaction {
         checkRunning();
         if (!isNew(declared) || created.get(Refs.slot(declared.id)).image().length > 0)
             throw new BadArgumentException("the handle was not declared by this attempt, or is defined already");
-        Draft whole = fields.hasParts() ? fields.withParts(part -> create(Place.near(declared), part)) : fields;
-        setImage(declared, whole.toImage(this::idOf));
-        return declared;
+        return defineOrForget(declared, fields, created.size());
+    }
+
+    /** If it fails, only so many new objects are left: a body may catch the error, and go on. */
+    private Ref defineOrForget(Ref declared, Draft fields, int kept) {
+        try {
+            Draft whole = fields.hasParts() ? fields.withParts(part -> create(Place.near(declared), part)) : fields;
+            setImage(declared, whole.toImage(this::idOf));
+            return declared;
+        } catch (RuntimeException refused) {
+            created.subList(kept, created.size()).clear();
+            owner.forgetDeclaredFrom(kept);
+            throw refused;
+        }
     }
 
     /** Makes an object. Until the commit, its handle works only in this transaction. */
-    public Ref create(Place place, Draft fields) {
-        return define(declare(place), fields);
+    public synchronized Ref create(Place place, Draft fields) {
+        int kept = created.size();
+        return defineOrForget(declare(place), fields, kept);
     }
 
     /** The same, on the shard of what the transaction changes, which costs least. */
-    public Ref create(Draft fields) {
-        return define(declare(), fields);
+    public synchronized Ref create(Draft fields) {
+        int kept = created.size();
+        return defineOrForget(declare(), fields, kept);
     }
 
     public void setRef(Ref object, int field, @Nullable Ref value) {
@@ -306,9 +325,10 @@ public final class Transaction {
         checkRunning();
         byte[] utf8 = Utf8.encode(name, BadArgumentException::new);
         for (int i = writes.size() - 1; i >= 0; i--) {
-            if (writes.get(i) instanceof Access.SetRoot set && Arrays.equals(set.name(), utf8))
-                return CompletableFuture.completedFuture(
-                        set.stored() == Refs.NULL ? null : stored(owner.handle(set.stored())));
+            if (writes.get(i) instanceof Access.SetRoot set && Arrays.equals(set.name(), utf8)) {
+                keepBorrowed();
+                return CompletableFuture.completedFuture(set.stored() == Refs.NULL ? null : owner.handle(set.stored()));
+            }
         }
         ClientCall call = new ClientCall(owner, timeLeftNs(), 32).onRoot(Op.GET_ROOT, name);
         return call.send(call.expect(ClientCall::readRef)).thenApply(value -> noteRoot(utf8, value));
@@ -432,6 +452,8 @@ public final class Transaction {
 
     /** Ends the body. Returns what is to be committed, or null if nothing need be asked. */
     synchronized @Nullable ChangeSet end(boolean keepsChanges) {
+        // X8. It ends a second time if a shard objects to the commit, and that is of a later instant than any reading.
+        if (ended) spansInstants |= snapshot != null;
         ended = true;
         if (keepsChanges && (!writes.isEmpty() || !created.isEmpty())) {
             if (mayOnlyRead) throw new BadArgumentException("a watch's query can only read");

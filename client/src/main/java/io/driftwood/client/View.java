@@ -55,7 +55,16 @@ public final class View {
 
     /** See {@link Ref#id}. */
     public long id() {
+        return resolved(id);
+    }
+
+    /** An object that a transaction is making has only a name, which means nothing outside it. */
+    long idOrName() {
         return id;
+    }
+
+    private long resolved(long idOrName) {
+        return Refs.isName(idOrName) ? owner.handle(idOrName).id() : idOrName;
     }
 
     /** The shard that it was read on, which is its {@link Ref#homeShard home} unless it has migrated. */
@@ -92,12 +101,21 @@ public final class View {
     }
 
     public @Nullable Ref getRef(int field) {
-        long target = getId(field);
+        long target = getIdOrName(field);
         return target == Refs.NULL ? null : owner.handle(target);
     }
 
     /** The {@link Ref#id} of what a field points to, or 0 for null. */
     public long getId(int field) {
+        return resolved(getIdOrName(field));
+    }
+
+    /** Whether a reference field points to nothing. */
+    public boolean isNull(int field) {
+        return getIdOrName(field) == Refs.NULL;
+    }
+
+    long getIdOrName(int field) {
         return Bytes.i64(bytes, at + ObjectLayout.refOffset(checkField(field, refCount(), "reference")));
     }
 
@@ -211,7 +229,7 @@ public final class View {
 
     @Override
     public String toString() {
-        return Refs.format(id) + " (type " + type() + ", " + refCount() + " references, " + longCount() + " longs, "
-                + bytesCount() + " byte fields)";
+        return (Refs.isName(id) ? owner.handle(id) : Refs.format(id)) + " (type " + type() + ", " + refCount()
+                + " references, " + longCount() + " longs, " + bytesCount() + " byte fields)";
     }
 }

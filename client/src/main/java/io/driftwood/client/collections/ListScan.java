@@ -62,7 +62,7 @@ final class ListScan<T> implements AutoCloseable {
         Source.Page page = heap.await(pending.page);
         List<Element> elements = new ArrayList<>();
         for (int at = 0; at < Math.min(page.view().refCount(), size - pending.first); at++) {
-            if (page.view().getId(at) != 0)
+            if (!page.view().isNull(at))
                 elements.add(new Element(current, pending.first + at, current.value(page, at, valuePath)));
         }
         return elements;

@@ -25,9 +25,12 @@ final class Lists {
     static final ReadPath ALONE = ReadPath.NONE.immutable();
     static final Lists NONE = new Lists(Map.of());
 
-    private final Map<Long, CompletableFuture<View>> reads;
+    /** Not the list's id, since one that a transaction is making has none yet. */
+    private record HeldBy(View holder, int field) {}
 
-    private Lists(Map<Long, CompletableFuture<View>> reads) {
+    private final Map<HeldBy, CompletableFuture<View>> reads;
+
+    private Lists(Map<HeldBy, CompletableFuture<View>> reads) {
         this.reads = reads;
     }
 
@@ -38,11 +41,11 @@ final class Lists {
     /** Reads, all at once, the lists that are missing from a view and from what its path found. */
     static CompletableFuture<Lists> missingFrom(
             View tree, Function<View, int[]> listFields, BiFunction<Ref, ReadPath, CompletableFuture<View>> read) {
-        Map<Long, CompletableFuture<View>> reads = new HashMap<>();
+        Map<HeldBy, CompletableFuture<View>> reads = new HashMap<>();
         tree.forEach(view -> {
             for (int field : listFields.apply(view)) {
                 Ref list = view.hasFollowed(field) || field >= view.refCount() ? null : view.getRef(field);
-                if (list != null) reads.computeIfAbsent(view.getId(field), id -> read.apply(list, ALONE));
+                if (list != null) reads.computeIfAbsent(new HeldBy(view, field), held -> read.apply(list, ALONE));
             }
         });
         return CompletableFuture.allOf(reads.values().toArray(CompletableFuture[]::new))
@@ -50,7 +53,7 @@ final class Lists {
     }
 
     List<Handle<?>> decode(View holder, int field, Class<?> target) {
-        if (field >= holder.refCount() || holder.getId(field) == 0) return List.of();
+        if (field >= holder.refCount() || holder.isNull(field)) return List.of();
         View list = find(holder, field);
 
         Handle<?>[] handles = new Handle<?>[list.refCount()];
@@ -72,7 +75,7 @@ final class Lists {
     private View find(View holder, int field) {
         View followed = holder.hasFollowed(field) ? holder.follow(field) : null;
         if (followed != null) return followed;
-        CompletableFuture<View> read = reads.get(holder.getId(field));
+        CompletableFuture<View> read = reads.get(new HeldBy(holder, field));
         if (read != null) return read.join();
         throw new BadArgumentException(holder + " was read without its lists; TypedScope.snapshot reads them");
     }

@@ -32,6 +32,13 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
         void setLong(int field, long value);
 
         void setBytes(int field, byte[] value);
+
+        /** The two halves of a value with handles in it. Neither may be stored without the other. */
+        default void setBytesAndList(int bytesField, byte[] bytes, int refField, @Nullable Draft list) {
+            setBytes(bytesField, bytes);
+            if (list == null) setRef(refField, null);
+            else setList(refField, list);
+        }
     }
 
     static Slot of(RecordShape.Member member, Component place) {
@@ -56,8 +63,8 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
             case HANDLE_LIST -> storeList(handlesOf(value), sink);
             case VALUE_WITH_HANDLES -> {
                 List<Ref> refs = new ArrayList<>();
-                sink.setBytes(bytesField, toBytes(value, refs));
-                storeList(refs, sink);
+                byte[] bytes = toBytes(value, refs);
+                sink.setBytesAndList(bytesField, bytes, refField, refs.isEmpty() ? null : Lists.draft(refs));
             }
         }
     }

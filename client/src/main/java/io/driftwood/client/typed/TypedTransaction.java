@@ -123,6 +123,14 @@ public final class TypedTransaction implements Context {
         }
 
         @Override
+        public void setBytesAndList(int bytesField, byte[] bytes, int refField, @Nullable Draft list) {
+            // All that can be refused comes before the first change, since a body may catch that and go on.
+            Ref made = list == null ? null : tx.create(Place.near(object), list);
+            tx.setBytes(object, bytesField, bytes);
+            tx.setRef(object, refField, made);
+        }
+
+        @Override
         public void setLong(int field, long value) {
             tx.setLong(object, field, value);
         }
