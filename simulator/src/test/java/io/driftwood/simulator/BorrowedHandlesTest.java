@@ -41,7 +41,7 @@ class BorrowedHandlesTest {
     private Driftwood connect() {
         assertTrue(world.runUntil(() -> cluster.openShards().length == 3, 10 * SECOND));
         SimulatedProcess process = net.addHost("program", Link.Role.PROGRAM).start(random.split());
-        Options options = Options.seeds(cluster.seeds()).deadline(Duration.ofSeconds(120));
+        Options options = Options.seeds(cluster.seeds()).deadline(Duration.ofMinutes(2));
         var embedded = Driftwood.embed(options, process, process, process::wake);
         process.begin(embedded.actor(), () -> {});
         return await(embedded.connected());
