@@ -60,4 +60,4 @@ except the list of programs, which then all expire.
 - If every seed loses its disk at once, and they find each other before any other node reaches one of them, they form
   a new cluster. The old nodes are refused and keep their data. List five seeds, on different hosts, in a large cluster.
 - Forming waits for all the seeds, so list only three to five.
-- A shard that was opened by a map which no surviving node ever saw is unknown after a forced recovery.
+- A shard that was opened by a map which no surviving node ever saw is unknown [until its nodes return](forced-maps.md).

@@ -178,6 +178,12 @@ final class OperatorCommands {
         private List<String> gone = new ArrayList<>();
 
         @Option(
+                names = "--all-started",
+                description =
+                        "After the directory has lost entries: says that every node which still has its data is running, so that cycles may run again.")
+        private boolean allStarted;
+
+        @Option(
                 names = "--force",
                 description = "Does it. Without this, it only says what it would do, and what might be lost.")
         private boolean force;
@@ -204,6 +210,11 @@ final class OperatorCommands {
 
         @Override
         void ask(Operator operator) throws InterruptedException {
+            if (allStarted) {
+                if (!gone.isEmpty() || shard != null) throw new CommandException("give --all-started by itself");
+                print(operator, "all-started" + (force ? " force" : ""));
+                return;
+            }
             if (gone.isEmpty() == (shard == null)) throw new CommandException("give either --gone NODE or a shard");
             if (shard != null) {
                 recoverGroup(operator, shard);

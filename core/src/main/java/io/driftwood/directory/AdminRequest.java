@@ -61,6 +61,11 @@ public record AdminRequest(Link from, long id, AdminCommand command, List<String
         return argument(0).equals("gone");
     }
 
+    /** Whether a {@link AdminCommand#RECOVER} says that every node which still has its data has been started. */
+    public boolean saysAllStarted() {
+        return argument(0).equals("all-started");
+    }
+
     public void answer(Consumer<Writer> bytes) {
         send(from, id, true, bytes);
     }

@@ -49,6 +49,14 @@ public sealed interface DirectoryRecord {
         }
     }
 
+    /** Counts every cycle number up to this one as given out: a shard has seen it, so a lost entry gave it. */
+    record SkipCycles(long cycle) implements DirectoryRecord {
+        @Override
+        public void write(Writer out) {
+            out.code(DirectoryRecordType.SKIP_CYCLES).i64(cycle);
+        }
+    }
+
     /** @param full whether no party was absent from it */
     record CompleteCycle(long cycle, boolean full, long tookMs) implements DirectoryRecord {
         @Override
@@ -64,6 +72,7 @@ public sealed interface DirectoryRecord {
             case ADD_PROGRAM -> new AddProgram(in.i64(), in.string(), LeaseRange.read(in));
             case EXPIRE_PROGRAM -> new ExpireProgram(in.i32(), in.i64());
             case BEGIN_CYCLE -> new BeginCycle(OutageBoundary.read(in));
+            case SKIP_CYCLES -> new SkipCycles(in.i64());
             case COMPLETE_CYCLE -> new CompleteCycle(in.i64(), in.bool(), in.i64());
         };
     }

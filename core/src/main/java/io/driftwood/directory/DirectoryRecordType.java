@@ -11,7 +11,8 @@ enum DirectoryRecordType implements Coded {
     ADD_PROGRAM(2),
     EXPIRE_PROGRAM(3),
     BEGIN_CYCLE(4),
-    COMPLETE_CYCLE(5);
+    COMPLETE_CYCLE(5),
+    SKIP_CYCLES(10);
 
     private static final Codes<DirectoryRecordType> CODES = Codes.of(DirectoryRecordType.class);
 

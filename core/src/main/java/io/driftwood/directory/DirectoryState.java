@@ -60,6 +60,7 @@ public final class DirectoryState {
                         ? new OutageBoundary(cycles.begun(), next.absentShards(), next.absentPrograms())
                         : next;
             }
+            case DirectoryRecord.SkipCycles(long cycle) -> cycles = cycles.begin(Math.max(cycles.begun(), cycle));
             case DirectoryRecord.CompleteCycle(long cycle, boolean full, long tookMs) ->
                 cycles = cycles.complete(cycle, full, tookMs);
         }

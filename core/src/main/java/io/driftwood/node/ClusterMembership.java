@@ -4,6 +4,8 @@ import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.coordinator.Coordinator;
 import io.driftwood.node.MembershipMessage.Announcement;
+import io.driftwood.node.MembershipMessage.ForceReply;
+import io.driftwood.node.MembershipMessage.ForceRequest;
 import io.driftwood.node.MembershipMessage.Heartbeat;
 import io.driftwood.node.MembershipMessage.HeartbeatAck;
 import io.driftwood.node.MembershipMessage.Introduction;
@@ -41,6 +43,7 @@ final class ClusterMembership {
 
     final HeartbeatSender heartbeats;
     final LeaderlessAdmin leaderlessAdmin;
+    private final ForcedMapAgreement agreement;
     private final NodeContext self;
     private final HostProcess host;
     private final ShardObserver observer;
@@ -59,7 +62,9 @@ final class ClusterMembership {
         this.host = host;
         this.observer = observer;
         heartbeats = new HeartbeatSender(self);
-        leaderlessAdmin = new LeaderlessAdmin(self, this::report);
+        agreement =
+                new ForcedMapAgreement(self, () -> groups == null ? null : groups.replication.status(Refs.DIRECTORY));
+        leaderlessAdmin = new LeaderlessAdmin(self, this::report, agreement);
         startedAtNs = self.loop.nanoTime();
         nextIntroductionNs = startedAtNs;
         nextUnsolicitedNs = startedAtNs;
@@ -209,6 +214,8 @@ final class ClusterMembership {
                 from.send(new ReportReply(report()).frame());
             }
             case ReportReply reply -> leaderlessAdmin.reported(reply.report());
+            case ForceRequest request -> agreement.requested(from, request);
+            case ForceReply reply -> agreement.replied(reply);
         }
     }
 

@@ -115,8 +115,9 @@ final class HostedGroups {
         for (ShardEntry shard : map.shards()) replication.place(shard.id(), placement(shard));
         for (MemberStatus member : replication.status()) {
             int id = member.group();
-            // Given up before it opened. A higher id than the map has seen only means that this map is old.
-            if (id != Refs.DIRECTORY && id <= map.highestShard() && map.shard(id) == null)
+            // R8. A copy that has had an object has opened, whatever the map says. The coordinator lists it again.
+            Shard shard = shard(id);
+            if (map.hasGivenUp(id) && (shard == null || shard.stats().allocated() == 0))
                 replication.place(id, new GroupPlacement(List.of(), member.epoch(), List.of()));
         }
     }

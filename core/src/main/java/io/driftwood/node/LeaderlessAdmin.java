@@ -1,13 +1,11 @@
 package io.driftwood.node;
 
 import io.driftwood.directory.AdminRequest;
-import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.coordinator.ForcedRecovery;
 import io.driftwood.directory.coordinator.NodeRemoval;
 import io.driftwood.directory.status.StatusBuilder;
-import io.driftwood.node.MembershipMessage.MapUpdate;
 import io.driftwood.node.MembershipMessage.ReportRequest;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
@@ -17,11 +15,13 @@ import io.driftwood.wire.DiskStats;
 import io.driftwood.wire.ProcessStats;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RemovalPlan;
+import io.driftwood.wire.RemovalPlan.Step;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,12 +41,14 @@ final class LeaderlessAdmin {
 
     private final NodeContext self;
     private final Supplier<NodeReport> ownReport;
+    private final ForcedMapAgreement agreement;
     private final List<AdminRequest> waiting = new ArrayList<>();
     private final TreeMap<Integer, NodeReport> reports = new TreeMap<>();
     private final LinkedHashMap<String, Applicant> applicants = new LinkedHashMap<>();
     private int nextToAsk;
 
-    LeaderlessAdmin(NodeContext self, Supplier<NodeReport> ownReport) {
+    LeaderlessAdmin(NodeContext self, Supplier<NodeReport> ownReport, ForcedMapAgreement agreement) {
+        this.agreement = agreement;
         this.self = self;
         this.ownReport = ownReport;
     }
@@ -104,6 +106,7 @@ final class LeaderlessAdmin {
 
     /** Every node that answered has also sent its map if that was newer, so this starts from the latest there is. */
     private void recover(AdminRequest request) {
+        if (agreement.isUnderWay()) return; // The command is resent until it is answered.
         ClusterMap map = withApplicants(ForcedRecovery.skipLostNodes(self.map()));
         if (request.namesGoneNodes()) {
             remove(map, request);
@@ -111,8 +114,10 @@ final class LeaderlessAdmin {
         }
         ForcedRecovery.RecoveryPlan plan = ForcedRecovery.plan(map, map.directoryGroup(), liveness(map), request);
         if (plan == null) return;
-        force(map, plan.group(), plan.explanation());
-        request.answerText(plan.explanation());
+        force(map, plan.group(), plan.explanation(), failure -> {
+            if (failure.isEmpty()) request.answerText(plan.explanation());
+            else request.refuse(failure);
+        });
     }
 
     /** The plan covers the shards too, but only a coordinator can take their steps. */
@@ -121,23 +126,25 @@ final class LeaderlessAdmin {
         NodeRemoval removal = NodeRemoval.of(map, liveness, request);
         if (removal == null) return;
         RemovalPlan plan = removal.plan();
-        for (RemovalPlan.Step step : plan.steps()) {
-            if (step.group() == Refs.DIRECTORY && removal.forces(step))
-                force(map, ForcedRecovery.successor(map, map.directoryGroup(), liveness), step.text());
+        Step first = plan.steps().isEmpty() ? null : plan.steps().getFirst();
+        if (first == null || first.group() != Refs.DIRECTORY || !removal.forces(first)) {
+            request.answer(plan::write);
+            return;
         }
-        request.answer(plan::write);
+        force(map, ForcedRecovery.successor(map, map.directoryGroup(), liveness), first.text(), failure -> {
+            List<Step> steps = new ArrayList<>(plan.steps());
+            if (!failure.isEmpty()) steps.set(0, new Step(Refs.DIRECTORY, RemovalPlan.Action.UNDECIDED, failure));
+            request.answer(new RemovalPlan(plan.nodes(), steps)::write);
+        });
     }
 
-    private void force(ClusterMap map, ShardEntry directory, String explanation) {
-        LOG.warn("An operator forces a recovery. {}", explanation);
-        self.learn(new ClusterIdentity(
-                self.identity().secret(), ForcedRecovery.forceDirectory(map, directory, self.id())));
-        Writer out = new MapUpdate(self.identity()).frame();
-        for (int node : directory.nodes()) {
-            NodeEntry entry = map.node(node);
-            if (entry != null && node != self.id())
-                self.network.link(entry.address()).send(out);
-        }
+    private void force(ClusterMap map, ShardEntry directory, String explanation, Consumer<String> done) {
+        LOG.warn("An operator forces a recovery, if the survivors agree. {}", explanation);
+        NodeLiveness liveness = liveness(map);
+        agreement.propose(ForcedRecovery.forceDirectory(map, directory, self.id(), liveness), liveness, failure -> {
+            if (!failure.isEmpty()) LOG.warn("{}", failure);
+            done.accept(failure);
+        });
     }
 
     private ClusterMap withApplicants(ClusterMap map) {

@@ -87,6 +87,37 @@ sealed interface MembershipMessage extends MessageBody {
         }
     }
 
+    /**
+     * Asks a node to agree to a map that forces the directory on.
+     *
+     * @param isFinal all have agreed, and this node is to take the map
+     * @param mapVersion that of the map from which it was made
+     * @param incarnation with the term, as this node reported them
+     */
+    record ForceRequest(
+            long attempt, boolean isFinal, long mapVersion, long incarnation, long term, ClusterIdentity forced)
+            implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            out.code(MembershipMessageType.FORCE_REQUEST).i64(attempt).bool(isFinal);
+            forced.write(out.i64(mapVersion).i64(incarnation).i64(term));
+        }
+    }
+
+    /**
+     * @param incarnation as in the request
+     * @param objection the rest of a sentence that begins with the node's name; or empty, if it agrees
+     */
+    record ForceReply(long attempt, long incarnation, String objection) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            out.code(MembershipMessageType.FORCE_REPLY)
+                    .i64(attempt)
+                    .i64(incarnation)
+                    .string(objection);
+        }
+    }
+
     static MembershipMessage read(Reader in) {
         return switch (MembershipMessageType.read(in)) {
             case INTRODUCTION -> new Introduction(NodeEntry.read(in), in.i64(), in.i64());
@@ -98,6 +129,9 @@ sealed interface MembershipMessage extends MessageBody {
             case ANNOUNCEMENT -> new Announcement(in.i64(), in.i32(), ClusterIdentity.read(in));
             case REPORT_REQUEST -> new ReportRequest(in.i64());
             case REPORT_REPLY -> new ReportReply(NodeReport.read(in));
+            case FORCE_REQUEST ->
+                new ForceRequest(in.i64(), in.bool(), in.i64(), in.i64(), in.i64(), ClusterIdentity.read(in));
+            case FORCE_REPLY -> new ForceReply(in.i64(), in.i64(), in.string());
         };
     }
 

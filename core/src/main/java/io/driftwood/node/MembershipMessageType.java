@@ -14,7 +14,9 @@ enum MembershipMessageType implements Coded {
     HEARTBEAT_ACK(5),
     ANNOUNCEMENT(6),
     REPORT_REQUEST(7),
-    REPORT_REPLY(8);
+    REPORT_REPLY(8),
+    FORCE_REQUEST(20),
+    FORCE_REPLY(21);
 
     private static final Codes<MembershipMessageType> CODES = Codes.of(MembershipMessageType.class);
 

@@ -121,10 +121,10 @@ final class NodeContext {
         ClusterMap map = next.map();
         if (next.isNone() || map.version() <= map().version() || fault != null) return;
         if (!identity.isNone() && map.cluster() != map().cluster()) return;
-        Writer record = new Writer().string(settings.address());
-        next.write(record);
-        storage.putRecord(RECORD, record.toArray(), () -> {});
         NodeEntry listed = map.nodeAt(settings.address());
+        // A forced map may lack this node. Restarted on that, it would lose the id by which its groups know it.
+        if (id == 0 || listed != null || storage.groups().stream().allMatch(log -> log.lastIndex() == 0))
+            save(next, () -> {});
         if (id == 0 || listed == null || listed.id() == id) {
             install(next);
         } else {
@@ -133,6 +133,13 @@ final class NodeContext {
                     + ". Restart it.";
             LOG.error("{}", fault);
         }
+    }
+
+    /** Has a restart begin with this map. It does not take it now. */
+    void save(ClusterIdentity next, Runnable whenDurable) {
+        Writer record = new Writer().string(settings.address());
+        next.write(record);
+        storage.putRecord(RECORD, record.toArray(), whenDurable);
     }
 
     private void install(ClusterIdentity next) {

@@ -75,6 +75,11 @@ final class ProposalBatcher implements GcLog {
     }
 
     @Override
+    public int epoch() {
+        return group.epoch();
+    }
+
+    @Override
     public @Nullable Writer beginRecord(int bytes) {
         return beginRecord(RecordKind.COLLECTOR, bytes, Priority.SYSTEM);
     }

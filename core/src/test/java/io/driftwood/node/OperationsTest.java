@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.platform.Link.Role;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
@@ -172,6 +173,11 @@ class OperationsTest {
             cluster.run(5000 * MS);
             assertTrue(cluster.status().problems().toString().contains("driftwood recover 1"));
             for (int shard = 1; shard <= 3; shard++) force(cluster, shard);
+            assertEquals(
+                    List.of(StatusFormat.CYCLES_AWAIT_NODES),
+                    cluster.awaitSettled(3).problems());
+            assertTrue(
+                    cluster.command(AdminCommand.RECOVER, "all-started force").ok());
             assertEquals(List.of(), cluster.awaitSettled(3).problems());
         }
     }

@@ -43,6 +43,7 @@ final class Rig implements AutoCloseable {
     long clockStepNs;
 
     long term = 1;
+    int epoch;
     boolean collects = true;
     boolean isLogStuck;
     ShardObserver leaderObserver = ShardObserver.NONE;
@@ -325,7 +326,7 @@ final class Rig implements AutoCloseable {
 
         @Override
         public int epoch() {
-            return 0;
+            return epoch;
         }
 
         @Override

@@ -30,6 +30,8 @@ public enum AdminCommand {
      *
      * <p>{@code gone NODE,NODE... [force [SHARD]]}: answers a {@link RemovalPlan}. With {@code force} it also takes every
      * step that can be taken now and loses nothing, and that of the one shard, whatever it loses.
+     *
+     * <p>{@code all-started [force]}: no node is left that could bring back a shard, so cycles may run ({@link LostShards}).
      */
     RECOVER(true),
     /** {@code SHARD REF...}, asked of the shard's leader: answers a list of {@link Referrer}. It scans the shard. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param rootShard the shard that keeps the named roots, or 0 until one has opened
  * @param highestNode the highest id ever given to a node. No id goes to two
  * @param highestShard likewise for shards
+ * @param lost the shards that it may lack, since the directory was forced on
  */
 public record ClusterMap(
         long cluster,
@@ -22,7 +23,8 @@ public record ClusterMap(
         List<ShardEntry> shards,
         int rootShard,
         int highestNode,
-        int highestShard) {
+        int highestShard,
+        LostShards lost) {
     public static final ClusterMap EMPTY = new ClusterMap(0, 0, List.of(), new int[0], List.of(), 0);
 
     /** The map of a cluster that has never lost a node or a shard. */
@@ -36,7 +38,8 @@ public record ClusterMap(
                 shards,
                 root,
                 nodes.size(),
-                shards.size());
+                shards.size(),
+                LostShards.NONE);
     }
 
     /**
@@ -118,17 +121,27 @@ public record ClusterMap(
         return shards.stream().filter(shard -> shard.id == id).findFirst().orElse(null);
     }
 
+    /** Whether the shard is known to have been dropped before it opened. A higher id only means that this map is old. */
+    public boolean hasGivenUp(int id) {
+        return id != Refs.DIRECTORY && id <= highestShard && !lost.includes(id) && shard(id) == null;
+    }
+
+    public ClusterMap withLost(LostShards next) {
+        return new ClusterMap(
+                cluster, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, next);
+    }
+
     public ClusterMap withVersion(long next) {
-        return new ClusterMap(cluster, next, nodes, directoryGroup, shards, rootShard, highestNode, highestShard);
+        return new ClusterMap(cluster, next, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, lost);
     }
 
     public ClusterMap withNodes(List<NodeEntry> next, int highest) {
         return new ClusterMap(
-                cluster, version, List.copyOf(next), directoryGroup, shards, rootShard, highest, highestShard);
+                cluster, version, List.copyOf(next), directoryGroup, shards, rootShard, highest, highestShard, lost);
     }
 
     public ClusterMap withDirectory(ShardEntry next) {
-        return new ClusterMap(cluster, version, nodes, next, shards, rootShard, highestNode, highestShard);
+        return new ClusterMap(cluster, version, nodes, next, shards, rootShard, highestNode, highestShard, lost);
     }
 
     /** The first shard ever to open keeps the named roots. */
@@ -140,14 +153,15 @@ public record ClusterMap(
                         .mapToInt(ShardEntry::id)
                         .findFirst()
                         .orElse(0);
-        return new ClusterMap(cluster, version, nodes, directoryGroup, List.copyOf(next), root, highestNode, highest);
+        return new ClusterMap(
+                cluster, version, nodes, directoryGroup, List.copyOf(next), root, highestNode, highest, lost);
     }
 
     public void write(Writer out) {
         out.i64(cluster).i64(version).list(nodes, NodeEntry::write);
         directoryGroup.write(out);
         out.list(shards, ShardEntry::write).u16(rootShard);
-        out.i32(highestNode).u16(highestShard);
+        lost.write(out.i32(highestNode).u16(highestShard));
     }
 
     public static ClusterMap read(Reader in) {
@@ -159,6 +173,7 @@ public record ClusterMap(
                 in.list(ShardEntry::read),
                 in.u16(),
                 in.i32(),
-                in.u16());
+                in.u16(),
+                LostShards.read(in));
     }
 }

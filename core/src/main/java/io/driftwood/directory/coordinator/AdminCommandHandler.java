@@ -6,6 +6,7 @@ import io.driftwood.directory.AdminRequest;
 import io.driftwood.directory.DirectoryState;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeObservations.Liveness;
+import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -97,7 +98,30 @@ final class AdminCommandHandler {
 
     void recover(AdminRequest request) {
         if (request.namesGoneNodes()) remove(request);
+        else if (request.saysAllStarted()) resumeCycles(request);
         else recoverShard(request);
+    }
+
+    private void resumeCycles(AdminRequest request) {
+        if (!state.map().lost().awaited()) {
+            request.answerText("Cycles are not waiting for any node.");
+            return;
+        }
+        List<Integer> heard = state.map().nodes().stream()
+                .map(NodeEntry::id)
+                .filter(liveness::isHeard)
+                .toList();
+        String risk =
+                "The coordinator hears from " + StatusFormat.nodes(heard) + ". If only other nodes have some shard,"
+                        + " and it is not listed, cycles free all that only its objects lead to.";
+        if (!liveness.isComplete()) request.refuse("Not every node has had time to report yet. Try again.");
+        else if (!request.isForced())
+            request.answerText("Nothing has been done yet. " + risk + " --force lets them run.");
+        else
+            edit(
+                    request,
+                    map -> map.withLost(map.lost().withAwaited(false)),
+                    () -> request.answerText("Cycles run again. " + risk));
     }
 
     private void remove(AdminRequest request) {

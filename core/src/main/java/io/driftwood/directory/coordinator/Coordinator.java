@@ -10,6 +10,7 @@ import io.driftwood.directory.DirectoryState;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.status.CycleProgress;
+import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.directory.status.StatusService;
 import io.driftwood.directory.status.StatusSnapshot;
 import io.driftwood.gc.ExpiredPrograms;
@@ -123,7 +124,7 @@ public final class Coordinator {
             ClusterIdentity first = host.draftIdentity();
             if (first != null) adopt(first);
         } else if (known.map().version() > state.map().version()) {
-            adopt(new ClusterIdentity(known.secret(), ForcedRecovery.resume(known.map())));
+            adopt(new ClusterIdentity(known.secret(), ForcedRecovery.resume(known.map(), state.map())));
         } else {
             serve();
         }
@@ -149,7 +150,7 @@ public final class Coordinator {
     }
 
     public void heartbeat(NodeReport report) {
-        if (editor.admit(report.node())) liveness.record(report);
+        editor.heard(report);
     }
 
     public void join(Link from, JoinMessage join) {
@@ -172,8 +173,10 @@ public final class Coordinator {
             case STATUS, NODE_STATUS, PROGRAMS -> statusService.handle(request);
             case COLLECT -> {
                 gc().hurry();
-                request.answerText("A cycle will start soon. The latest to begin was number "
-                        + state.cycles().begun() + ".");
+                if (state.map().lost().awaited()) request.refuse(StatusFormat.CYCLES_AWAIT_NODES);
+                else
+                    request.answerText("A cycle will start soon. The latest to begin was number "
+                            + state.cycles().begun() + ".");
             }
             case EVICT -> commands.evict(request);
             case DRAIN -> commands.drain(request, true);
@@ -224,6 +227,11 @@ public final class Coordinator {
         }
 
         @Override
+        public boolean mayLackShards() {
+            return editor.mayLackShards();
+        }
+
+        @Override
         public ExpiredPrograms programs() {
             return state.programs.fence();
         }
@@ -249,7 +257,9 @@ public final class Coordinator {
         }
 
         @Override
-        public void beginCycle(OutageBoundary boundary, LongConsumer begun) {
+        public void beginCycle(long highestSeen, OutageBoundary boundary, LongConsumer begun) {
+            if (highestSeen > state.cycles().begun())
+                proposals.commit(new DirectoryRecord.SkipCycles(highestSeen), () -> {});
             unfinished++;
             room.cycleBegun(clock.getAsLong());
             proposals.commit(

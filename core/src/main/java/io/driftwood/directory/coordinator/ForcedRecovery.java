@@ -25,6 +25,11 @@ public final class ForcedRecovery {
     /** Each epoch of the directory has its own range of map versions, above all that the one before can have used. */
     private static final int VERSION_EPOCH_SHIFT = 48;
 
+    /** Within that range, so has each node that may have forced it. The versions below them all are not yet adopted. */
+    private static final int VERSION_AUTHOR_SHIFT = 32;
+
+    private static final int MAX_AUTHOR = 0xFFFF;
+
     /** More nodes and shards than maps that no live node has seen can have added. */
     private static final int LOST_NODE_IDS = 1000;
 
@@ -45,7 +50,7 @@ public final class ForcedRecovery {
             request.refuse(StatusFormat.capital(StatusFormat.group(group.id())) + " " + objection);
             return null;
         }
-        String explanation = explain(next, survivors, liveness);
+        String explanation = explain(next, survivors, liveness) + aboutUnknownNodes(map, group, liveness);
         if (request.isForced()) return new RecoveryPlan(next, explanation);
         request.answerText(
                 "Nothing has been done yet. A node that is not heard from may be only cut off, and still serving."
@@ -142,13 +147,28 @@ public final class ForcedRecovery {
                         + " references that they had overwritten, may report 'freed'; none names another object.";
     }
 
+    /** What the operator must know of nodes that only lost maps have listed, after a space; or nothing. */
+    static String aboutUnknownNodes(ClusterMap map, ShardEntry group, NodeLiveness liveness) {
+        if (group.id() != Refs.DIRECTORY)
+            return map.lost().awaited()
+                    ? " A node that is not listed may have a later copy, which would then be deleted: start every node first."
+                    : "";
+        return NodeRemoval.losesNothing(group, liveness)
+                ? ""
+                : " Nodes that it no longer lists may hold shards, which are listed again when those start. No cycle runs"
+                        + " until 'driftwood recover --all-started'.";
+    }
+
     /**
      * The map that forces the directory on. No log orders it, so its version also names its author: two operators
-     * who force at once make two maps, of which every node prefers the same one.
+     * who force at once make two maps, of which every node prefers the same one. Once a directory has adopted either,
+     * the other is void, since its version is lower.
      */
-    public static ClusterMap forceDirectory(ClusterMap map, ShardEntry directory, int author) {
-        long version = (long) directory.epoch() << VERSION_EPOCH_SHIFT | (long) (author & 0xFFFF) << 32;
-        return map.withDirectory(directory).withVersion(version);
+    public static ClusterMap forceDirectory(ClusterMap map, ShardEntry directory, int author, NodeLiveness liveness) {
+        boolean awaited = map.lost().awaited() || !NodeRemoval.losesNothing(map.directoryGroup(), liveness);
+        return map.withDirectory(directory)
+                .withLost(map.lost().withAwaited(awaited))
+                .withVersion((long) directory.epoch() << VERSION_EPOCH_SHIFT | (1 + author % MAX_AUTHOR));
     }
 
     /** Leaves room for the ids that lost maps gave out. Call before listing any node outside the log. */
@@ -156,14 +176,32 @@ public final class ForcedRecovery {
         return map.withNodes(map.nodes(), map.highestNode() + LOST_NODE_IDS);
     }
 
-    /** The first map of a directory that has lost entries, made from the latest that the nodes have. */
-    static ClusterMap resume(ClusterMap map) {
+    /**
+     * The first map of a directory that may have lost entries.
+     *
+     * @param known the latest that the nodes have
+     * @param logged the latest in the log. It may be ahead of what was forced, if no node had applied it
+     */
+    static ClusterMap resume(ClusterMap known, ClusterMap logged) {
+        long epochStart = (long) known.directoryGroup().epoch() << VERSION_EPOCH_SHIFT;
+        long author = known.version() - epochStart;
+        boolean isForced = epochStart > 0 && author <= MAX_AUTHOR;
+        boolean awaited = known.lost().awaited()
+                || !isForced
+                || logged.shards().stream().anyMatch(shard -> shard.open() && known.shard(shard.id()) == null);
         // A lost map may have opened a shard that this one shows as opening. Giving it up would lose its objects.
-        List<ShardEntry> shards = map.shards().stream()
-                .map(shard ->
-                        shard.open() ? shard : new ShardEntry(shard.id(), shard.nodes(), true, shard.limitBytes()))
+        List<ShardEntry> shards = known.shards().stream()
+                .map(shard -> shard.open() || !(awaited || isOpen(logged.shard(shard.id())))
+                        ? shard
+                        : new ShardEntry(shard.id(), shard.nodes(), true, shard.limitBytes()))
                 .toList();
-        return map.withShards(shards, Math.min(Refs.MAX_SHARD, map.highestShard() + LOST_SHARD_IDS))
-                .withVersion(map.version() + 1);
+        int highest = Math.min(Refs.MAX_SHARD, known.highestShard() + LOST_SHARD_IDS);
+        return known.withShards(shards, highest)
+                .withLost(known.lost().with(known.highestShard() + 1, highest).withAwaited(awaited))
+                .withVersion(isForced ? epochStart | (author << VERSION_AUTHOR_SHIFT) : known.version() + 1);
+    }
+
+    private static boolean isOpen(@Nullable ShardEntry shard) {
+        return shard != null && shard.open();
     }
 }

@@ -8,6 +8,7 @@ import io.driftwood.directory.DirectorySettings;
 import io.driftwood.directory.DirectoryState;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeObservations;
+import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.placement.PlacementPlanner;
 import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.platform.Loop;
@@ -47,6 +48,7 @@ final class MapEditor {
     private final Loop loop;
     private final LongSupplier clockNs;
     private final Runnable changed;
+    private final StrayShards strays;
     private final List<Edit> edits = new ArrayList<>();
     private final Map<String, NodeEntry> applicants = new LinkedHashMap<>();
     private final Map<String, NodeEntry> byAddress = new HashMap<>();
@@ -74,6 +76,7 @@ final class MapEditor {
         this.loop = loop;
         this.clockNs = clockNs;
         this.changed = changed;
+        strays = new StrayShards(liveness, clockNs, settings.graceNs() / 3);
     }
 
     /** Call when the state has a new map. */
@@ -81,7 +84,20 @@ final class MapEditor {
         byAddress.clear();
         for (NodeEntry node : state.map().nodes()) byAddress.put(node.address(), node);
         liveness.track(state.map());
+        strays.track(state.map());
         changed.run();
+    }
+
+    /** Takes a node's heartbeat. */
+    void heard(NodeReport report) {
+        if (!admit(report.node())) return;
+        liveness.record(report);
+        strays.heard(report);
+    }
+
+    /** Whether there is a shard that the map does not list, or may be one. */
+    boolean mayLackShards() {
+        return state.map().lost().awaited() || !strays.isEmpty();
     }
 
     /** The task runs once a map with the edit is committed, or the edit has turned out to change nothing. */
@@ -94,7 +110,7 @@ final class MapEditor {
     }
 
     /** Lists the node as it describes itself, if it isn't already. Returns whether it has the id that it thinks. */
-    boolean admit(NodeEntry node) {
+    private boolean admit(NodeEntry node) {
         NodeEntry listed = byAddress.get(node.address());
         boolean current = listed != null
                 && listed.host().equals(node.host())
@@ -115,7 +131,7 @@ final class MapEditor {
         List<Edit> batch = List.copyOf(edits);
         committing = isEditing();
         edits.clear();
-        ClusterMap edited = admitApplicants(now);
+        ClusterMap edited = strays.listIn(admitApplicants(now));
         for (Edit edit : batch) edited = edit.change.apply(edited);
         liveness.detectMassSilence(edited);
         PlanningTask plan = new PlanningTask(state.map(), edited, liveness.snapshot(), isCalm(now));
@@ -218,7 +234,7 @@ final class MapEditor {
     }
 
     boolean isEditing() {
-        return committing || !edits.isEmpty() || !applicants.isEmpty();
+        return committing || !edits.isEmpty() || !applicants.isEmpty() || !strays.isEmpty();
     }
 
     private ClusterMap admitApplicants(long now) {

@@ -169,7 +169,9 @@ public final class NodeRemoval {
             return step(group, Action.BLOCKED, "cannot be forced again: " + Limit.FORCED_RECOVERIES.reached() + ".");
         if (ForcedRecovery.successor(map, group, liveness).nodes().length < 2)
             return step(group, Action.BLOCKED, "needs at least two nodes that are up. Start another.");
-        return ofStuck(group);
+        Step step = ofStuck(group, liveness);
+        return new Step(
+                step.group(), step.action(), step.text() + ForcedRecovery.aboutUnknownNodes(map, group, liveness));
     }
 
     /** While an ordinary election is on, its members wait for the missing node too. */
@@ -198,11 +200,16 @@ public final class NodeRemoval {
         return member.waitingFor().stream().anyMatch(node -> member.epoch() >= group.epoch() || group.isOn(node));
     }
 
+    /** Whether a group that has no leader can be shown to keep every committed entry, if it is forced on. */
+    static boolean losesNothing(ShardEntry group, NodeLiveness liveness) {
+        return ofStuck(group, liveness).action() == Action.FORCE;
+    }
+
     /**
      * R1 puts each committed entry on two disks, and R4 says among which nodes those are. So if all of those but one
      * take part with their logs, the best log has every entry. Nothing else counts as proof.
      */
-    private Step ofStuck(ShardEntry group) {
+    private static Step ofStuck(ShardEntry group, NodeLiveness liveness) {
         List<MemberReport> survivors = ForcedRecovery.survivors(group, liveness);
         if (survivors.isEmpty())
             return step(
@@ -211,7 +218,7 @@ public final class NodeRemoval {
                     "is stuck, and is started again EMPTY: " + ForcedRecovery.costOfEmpty(group.id()));
         NavigableSet<Integer> present =
                 new TreeSet<>(survivors.stream().map(MemberReport::node).toList());
-        List<MemberStatus> logs = survivors(group);
+        List<MemberStatus> logs = survivors.stream().map(MemberReport::status).toList();
         NavigableSet<Integer> absent = union(logs, MemberStatus::witnesses);
         absent.removeAll(present);
         boolean known = logs.stream()

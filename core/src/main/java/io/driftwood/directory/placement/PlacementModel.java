@@ -319,8 +319,9 @@ final class PlacementModel {
         return shards.stream().filter(shard -> shard.id == id).findFirst().orElseThrow();
     }
 
+    /** None while lost maps may yet turn up, since nobody knows which ids they gave out. */
     boolean hasShardIds() {
-        return highestShard < Refs.MAX_SHARD;
+        return highestShard < Refs.MAX_SHARD && !base.lost().awaited();
     }
 
     GroupModel newShard(NodeModel home) {

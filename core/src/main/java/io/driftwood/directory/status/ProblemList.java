@@ -72,6 +72,7 @@ final class ProblemList {
     void ofPlacement(List<ClusterStatus.Node> nodes, ClusterStatus.Group directory, List<ClusterStatus.Group> shards) {
         List<ClusterStatus.Group> groups = new ArrayList<>(List.of(directory));
         shards.stream().filter(ClusterStatus.Group::open).forEach(groups::add);
+        if (map.lost().awaited()) add(StatusFormat.CYCLES_AWAIT_NODES);
         if (map.rootShard() == 0) add("No shard has opened yet.");
         groups.stream().filter(group -> group.leader() == 0).forEach(this::ofLeaderless);
         if (liveness.isMassSilence()) {

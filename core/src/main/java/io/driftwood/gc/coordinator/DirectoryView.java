@@ -16,6 +16,9 @@ public interface DirectoryView {
     /** Shards that have been placed and are not open yet. Only the coordinator of cycles opens them (G7). */
     int[] openingShards();
 
+    /** Whether some shard may exist that is not listed. Nothing may be swept then, since its references are unknown (G7). */
+    boolean mayLackShards();
+
     /** Who has joined and who has expired, as last applied. Closing counts as expiry. */
     ExpiredPrograms programs();
 
@@ -29,9 +32,10 @@ public interface DirectoryView {
      * Commits a new cycle number, higher than any before, with the outage boundary that joining programs are to take from now
      * on (Q1).
      *
+     * @param highestSeen the highest that any shard has reported, which only a directory that has lost entries can lack
      * @param boundary NONE, the current one, or one with the id {@link #NEW_BOUNDARY}, which is replaced by the number
      */
-    void beginCycle(OutageBoundary boundary, LongConsumer begun);
+    void beginCycle(long highestSeen, OutageBoundary boundary, LongConsumer begun);
 
     long NEW_BOUNDARY = -1;
 

@@ -50,6 +50,7 @@ public final class GcCoordinator {
     private boolean isStopped;
     private @Nullable PollRound fencing;
     private int fencedCount;
+    private int fencedShards;
 
     public GcCoordinator(DirectoryView directory, BroadcastTree tree, Loop loop, CollectorSettings settings) {
         this.directory = directory;
@@ -95,6 +96,9 @@ public final class GcCoordinator {
      */
     private void fenceIfManyExpired(int[] open) {
         ExpiredPrograms fence = directory.programs();
+        // G7: a shard that is listed again after a forced recovery has missed fences, and that expires many programs.
+        if (open.length != fencedShards) fencedCount = 0;
+        fencedShards = open.length;
         if (open.length > 0 && fence.count() - fencedCount >= MAX_UNFENCED_PROGRAMS) {
             fencedCount = fence.count();
             fencing = tracker.ask(new GcCommand.Open(fence), open, _ -> 0, _ -> {});
@@ -116,6 +120,7 @@ public final class GcCoordinator {
                 .filter(shard -> !tracker.isShardAbsent(shard))
                 .toArray();
         if (directory.openingShards().length > 0 && nowNs - nextOpeningNs >= 0) openShards();
+        else if (directory.mayLackShards()) return;
         else if (present.length > 0 && nowNs - nextCycleNs >= 0 && pacer.isDue(tracker.latest(present), nowNs)) begin();
     }
 
@@ -170,7 +175,11 @@ public final class GcCoordinator {
         isPreparing = true;
         pacer.begun();
         begunAtNs = loop.nanoTime();
-        directory.beginCycle(boundary, this::begun);
+        long highestSeen = tracker.latest(directory.openShards()).stream()
+                .mapToLong(ShardGcStatus::cycle)
+                .max()
+                .orElse(0);
+        directory.beginCycle(highestSeen, boundary, this::begun);
     }
 
     private void begun(long number) {

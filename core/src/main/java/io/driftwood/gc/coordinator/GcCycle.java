@@ -101,8 +101,13 @@ final class GcCycle {
     }
 
     private void onBarrierOn(Map<Integer, ShardGcStatus> answers) {
-        for (ShardGcStatus answer : answers.values())
+        for (ShardGcStatus answer : answers.values()) {
             if (!keepsBoundary(answer.boundary(), "shard " + answer.shard())) return;
+            if (answer.phase() == Phase.BARRIER_ON) continue;
+            // A directory that has lost entries may repeat a number, and the shard then turns no barrier on.
+            fail("shard " + answer.shard() + " has had a cycle of this number");
+            return;
+        }
         listener.onBarrierOn(answers);
         enter(Stage.ROOTS);
         // G2: only now. A program that joins later can hold only what it reads from shards whose barrier is on.
@@ -178,7 +183,7 @@ final class GcCycle {
     private void sweep() {
         // G6: a later coordinator may have opened a shard whose barrier this cycle never turned on.
         confirm(() -> {
-            if (!Arrays.equals(openAtStart, directory.openShards())) {
+            if (directory.mayLackShards() || !Arrays.equals(openAtStart, directory.openShards())) {
                 fail("the set of shards has changed");
                 return;
             }

@@ -85,6 +85,11 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
 
     @Override
     public void command(GcCommand command, long verdictTerm, Consumer<ShardGcStatus> reply) {
+        // G7. A forced recovery may have lost acknowledged marks. Any entry of the new epoch gives the cycle up.
+        if (log.epoch() > heap.epoch()) {
+            if (proposeToForgetBoundary()) log.afterApply(() -> command(command, verdictTerm, reply));
+            return;
+        }
         boolean mustBeLogged = switch (command) {
             case GcCommand.Poll _ -> false;
             case GcCommand.Open _ -> true;
