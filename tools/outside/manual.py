@@ -1,0 +1,35 @@
+"""The steps that docs/operations.md gives an operator, each in one place. When the manual changes, change them here."""
+import os, shutil, subprocess
+import power
+
+
+def node_options(rig, node):
+    """What a node is started with, the first time and every other."""
+    return [f"--listen={node.address}", f"--seeds={rig.seeds}", f"--host={node.host}", f"--data={node.data}",
+            "--memory=300m", f"--disk={node.disk_mb}m", "--grace=20s", "--insecure"]
+
+
+def found(rig):
+    """A new cluster forms once all its seeds are up."""
+    rig.start(*rig.nodes)
+
+
+def back_up(rig):
+    """Everything is stopped."""
+    os.mkdir(f"{rig.home}/data-backup")
+    subprocess.run(["cp", "-a", "--sparse=always", *[node.data for node in rig.nodes], f"{rig.home}/data-backup"], check=True)
+
+
+def restore(rig):
+    """Every program is stopped, and so is each of rig.nodes, which are the nodes of the backup. It leaves those running."""
+    for node in rig.nodes:
+        shutil.rmtree(node.data)
+        os.rename(f"{rig.home}/data-backup/{os.path.basename(node.data)}", node.data)
+        power.forget(node)
+    os.rmdir(f"{rig.home}/data-backup")
+    rig.start(*rig.nodes)
+
+
+def force_directory(rig):
+    """Whether it was done. It may be refused."""
+    return rig.command("recover", "0", "--force").returncode == 0

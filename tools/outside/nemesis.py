@@ -1,0 +1,127 @@
+"""What the faults are made of."""
+import contextlib, os, random, shutil, time
+import power
+from rig import Box, Stuck, now, sh
+
+
+class Nemesis:
+    def __init__(self, rig, seed):
+        self.rig, self.dice, self.nodes, self.programs, self.notes = rig, random.Random(seed), rig.nodes, rig.programs, {}
+        self.added = len(self.nodes)
+
+    def _hold(self, low=2, high=6):
+        time.sleep(self.dice.uniform(low, high))
+
+    def _victim(self):
+        """The coordinator, or any node."""
+        s = self.rig.whole
+        return self.dice.choice([self.rig.node(s, s["coordinator"])] + self.dice.sample(self.nodes, 2))
+
+    def _shard(self):
+        """The number of a shard that has registers, and its nodes, the leader first."""
+        shard = self.dice.choice(self.rig.whole["shards"][:5])
+        return shard["id"], self._members(self.rig.whole, shard)
+
+    def _members(self, status, group):
+        return [self.rig.node(status, m["node"]) for m in sorted(group["members"], key=lambda m: m["state"] != "LEADER")]
+
+    def _groups_on(self, status, nodes):
+        ids = {n["id"] for n in status["nodes"] if n["address"] in [node.address for node in nodes]}
+        return [group for group in status["shards"] + [status["directory"]] if any(m["node"] in ids for m in group["members"])]
+
+    @contextlib.contextmanager
+    def _expect(self, what, promises, **details):
+        """See judge.expectations."""
+        start = now()
+        yield
+        self.notes.setdefault("expect", []).append(dict(what=what, promises=promises, start=start, end=now(), **details))
+
+    def _cut(self, side):
+        boxes = self.nodes + self.programs
+        for box in boxes:
+            box.deaf_to([other for other in boxes if (other in side) != (box in side)])
+
+    def _mend(self):
+        for box in self.nodes + self.programs:
+            box.drop()
+
+    def _restart(self, nodes):
+        for node in self.dice.sample(nodes, len(nodes)):
+            self.rig.start(node)
+            self._hold(0, 0.6)
+
+    def _cut_power(self, nodes=None):
+        """What had not been synced a moment before the end is lost. The writes of that moment are torn, or are not made at all."""
+        self.notes["also"], nodes = "D8", nodes or self.nodes
+        for node in nodes:
+            node.disk(self.dice.choice("hp"))
+        self._hold(0.05, 0.25)
+        self.rig.kill(*nodes)
+        self.notes["unsynced"] = self.notes.get("unsynced", 0) + sum(power.drop_unsynced(node) for node in nodes)
+
+    def _await(self, condition, seconds, otherwise=None):
+        end = now() + seconds * 1e6
+        while not condition():
+            if now() > end and otherwise: raise Stuck(otherwise)
+            if now() > end: return
+            time.sleep(0.02)
+
+    def _await_refilling(self, node):
+        """Until the node has been sent some megabytes, of the tens that it needs."""
+        before, wanted = node.received(), self.dice.uniform(1e6, 15e6)
+        self._await(lambda: node.received() - before > wanted, 20)
+
+    def _copy_disk(self, node):
+        node.pause()
+        time.sleep(0.1)
+        sh("cp", "-a", "--sparse=always", node.data, node.data + ".old")
+        node.resume()
+        self.rig.await_whole()
+        self._hold(1, 3)
+
+    def _lose_disk(self, node):
+        """Puts back the old copy if there is one, and otherwise leaves it empty."""
+        self.notes["lost_disk"] = node.number
+        shutil.rmtree(node.data, ignore_errors=True)
+        power.forget(node)
+        if os.path.exists(node.data + ".old"): os.rename(node.data + ".old", node.data)
+
+    def _bad_disk(self, mode):
+        shard, (node, *_) = self._shard()
+        with self._beside("bulk", shard):
+            node.disk(mode)
+            time.sleep(8)
+            with self._expect("serving", "D7", node=node.number, disk=mode):
+                time.sleep(4)
+            node.disk("-")
+
+    @contextlib.contextmanager
+    def _beside(self, mode, number=0):
+        """Runs one more program: see Program.main."""
+        program = self.rig.run(mode, number)
+        time.sleep(3)
+        yield program
+        self.rig.stop(program)
+
+    def _command(self, *words):
+        if self.rig.command(*words).returncode: raise Stuck(f"driftwood {' '.join(words[:2])} failed: see commands.log")
+
+    def _add_node(self, host=None):
+        self.added += 1
+        node = Box(self.rig, self.added, host)
+        self.nodes.append(node)
+        self.rig.start(node)
+        return node
+
+    def _remove_node(self, node):
+        self.rig.kill(node)
+        self.nodes.remove(node)
+        shutil.rmtree(node.data)
+
+    def _retire(self, *nodes):
+        for node in nodes:
+            self.rig.await_whole()
+            self._command("drain", node.address, "--wait=2m")
+            self._remove_node(node)
+            time.sleep(3)
+            self._command("forget", node.address)

@@ -1,0 +1,176 @@
+"""Faults in which an operator takes part: growth, new seeds, restores and forced recoveries. The steps themselves are in manual.py."""
+import signal, time
+import manual
+from nemesis import Nemesis
+from rig import Stuck, sh
+
+
+class Operations(Nemesis):
+    def rolling_restart(self):
+        with self._expect("no failure", "G13"):
+            for node in self.dice.sample(self.nodes, 3):
+                self.rig.kill(node, how=signal.SIGTERM)
+                self.rig.start(node)
+                self.rig.await_whole()
+
+    def drain(self):
+        node = self._victim()
+        with self._expect("no failure", "G13"):
+            self._command("drain", node.address, "--wait=2m")
+            self._command("undrain", node.address)
+            self.rig.await_whole()
+
+    def replace_node(self):
+        """The first node stays, since it is one program's only seed."""
+        node, self.notes["also"] = self.dice.choice(self.nodes[1:]), "D12"
+        with self._expect("no failure", "G13"):
+            self._add_node()
+            self._command("drain", node.address, "--wait=2m")
+        self._remove_node(node)
+        time.sleep(3)
+        self._command("forget", node.address)
+
+    def grow(self):
+        """Two nodes join, and some node dies while they take their share. Then they leave."""
+        self.notes["also"] = "D12"
+        victim, new = self._victim(), [self._add_node(), self._add_node()]
+        self._hold(2, 6)
+        victim = self.dice.choice([victim, new[0]])
+        self.rig.kill(victim)
+        self._hold(0, 2)
+        self.rig.start(victim)
+        self.rig.await_whole()
+        self._await(lambda: all(self._groups_on(self.rig.status(), [node]) for node in new), 60, "a new node has taken no share in a minute")
+        self._retire(*new)
+
+    def gone_for_good(self):
+        """One node is destroyed, and another restarts before it has been replaced. An operator recovers, which must lose nothing."""
+        gone, other = self.dice.sample([node for node in self._shard()[1] if node is not self.nodes[0]], 2)
+        self.notes["also"] = "D10"
+        self._remove_node(gone)
+        self.rig.kill(other)
+        self.rig.start(other)
+        self._add_node()
+        time.sleep(5)
+        self._command("recover", f"--gone={gone.address}", "--force", "--wait=2m")
+
+    def gone_during_refill(self):
+        """C lacks writes, A's disk is lost, and B dies while it refills them. B is destroyed only if `recover` says that nothing can be lost."""
+        nodes = self._shard()[1]
+        b = self.dice.choice([node for node in nodes if node is not self.nodes[0]])
+        a, c = self.dice.sample([node for node in nodes if node is not b], 2)
+        self.notes["also"] = "D10"
+        self.rig.kill(c)
+        self._hold(3, 4)
+        self.rig.kill(a)
+        self._lose_disk(a)
+        self.rig.start(a, c)
+        self._await_refilling(a)
+        self.rig.kill(b)
+        new = self._add_node()
+        time.sleep(6)
+        said = self.rig.command("recover", f"--gone={b.address}").stdout
+        self.notes["destroyed"] = "Nothing confirmed can be lost" in said and "MAY BE LOST" not in said
+        if self.notes["destroyed"]:
+            self._remove_node(b)
+            self._command("recover", f"--gone={b.address}", "--force", "--wait=2m")
+        else:
+            self.rig.start(b)
+            self._retire(new)
+
+    def forced_directory(self):
+        """Two of the directory's nodes are down, and it is forced on from the third, which may have missed some growth. Then they return."""
+        self.notes["also"] = "D10"
+        whole = self.rig.whole
+        a, b, c = self.dice.sample(self._members(whole, whole["directory"]), 3)
+        missed = [c] * self.dice.randrange(2)
+        self.rig.kill(*missed)
+        new = [self._add_node() for _ in range(2 * len(missed))]
+        time.sleep(10 * len(missed))
+        self.rig.kill(a, b)
+        if not missed:
+            with self._expect("serving", "D9", shards=[s["id"] for s in whole["shards"] if not {a, b} <= set(self._members(whole, s))]):
+                time.sleep(5)
+        self.rig.start(*missed)
+        time.sleep(5 * len(missed))
+        self.notes["forced"] = manual.force_directory(self.rig)
+        self._hold(2, 4)
+        self._restart([a, b])
+        self._retire(*new)
+
+    def seeds_lose_their_disks(self):
+        """Three nodes on one host become the seeds. The power fails, that host loses its disk, and it is up first. They must found no new cluster."""
+        old_seeds, new = self.rig.seeds, [self._add_node(host="shared") for _ in range(3)]
+        self.rig.await_whole()
+        if any(len(set(self._members(self.rig.whole, group)) & set(new)) > 1 for group in self._groups_on(self.rig.whole, new)):
+            self.notes["also"] = "D12"
+            raise Stuck("a group has two copies on one host")
+        self.rig.seeds = ",".join(node.address for node in new)
+        self._cut_power()
+        for node in new:
+            self._lose_disk(node)
+        self.rig.start(*new)
+        time.sleep(6)
+        newcomer = self.rig.run("newcomer")
+        time.sleep(2)
+        self._restart([node for node in self.nodes if node not in new])
+        self.rig.stop(newcomer, seconds=90)
+        self.rig.await_whole()
+        self.rig.seeds = old_seeds
+        self._retire(*new)
+
+    def _go_on_from_a_backup(self):
+        """The programs that run from here to the restore are in a past that will be undone."""
+        self.notes["also"] = "D11"
+        self.rig.stop_everything()
+        manual.back_up(self.rig)
+        self.first_undone = self.rig.lives + 1
+        self.rig.start_everything()
+        self._hold(3, 5)
+
+    def _restore(self, later=()):
+        """Expects everything to be stopped. The nodes that joined later have no directory in the backup."""
+        self.notes["undone"] = list(range(self.first_undone, self.rig.lives + 1))
+        for node in later:
+            self.nodes.remove(node)
+        self.rig.start(*later)
+        manual.restore(self.rig)
+        self.rig.start_programs()
+        self._hold(4, 6)
+
+    def restore(self):
+        self._go_on_from_a_backup()
+        self.rig.stop_everything()
+        self._restore()
+
+    def restore_after_growth(self):
+        """A node that joined after the backup is started as it is. It may be refused, or exit. In the end it is emptied, and retired."""
+        self._go_on_from_a_backup()
+        later = self._add_node()
+        self.rig.await_whole()
+        self._hold(3, 5)
+        self.rig.stop_everything()
+        self._restore([later])
+        self.rig.kill(later)
+        self._lose_disk(later)
+        self.nodes.append(later)
+        self.rig.start(later)
+        self._retire(later)
+
+    def restore_then_old_disk(self):
+        """One old disk, from the past that was undone. It may be refused, and is then emptied."""
+        self._go_on_from_a_backup()
+        self.rig.stop_everything()
+        node = self.dice.choice(self.nodes)
+        sh("cp", "-a", "--sparse=always", node.data, node.data + ".old")
+        self._restore()
+        self.rig.kill(node)
+        self._lose_disk(node)
+        self.rig.start(node)
+        try:
+            self.rig.await_whole(30)
+        except Stuck:
+            self.notes["emptied"] = True
+            self.rig.kill(node)
+            self._lose_disk(node)
+            self.rig.start(node)
