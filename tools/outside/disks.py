@@ -71,6 +71,19 @@ class Disks(Nemesis):
     def failing_disk(self):
         self._bad_disk(self.dice.choice("efrs"))
 
+    def slow_disks(self):
+        """Every disk is slow, and meanwhile a node restarts."""
+        for node in self.nodes:
+            node.disk("v")
+        self._hold(2, 4)
+        node = self._victim()
+        self.rig.kill(node)
+        self._hold(4, 6)
+        self.rig.start(node)
+        self._hold(4, 6)
+        for node in self.nodes:
+            node.disk("-")
+
     def second_fault_during_refill(self):
         """One disk is lost, and something else goes wrong once it has begun to fill. No other disk is lost."""
         a, b, _ = self.dice.sample(self._shard()[1], 3)
@@ -115,7 +128,7 @@ class Disks(Nemesis):
         """A shard's nodes get less than half of the advised `disk`. One of them then misses much, and must be sent it."""
         shard, nodes = self._shard()
         self.notes["also"] = "D13"
-        self._restart_with_disk(nodes, 420)
+        self._restart_with_disk(nodes, 1.4)
         with self._beside("bulk", shard):
             away = self.dice.choice(nodes)
             self.rig.kill(away)
@@ -124,11 +137,11 @@ class Disks(Nemesis):
             self.rig.await_whole()
         with self._expect("serving", "D13"):
             time.sleep(4)
-        self._restart_with_disk(nodes, 900)
+        self._restart_with_disk(nodes, 3)
 
-    def _restart_with_disk(self, nodes, megabytes):
+    def _restart_with_disk(self, nodes, times_memory):
         for node in nodes:
             self.rig.kill(node, how=signal.SIGTERM)
-            node.disk_mb = megabytes
+            node.disk_factor = times_memory
             self.rig.start(node)
             self.rig.await_whole()

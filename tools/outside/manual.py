@@ -5,8 +5,9 @@ import power
 
 def node_options(rig, node):
     """What a node is started with, the first time and every other."""
-    return [f"--listen={node.address}", f"--seeds={rig.seeds}", f"--host={node.host}", f"--data={node.data}",
-            "--memory=300m", f"--disk={node.disk_mb}m", "--grace=20s", "--insecure"]
+    settings = {"listen": node.address, "seeds": rig.seeds, "host": node.host, "data": node.data, "grace": "20s",
+                "memory": f"{rig.memory_mb}m", "disk": f"{int(node.disk_factor * rig.memory_mb)}m", **rig.settings}
+    return [f"--{name}={value}" for name, value in settings.items()] + ["--insecure"]
 
 
 def found(rig):
