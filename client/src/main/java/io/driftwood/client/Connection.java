@@ -36,7 +36,8 @@ final class Connection {
         Engine engine = new Engine(options, loop, loop, loop::wake, role == Link.Role.PROGRAM ? Shared.CLEANER : null);
         loop.onRefused((address, reason) -> {
             // Once in, one node that turns us away is no worse than one that is down.
-            if (engine.cluster() != 0) LOG.warn("{} refused the connection: {}", address, reason);
+            if (options.cluster != 0 || engine.cluster() != 0)
+                LOG.warn("{} refused the connection: {}", address, reason);
             else
                 engine.program.close(new CallFailure(CallFailure.Kind.BAD_ARGUMENT, address + ": " + reason), () -> {});
         });

@@ -52,7 +52,8 @@ final class Engine implements Actor {
         listener = options.listener;
         mailbox = new Mailbox(wake);
         waiters = new Waiters(loop, () -> isOnLoop() && !stopped, options.spins);
-        program = new ProgramProtocol(loop, network, options.seeds, map -> topology = new Topology(map), this::expired);
+        program = new ProgramProtocol(
+                loop, network, options.seeds, options.cluster, map -> topology = new Topology(map), this::expired);
     }
 
     @Override

@@ -95,7 +95,7 @@ final class Membership {
     private synchronized void tryToRejoin() {
         if (closed) return;
         try {
-            Connection next = Connection.open(options, Link.Role.PROGRAM);
+            Connection next = Connection.open(options.toRejoin(current.engine().topology()), Link.Role.PROGRAM);
             joining = next;
             join(next, options).whenDone((nothing, failure) -> {
                 if (failure == null) succeedWith(next);

@@ -16,6 +16,10 @@ public final class Options {
     private static final Duration MAX_LINGER = Duration.ofMillis(10);
 
     final List<String> seeds;
+
+    /** The only cluster that may be joined, or 0. */
+    long cluster;
+
     String name = "program";
     long leaseMs;
     Duration deadline = Duration.ofSeconds(5);
@@ -170,8 +174,22 @@ public final class Options {
         return address;
     }
 
+    /** For the next program of a client: the same cluster, by way of any node that the last one knew. */
+    Options toRejoin(Topology known) {
+        Stream<String> addresses =
+                Stream.concat(seeds.stream(), known.nodes.stream().map(Node::address));
+        Options changed = copy(addresses.distinct().toList());
+        changed.cluster = known.cluster;
+        return changed;
+    }
+
     private Options copy() {
+        return copy(seeds);
+    }
+
+    private Options copy(List<String> seeds) {
         Options copy = new Options(seeds);
+        copy.cluster = cluster;
         copy.name = name;
         copy.leaseMs = leaseMs;
         copy.deadline = deadline;

@@ -77,6 +77,11 @@ final class Stage implements Loop {
     }
 
     Stage() {
+        this(new byte[0]);
+    }
+
+    /** @param fence what the program is given when it joins */
+    Stage(byte[] fence) {
         var embedded =
                 Driftwood.embed(Options.seeds("n:1"), this, address -> nodes.get(address.charAt(2) - '1'), () -> {});
         actor = embedded.actor();
@@ -85,6 +90,7 @@ final class Stage implements Loop {
         openShards(3);
         Writer joined = frame(MessageType.JOINED, 0).i64(one(MessageType.JOIN).number());
         OutageBoundary.NONE.write(joined.i32(PROGRAM).i64(1234).i64(600_000));
+        joined.bytes(fence);
         deliver(1, joined);
         heap = result(embedded.connected());
     }

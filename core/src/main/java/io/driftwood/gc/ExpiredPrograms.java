@@ -22,6 +22,18 @@ public record ExpiredPrograms(int highest, int[] live) {
         return highest - live.length;
     }
 
+    /** Whether it excludes everybody that the other does. */
+    public boolean covers(ExpiredPrograms other) {
+        return and(other).count() == count();
+    }
+
+    /** The same, without the programs that have joined since the newest that it excludes. */
+    public ExpiredPrograms trimmed() {
+        int newer = 0;
+        while (newer < live.length && live[live.length - 1 - newer] == highest - newer) newer++;
+        return new ExpiredPrograms(highest - newer, Arrays.copyOf(live, live.length - newer));
+    }
+
     /** Excludes whoever either does, so that a late fence never lets a program back in. */
     public ExpiredPrograms and(ExpiredPrograms other) {
         // Whoever neither excludes is on the list of the one that has seen more.

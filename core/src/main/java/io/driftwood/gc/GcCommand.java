@@ -10,7 +10,7 @@ public sealed interface GcCommand {
     /** Only asks how the shard is. Between cycles it feeds the pacer; during a mark it is the poll of G5. */
     record Poll() implements GcCommand {}
 
-    /** Says who has expired, outside a cycle: to a new shard before any program hears of it (G7), or to all (M2). */
+    /** Says who has expired, outside a cycle: to a new shard before any program hears of it (G7), or later (T5, M2). */
     record Open(ExpiredPrograms fence) implements GcCommand {}
 
     /** G1. The shards are those that take part; marks for any other are dropped (Q2). */

@@ -6,6 +6,7 @@ import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.coordinator.Coordinator;
 import io.driftwood.directory.coordinator.DirectoryHost;
 import io.driftwood.directory.coordinator.DirectoryMember;
+import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.coordinator.BroadcastTree;
 import io.driftwood.gc.coordinator.DirectoryView;
 import io.driftwood.gc.coordinator.GcCoordinator;
@@ -27,6 +28,7 @@ import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -224,6 +226,11 @@ final class HostedGroups {
         @Override
         public long keyOf(int program) {
             return self.keyOf(program);
+        }
+
+        @Override
+        public byte[] seal(ExpiredPrograms fence) {
+            return Objects.requireNonNull(self.keys()).seal(fence);
         }
 
         @Override

@@ -31,6 +31,7 @@ import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.AskMessage;
+import io.driftwood.wire.message.FenceMessage;
 import io.driftwood.wire.message.GetMapMessage;
 import io.driftwood.wire.message.JoinMessage;
 import io.driftwood.wire.message.ProgramHeader;
@@ -121,7 +122,9 @@ public final class ServerNode implements Actor {
         HostedGroups groups = keys == null ? null : membership.groups();
         Shard shard = groups == null ? null : groups.ledShard(group);
         Coordinator coordinator = forDirectory ? membership.coordinator() : null;
-        if (shard != null) shard.fromProgram(type, program, from, body);
+        if (shard != null && keys != null && type == MessageType.FENCE)
+            shard.fence(program, from, keys.unseal(FenceMessage.read(body).fence()));
+        else if (shard != null) shard.fromProgram(type, program, from, body);
         else if (coordinator != null) coordinator.fromProgram(type, program, from, body);
         else membership.redirect(from, group);
     }

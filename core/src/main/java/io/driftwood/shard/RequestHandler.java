@@ -1,5 +1,6 @@
 package io.driftwood.shard;
 
+import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.gc.shard.LeaderCollector;
 import io.driftwood.platform.Link;
@@ -15,6 +16,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.ExpiredMessage;
+import io.driftwood.wire.message.FenceAckMessage;
 import io.driftwood.wire.message.MarkAckMessage;
 import io.driftwood.wire.message.MarkMessage;
 import io.driftwood.wire.message.PassedReadMessage;
@@ -121,6 +123,12 @@ final class RequestHandler {
             case WATCH -> watches.receive(program, from, WatchMessage.read(body));
             default -> throw new MalformedException(type + " is not for a shard");
         }
+    }
+
+    /** T5. The answer waits for the log, since a write of an expired program may be there already, and not yet applied. */
+    void fence(int program, Link from, ExpiredPrograms fence) {
+        if (refuseIfFenced(program, from) || !log.admitsTask(Priority.SMALL)) return;
+        collector.fence(fence, () -> from.send(new FenceAckMessage().frame(out, shard)));
     }
 
     /** I4: another shard has passed on what the program is about to ask. If it is dropped, the program does ask. */

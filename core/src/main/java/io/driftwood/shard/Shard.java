@@ -2,6 +2,7 @@ package io.driftwood.shard;
 
 import static io.driftwood.wire.Invariants.check;
 
+import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommandHandler;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Bitmap;
@@ -52,6 +53,11 @@ public final class Shard implements StateMachine {
     /** Takes the body of a frame whose program and key have been checked. A member that does not lead ignores it. */
     public void fromProgram(MessageType type, int program, Link from, Reader body) {
         if (leader != null) leader.handler.receive(type, program, from, body);
+    }
+
+    /** T5: takes the fence that a program was given when it joined, whose seal has been checked. */
+    public void fence(int program, Link from, ExpiredPrograms fence) {
+        if (leader != null) leader.handler.fence(program, from, fence);
     }
 
     /** Takes the body of a frame from another shard. A member that does not lead ignores it. */

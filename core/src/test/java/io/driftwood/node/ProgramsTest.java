@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.platform.Link.Role;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
@@ -12,6 +13,7 @@ import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.JoinMessage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +70,22 @@ class ProgramsTest {
             assertTrue(cluster.command(AdminCommand.EVICT, "2").ok());
             expect(cluster, lasting.frame(MessageType.RENEW), MessageType.EXPIRED);
         }
+    }
+
+    @Test
+    void aProgramOfAnotherClusterIsNotLetIn() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            expect(cluster, new JoinMessage(1, "stray", 0, 99).frame(new Writer(), 0), MessageType.JOIN_REFUSED);
+        }
+    }
+
+    @Test
+    void t5AFenceThatAProgramHasAlteredIsRefused() {
+        ProgramKeys keys = new ProgramKeys(new byte[] {1});
+        byte[] sealed = keys.seal(new ExpiredPrograms(3, new int[] {2}));
+        assertEquals(2, keys.unseal(sealed).count());
+        sealed[0]++;
+        assertThrows(MalformedException.class, () -> keys.unseal(sealed));
     }
 
     @Test

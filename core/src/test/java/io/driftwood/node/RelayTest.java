@@ -33,7 +33,7 @@ class RelayTest {
     }
 
     private JoinedMessage join(long nonce) {
-        Writer join = new JoinMessage(nonce, "program", -1).frame(new Writer(), 0);
+        Writer join = new JoinMessage(nonce, "program", -1, 0).frame(new Writer(), 0);
         return JoinedMessage.read(cluster.call(cluster.coordinator(), Role.PROGRAM, join, MessageType.JOINED));
     }
 
@@ -96,7 +96,7 @@ class RelayTest {
     void aForgedFrameInsideIsDropped() {
         assertEquals(List.of(), asHostile(signed(MessageType.LEAVE, honest.program(), hostile.key())));
         assertEquals(List.of(), asHostile(new Writer().begin(MessageType.WHO_LEADS, 0)));
-        assertEquals(List.of(), asHostile(new JoinMessage(3, "uncounted", -1).frame(new Writer(), 0)));
+        assertEquals(List.of(), asHostile(new JoinMessage(3, "uncounted", -1, 0).frame(new Writer(), 0)));
         Writer renew = signed(MessageType.RENEW, hostile.program(), hostile.key());
         assertEquals(
                 List.of(), asHostile(new RelayMessage(1, 2, 0, Reader.of(renew.toArray())).frame(new Writer(), 0)));

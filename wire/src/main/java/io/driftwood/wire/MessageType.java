@@ -23,6 +23,8 @@ public enum MessageType implements Coded {
     MARK_ACK(8, Sender.NODE),
     WATCH(9, Sender.PROGRAM),
     WAKE(10, Sender.NODE),
+    FENCE(44, Sender.PROGRAM),
+    FENCE_ACK(45, Sender.NODE),
 
     // A program and the directory
     JOIN(13, Sender.ANYONE),

@@ -86,10 +86,12 @@ public final class ProgramProtocol implements Actor {
     private final ProvisionalReplyMessage provisionalReply = new ProvisionalReplyMessage();
     private final TermCheckReplyMessage termCheckReply = new TermCheckReplyMessage();
 
+    /** @param cluster the only one that it may join, or 0 for whichever answers first */
     public ProgramProtocol(
             Loop platform,
             Network network,
             List<String> seeds,
+            long cluster,
             Consumer<ClusterMap> onMap,
             Consumer<CallFailure> onExpiry) {
         this.onMap = onMap;
@@ -98,7 +100,7 @@ public final class ProgramProtocol implements Actor {
         var encoder = new MessageEncoder();
 
         router = new ProgramRouter(platform, network, this::handle, this::rerouted);
-        maps = new ClusterMapCache(loop, encoder, router, seeds);
+        maps = new ClusterMapCache(loop, encoder, router, seeds, cluster);
         var locators = new LeaderLocators(loop, maps);
         var forwarding = new ForwardingCache();
         selector = new ShardSelector(loop, maps, locators, forwarding);
@@ -255,7 +257,7 @@ public final class ProgramProtocol implements Actor {
             case MAP -> {
                 boolean first = maps.isEmpty();
                 ClusterMap map = MapMessage.read(in).map();
-                if (!maps.received(map)) return;
+                if (!maps.received(from, map)) return;
                 router.update(map);
                 selector.update(map);
                 onMap.accept(map);
@@ -269,7 +271,11 @@ public final class ProgramProtocol implements Actor {
             }
             case JOINED -> {
                 JoinedMessage joined = JoinedMessage.read(in);
-                if (lease.joined(from, joined)) router.identify(joined.program(), joined.key());
+                if (lease.awaits(joined)) {
+                    sessions.carry(joined.fence());
+                    lease.joined(from, joined);
+                    router.identify(joined.program(), joined.key());
+                }
             }
             case JOIN_REFUSED -> lease.refused(JoinRefusedMessage.read(in));
             case RENEWED -> {
@@ -293,6 +299,7 @@ public final class ProgramProtocol implements Actor {
             case PASSED_REPLY -> dispatcher.passedReply(session.shard, PassedReplyMessage.read(in), in);
             case TERM_CHECK_REPLY -> session.termChecked(from, termCheckReply.read(in));
             case REDIRECT -> session.redirected(from, RedirectMessage.read(in));
+            case FENCE_ACK -> session.fenced(from);
             case MARK_ACK -> roots.report().acknowledged(session.shard, from, MarkAckMessage.read(in));
             case ROOT_UPDATE_ACK ->
                 roots.updates()

@@ -12,6 +12,7 @@ import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RemovalPlan;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,13 +42,24 @@ final class AdminCommandHandler {
         if (program <= 0 || program > state.programs.highest()) {
             request.refuse("There is no program '" + request.argument(0) + "'.");
         } else if (state.programs.live(program) == null) {
-            request.answerText("Program " + program + " has expired.");
+            answerOnceFenced(request, "Program " + program + " has expired.");
         } else {
             LOG.info("An operator evicts program {}", program);
             leases.evict(
                     program,
-                    () -> request.answerText("Program " + program + " has expired. What only it held is garbage."));
+                    () -> answerOnceFenced(
+                            request, "Program " + program + " has expired. What only it held is garbage."));
         }
+    }
+
+    /** T5: the operator may be about to have another program take over its work. */
+    private void answerOnceFenced(AdminRequest request, String expired) {
+        leases.fence(
+                unfenced -> request.answerText(
+                        unfenced.length == 0
+                                ? expired
+                                : expired + " But shards " + Arrays.toString(unfenced)
+                                        + " have not answered, and its writes may yet land there. Evict it again to see whether they have."));
     }
 
     void drain(AdminRequest request, boolean draining) {

@@ -74,7 +74,8 @@ public final class Coordinator {
         liveness = new NodeLiveness(state.map(), clock, settings);
         editor = new MapEditor(
                 state, proposals, liveness, settings, host.loop(), clock, () -> host.announce(group.term()));
-        leases = new LeaseManager(state, proposals, host, clock, program -> gc().overdueNs(program));
+        leases = new LeaseManager(
+                state, proposals, host, clock, program -> gc().overdueNs(program), then -> gc().fence(then));
         earlyExpiry = new EarlyExpiry(state, liveness, leases, settings, () -> gc().hurry());
         room = new RoomMonitor(state, liveness, leases, settings.shardCapBytes());
         commands = new AdminCommandHandler(state, editor, liveness, leases);

@@ -2,6 +2,7 @@ package io.driftwood.directory.coordinator;
 
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.DirectorySettings;
+import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.coordinator.DirectoryView;
 import io.driftwood.gc.coordinator.GcCoordinator;
 import io.driftwood.platform.Loop;
@@ -29,6 +30,9 @@ public interface DirectoryHost {
     void announce(long term);
 
     long keyOf(int program);
+
+    /** T5: the fence, in the form in which a program carries it. */
+    byte[] seal(ExpiredPrograms fence);
 
     GcCoordinator startCycles(DirectoryView registry);
 }

@@ -6,6 +6,7 @@ import io.driftwood.directory.DirectoryRecord;
 import io.driftwood.directory.DirectoryState;
 import io.driftwood.directory.LeaseRange;
 import io.driftwood.directory.ProgramTable;
+import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Invariants;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,7 @@ final class LeaseManager {
     private final DirectoryHost host;
     private final LongSupplier clockNs;
     private final IntToLongFunction overdueNs;
+    private final Consumer<Consumer<int[]>> fence;
     private final Map<Integer, LeaseState> leases = new HashMap<>();
     private final Set<Long> joining = new HashSet<>();
     private final JoinThrottle throttle = new JoinThrottle();
@@ -55,6 +58,8 @@ final class LeaseManager {
 
     private final Writer out = new Writer();
     private long heapBytes = -1;
+    private byte[] sealedFence = {};
+    private int sealedCount;
 
     private static final class LeaseState {
         long heardAtNs;
@@ -64,6 +69,7 @@ final class LeaseManager {
         long heapBytesThen = -1;
 
         boolean ending;
+        boolean isLeaving;
         Runnable ended = () -> {};
 
         @Nullable
@@ -76,13 +82,16 @@ final class LeaseManager {
     /**
      * @param clockNs 0 when the term began
      * @param overdueNs how long a cycle has waited for a program's report
+     * @param fence see {@link #fence}
      */
     LeaseManager(
             DirectoryState state,
             ProposalQueue proposals,
             DirectoryHost host,
             LongSupplier clockNs,
-            IntToLongFunction overdueNs) {
+            IntToLongFunction overdueNs,
+            Consumer<Consumer<int[]>> fence) {
+        this.fence = fence;
         this.overdueNs = overdueNs;
         this.state = state;
         this.proposals = proposals;
@@ -95,7 +104,9 @@ final class LeaseManager {
         String name = join.name();
         long leaseMs = join.leaseMs();
         if (leaseMs < -1) throw new MalformedException("a lease can't be negative");
-        if (state.programs.joinedWith(nonce) != null) {
+        if (join.cluster() != 0 && join.cluster() != state.map().cluster()) {
+            refuse(from, nonce, "the nodes that it knew now belong to another cluster");
+        } else if (state.programs.joinedWith(nonce) != null) {
             sendJoined(from, nonce);
         } else if (joining.contains(nonce) || joining.size() >= MAX_JOINING) {
             return; // It asks again.
@@ -135,7 +146,14 @@ final class LeaseManager {
             count(lease, to);
         }
         long key = host.keyOf(program.id());
-        send(to, new JoinedMessage(nonce, program.id(), key, program.lease().minMs(), state.boundary()));
+        send(to, new JoinedMessage(nonce, program.id(), key, program.lease().minMs(), state.boundary(), sealedFence()));
+    }
+
+    private byte[] sealedFence() {
+        ExpiredPrograms expired = state.programs.fence();
+        if (expired.count() != sealedCount) sealedFence = host.seal(expired.trimmed());
+        sealedCount = expired.count();
+        return sealedFence;
     }
 
     private void refuse(Link to, long nonce, String reason) {
@@ -191,6 +209,7 @@ final class LeaseManager {
 
     void leave(int program, Link from, long boundary) {
         lease(program).link = from;
+        lease(program).isLeaving = true;
         end(program, boundary);
     }
 
@@ -206,9 +225,19 @@ final class LeaseManager {
         proposals.commit(new DirectoryRecord.ExpireProgram(program, boundary), () -> {
             leases.remove(program);
             if (lease.token != null) usersOfToken.merge(lease.token, -1, Integer::sum);
-            if (lease.link != null) sendExpired(program, lease.link);
+            Runnable tell = () -> {
+                if (lease.link != null) sendExpired(program, lease.link);
+            };
+            // One that did not ask to leave may still be writing, or have writes on their way.
+            if (lease.isLeaving) tell.run();
+            else fence(_ -> tell.run());
             lease.ended.run();
         });
+    }
+
+    /** T5: tells every shard who has expired, and then gives those that have not logged that in good time. */
+    void fence(Consumer<int[]> then) {
+        fence.accept(then);
     }
 
     private void sendExpired(int program, Link to) {

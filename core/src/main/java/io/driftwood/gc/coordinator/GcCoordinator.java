@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,13 +25,12 @@ public final class GcCoordinator {
 
     private static final Logger LOG = LoggerFactory.getLogger(GcCoordinator.class);
 
-    private static final int MAX_UNFENCED_PROGRAMS = 1024;
-
     private final DirectoryView directory;
     private final Loop loop;
     private final CollectorSettings settings;
     private final ShardStatusTracker tracker;
     private final CyclePacer pacer;
+    private final FenceBroadcast fences;
 
     private OutageBoundary boundary = OutageBoundary.NONE;
     private @Nullable GcCycle cycle;
@@ -48,9 +48,6 @@ public final class GcCoordinator {
     private boolean isPreparing;
 
     private boolean isStopped;
-    private @Nullable PollRound fencing;
-    private int fencedCount;
-    private int fencedShards;
 
     public GcCoordinator(DirectoryView directory, BroadcastTree tree, Loop loop, CollectorSettings settings) {
         this.directory = directory;
@@ -58,6 +55,7 @@ public final class GcCoordinator {
         this.settings = settings;
         this.tracker = new ShardStatusTracker(directory, tree, loop, settings);
         this.pacer = new CyclePacer(settings);
+        this.fences = new FenceBroadcast(directory, tracker, loop, settings.resendNs());
         this.idleSinceNs = loop.nanoTime();
         this.nextCycleNs = idleSinceNs;
         this.nextOpeningNs = idleSinceNs;
@@ -69,7 +67,7 @@ public final class GcCoordinator {
         int[] open = directory.openShards();
         long periodNs = pacer.pollPeriodNs(tracker.latest(open));
         loop.schedule(Math.min(periodNs, settings.resendNs() / 4), this::tick);
-        fenceIfManyExpired(open);
+        fences.tick(open);
         if (cycle == null) {
             tracker.tick(open, periodNs);
             rest();
@@ -91,20 +89,11 @@ public final class GcCoordinator {
     }
 
     /**
-     * M2. A shard forgets a program when it is fenced, which a cycle does at TRACE. But programs can come and go far
-     * faster than cycles, and one that renews its lease and never reports keeps any cycle from getting that far.
+     * T5: has every open shard log who has expired so far. It then gives those that have not answered: none, unless it has
+     * waited two seconds. They are asked until they do.
      */
-    private void fenceIfManyExpired(int[] open) {
-        ExpiredPrograms fence = directory.programs();
-        // G7: a shard that is listed again after a forced recovery has missed fences, and that expires many programs.
-        if (open.length != fencedShards) fencedCount = 0;
-        fencedShards = open.length;
-        if (open.length > 0 && fence.count() - fencedCount >= MAX_UNFENCED_PROGRAMS) {
-            fencedCount = fence.count();
-            fencing = tracker.ask(new GcCommand.Open(fence), open, _ -> 0, _ -> {});
-        } else if (fencing != null) {
-            fencing.repeatIfOlder(settings.resendNs(), loop.nanoTime());
-        }
+    public void fence(Consumer<int[]> then) {
+        fences.await(then);
     }
 
     /** G7: such a shard acknowledges no more marks, so the programs' reports would never come. */

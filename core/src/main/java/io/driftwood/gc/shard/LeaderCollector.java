@@ -1,6 +1,7 @@
 package io.driftwood.gc.shard;
 
 import io.driftwood.gc.CycleState;
+import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.GcCommandHandler;
 import io.driftwood.gc.GcContext;
@@ -55,6 +56,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     private final Sweeper sweeper;
     final Marker marker;
     final LocalCollector local;
+    private ExpiredPrograms proposedFence = ExpiredPrograms.NONE;
     private long sliceEndNs;
     private boolean wasWorking;
     private long allocatedAtSlice;
@@ -122,6 +124,16 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     @Override
     public void onMarkRoot(int slot) {
         marker.onMarkRoot(slot);
+    }
+
+    /** T5: runs the task once this fence has been applied. If the log has no room for it, the task is dropped. */
+    public void fence(ExpiredPrograms fence, Runnable then) {
+        if (state.expired().covers(fence)) {
+            then.run();
+        } else if (proposedFence.covers(fence) || propose(new GcCommand.Open(fence))) {
+            proposedFence = proposedFence.and(fence);
+            log.afterApply(then);
+        }
     }
 
     private boolean propose(GcCommand command) {

@@ -9,10 +9,11 @@ import io.driftwood.wire.Writer;
  *
  * @param nonce random, so that a repeat joins only once
  * @param leaseMs 0 for the cluster's default, and -1 for "never"
+ * @param cluster the only one that may admit it. 0, or left out, for any
  */
-public record JoinMessage(long nonce, String name, long leaseMs) implements MessageBody {
+public record JoinMessage(long nonce, String name, long leaseMs, long cluster) implements MessageBody {
     public static JoinMessage read(Reader in) {
-        return new JoinMessage(in.i64(), in.string(), in.i64());
+        return new JoinMessage(in.i64(), in.string(), in.i64(), in.hasMore() ? in.i64() : 0);
     }
 
     @Override
@@ -22,6 +23,6 @@ public record JoinMessage(long nonce, String name, long leaseMs) implements Mess
 
     @Override
     public void write(Writer out) {
-        out.i64(nonce).string(name).i64(leaseMs);
+        out.i64(nonce).string(name).i64(leaseMs).i64(cluster);
     }
 }

@@ -9,11 +9,12 @@ import io.driftwood.wire.Writer;
  * Gives a program its id, its secret key and its lease.
  *
  * @param boundary the latest (Q1)
+ * @param fence who had expired by then, sealed so that no program can alter it. Empty if nobody had (T5)
  */
-public record JoinedMessage(long nonce, int program, long key, long leaseMs, OutageBoundary boundary)
+public record JoinedMessage(long nonce, int program, long key, long leaseMs, OutageBoundary boundary, byte[] fence)
         implements MessageBody {
     public static JoinedMessage read(Reader in) {
-        return new JoinedMessage(in.i64(), in.i32(), in.i64(), in.i64(), OutageBoundary.read(in));
+        return new JoinedMessage(in.i64(), in.i32(), in.i64(), in.i64(), OutageBoundary.read(in), in.bytes());
     }
 
     @Override
@@ -25,5 +26,6 @@ public record JoinedMessage(long nonce, int program, long key, long leaseMs, Out
     public void write(Writer out) {
         out.i64(nonce).i32(program).i64(key).i64(leaseMs);
         boundary.write(out);
+        out.bytes(fence);
     }
 }

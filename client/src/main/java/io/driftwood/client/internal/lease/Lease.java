@@ -58,6 +58,8 @@ public final class Lease {
         OUTSIDE,
         JOINING,
         JOINED,
+        /** It has closed while its JOIN was on its way, and needs the answer to be able to leave. */
+        ABANDONING,
         LEAVING,
         GONE
     }
@@ -98,7 +100,7 @@ public final class Lease {
         redirects = 0;
         if (joining != null && loop.now() - giveUpNs >= 0) {
             giveUp.accept(CallFailure.refused(whyNotJoined()));
-        } else if (state == State.LEAVING && loop.now() - giveUpNs >= 0) {
+        } else if (isLeaving() && loop.now() - giveUpNs >= 0) {
             gone();
             return;
         }
@@ -108,7 +110,12 @@ public final class Lease {
         loop.afterEvenIfEnded(periodNs, this::tick);
     }
 
+    private boolean isLeaving() {
+        return state == State.ABANDONING || state == State.LEAVING;
+    }
+
     private String whyNotJoined() {
+        if (maps.isEmpty() && maps.hasMetAnother()) return "only another cluster than its own answered at " + maps;
         if (maps.isEmpty()) return "no cluster answered at " + maps + "; is it running, and has it formed?";
         return state == State.JOINING ? obstacle : "the cluster has no open shard yet";
     }
@@ -120,7 +127,11 @@ public final class Lease {
 
     private void speakTo(Link node) {
         switch (state) {
-            case JOINING -> send(node, new JoinMessage(nonce, name, leaseMs));
+            case JOINING, ABANDONING ->
+                send(
+                        node,
+                        new JoinMessage(
+                                nonce, name, leaseMs, maps.routes().map().cluster()));
             case JOINED -> {
                 renewNs = loop.now() + (leaseMs > 0 ? Math.min(RENEW_NS, leaseMs * MS / 4) : RENEW_NS);
                 send(node, new RenewMessage(roots.handles()));
@@ -148,18 +159,21 @@ public final class Lease {
         if (next != null && ++redirects <= 3) speakTo(next);
     }
 
-    /** Returns whether the program has now joined, with that id and key. */
-    public boolean joined(Link from, JoinedMessage joined) {
-        if (joined.nonce() != nonce || state != State.JOINING) return false;
+    /** Whether this is the first answer to its JOIN. */
+    public boolean awaits(JoinedMessage joined) {
+        return joined.nonce() == nonce && (state == State.JOINING || state == State.ABANDONING);
+    }
+
+    public void joined(Link from, JoinedMessage joined) {
         roots.report().joined(joined.boundary());
         id = joined.program();
         encoder.identify(id, joined.key());
         leaseMs = Math.min(joined.leaseMs(), Integer.MAX_VALUE);
-        state = State.JOINED;
+        state = state == State.JOINING ? State.JOINED : State.LEAVING;
+        boundaryLeft = joined.boundary().id(); // if it is leaving already, it has had contact with nobody (Q4)
         heard(from);
         speak();
         mapChanged();
-        return true;
     }
 
     /** It goes on asking until its deadline: room may be made, and another copy of its JOIN may be let in. */
@@ -194,7 +208,10 @@ public final class Lease {
             boundaryLeft = boundary;
             giveUpNs = loop.now() + LEAVE_NS;
             speak();
-        } else if (state != State.LEAVING) {
+        } else if (state == State.JOINING && coordinator.unanswered() > 0) {
+            state = State.ABANDONING;
+            giveUpNs = loop.now() + LEAVE_NS;
+        } else if (!isLeaving()) {
             gone();
         }
     }

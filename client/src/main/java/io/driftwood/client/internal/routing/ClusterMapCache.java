@@ -12,9 +12,12 @@ import io.driftwood.wire.Routes;
 import io.driftwood.wire.message.GetMapMessage;
 import io.driftwood.wire.message.RedirectMessage;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps the cluster's map. Any node can supply it, so nothing here needs the directory to be up (R7). */
 public final class ClusterMapCache {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterMapCache.class);
     private static final long REFRESH_NS = 200 * MS;
     private static final long FRESH_NS = 2000 * MS;
 
@@ -29,7 +32,14 @@ public final class ClusterMapCache {
     private long confirmedNs;
     private int turn;
 
-    public ClusterMapCache(ProgramLoop loop, MessageEncoder encoder, Network network, List<String> seeds) {
+    /** 0 until the first map, unless an earlier program of the same client knew it. */
+    private long cluster;
+
+    private boolean hasMetAnother;
+
+    public ClusterMapCache(
+            ProgramLoop loop, MessageEncoder encoder, Network network, List<String> seeds, long cluster) {
+        this.cluster = cluster;
         this.loop = loop;
         this.encoder = encoder;
         routes = new Routes(network);
@@ -83,9 +93,21 @@ public final class ClusterMapCache {
         node.send(encoder.frame(Refs.DIRECTORY, new GetMapMessage(map.cluster(), map.version())));
     }
 
-    /** True if it is news. */
-    public boolean received(ClusterMap map) {
-        return routes.update(map);
+    /** True if it is news. In another cluster the program's references and type numbers would mean other things. */
+    public boolean received(Link from, ClusterMap map) {
+        if (cluster == 0) cluster = map.cluster();
+        if (map.cluster() == cluster) return routes.update(map);
+        if (!hasMetAnother)
+            LOG.error(
+                    "The node at {} is now of another cluster, which this client will never use. If its own was replaced or restored, connect anew",
+                    from);
+        hasMetAnother = true;
+        return false;
+    }
+
+    /** Whether a node of another cluster has answered. */
+    public boolean hasMetAnother() {
+        return hasMetAnother;
     }
 
     /** Takes a member's word on who leads its group. True if that changes the guess. */

@@ -63,6 +63,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private final MessageEncoder encoder;
     private final ShardSessions sessions;
     private final ClientReadQuorum readQuorum;
+    private final FenceNotice fence;
     private final ReadMessage read = new ReadMessage();
     private final WriteMessage write = new WriteMessage();
     private final ArrayDeque<Request> reads = new ArrayDeque<>();
@@ -109,6 +110,8 @@ public final class ShardSession implements LeaderLocator.Pinger {
                 "more is being asked of shard " + shard + " than it and this program can do in time");
         locator = locators.open(shard, this);
         readQuorum = new ClientReadQuorum(loop, encoder, shard, locator, sessions::isSendingTo);
+        fence = new FenceNotice(loop, encoder, sessions, shard, locator);
+        addListener(fence);
     }
 
     void addListener(SessionListener listener) {
@@ -196,7 +199,8 @@ public final class ShardSession implements LeaderLocator.Pinger {
         }
         releaseNewWork(mostNewWork);
         for (SessionListener listener : listeners) listener.flush(leader);
-        if (isPaced()) return;
+        if (fence.isOwed() && queued() > 0) fence.send(leader);
+        if (fence.isOwed() || isPaced()) return;
         long before = lastNumber;
         while ((!reads.isEmpty() || !immutableReads.isEmpty()) && hasRoomToRead(leader)) {
             // Both kinds leave together, and so in one packet.
@@ -430,6 +434,11 @@ public final class ShardSession implements LeaderLocator.Pinger {
         if (frame.writes) writesInFlight--;
     }
 
+    public void fenced(Link from) {
+        fence.acknowledged();
+        heard(from);
+    }
+
     public void heard(Link from) {
         boolean wasSilent = locator.isSilent();
         locator.heard(from, !frames.isEmpty() || anyListener(SessionListener::awaitsAnswer));
@@ -493,6 +502,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     }
 
     private boolean isStalled() {
+        if (fence.isStuck(loop.now() - STALL_NS)) return true;
         RequestFrame write = firstWrite();
         return locator.silentNs() > STALL_NS || write != null && writeProgress.isStuck(write, loop.now() - STALL_NS);
     }

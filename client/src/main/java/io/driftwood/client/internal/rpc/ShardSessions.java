@@ -42,6 +42,9 @@ public final class ShardSessions {
     private boolean inTurn;
     private long lookedNs;
 
+    /** As it came when the program joined (T5). */
+    byte[] fence = {};
+
     public final KnownShortages shortages;
 
     final RequestsInFlight inFlight = new RequestsInFlight();
@@ -62,6 +65,11 @@ public final class ShardSessions {
     public void listen(Function<ShardSession, SessionListener> listenerFactory) {
         Invariants.check(byShard.all().isEmpty(), "no session misses a listener");
         listenerFactories.add(listenerFactory);
+    }
+
+    /** See {@link FenceNotice}. The program has just joined, and has made no request. */
+    public void carry(byte[] fence) {
+        this.fence = fence;
     }
 
     void deliverTo(OutcomeHandler handler) {

@@ -1,0 +1,15 @@
+# shards-1: an expired program's write landed after its successor had read that it did not
+
+**Status.** Fixed, as [client-14](client-14.md).
+
+**Found by** review.
+
+**How it showed.** Two followers' disks stood still. An add was in the leader's log when its program was evicted. The successor read 0 and repeated it, and the counter ended at 2.
+
+**Cause.** Reads wait for no disk, and nothing made the successor's read wait for the entry.
+
+**Fix.** The shard acknowledges the successor's fence only once it has applied it, and so every entry before it.
+
+**Tests.** `LateWriteTest`.
+
+**Cost.** See client-14.
