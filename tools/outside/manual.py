@@ -1,5 +1,5 @@
 """The steps that docs/operations.md gives an operator, each in one place. When the manual changes, change them here."""
-import os, shutil, subprocess
+import os, shutil, subprocess, time
 import power
 
 
@@ -34,3 +34,10 @@ def restore(rig):
 def force_directory(rig):
     """Whether it was done. It may be refused."""
     return rig.command("recover", "0", "--force").returncode == 0
+
+
+def say_all_started(rig):
+    """After a forced directory, once the status lists every node. It may be told to try again."""
+    for _ in range(10):
+        if rig.command("recover", "--all-started", "--force").returncode == 0: return
+        time.sleep(1)

@@ -79,24 +79,37 @@ class Operations(Nemesis):
             self._retire(new)
 
     def forced_directory(self):
-        """Two of the directory's nodes are down, and it is forced on from the third, which may have missed some growth. Then they return."""
+        """Two of the directory's nodes are down, and it is forced on from the third. Then they return."""
+        whole, self.notes["also"] = self.rig.whole, "D10"
+        down = self.dice.sample(self._members(whole, whole["directory"]), 2)
+        self.rig.kill(*down)
+        with self._expect("serving", "D9", shards=[s["id"] for s in whole["shards"] if not set(down) <= set(self._members(whole, s))]):
+            time.sleep(5)
+        self._force_directory(down)
+
+    def forced_directory_that_missed_growth(self):
+        """Two nodes are away while three join. The power fails, those two are up first, and the directory is forced on from what they know."""
+        directory = self._members(self.rig.whole, self.rig.whole["directory"])
+        away = [self.dice.choice(directory), self.dice.choice([node for node in self.nodes if node not in directory])]
+        self.rig.kill(*away)
+        new = [self._add_node() for _ in range(3)]
+        time.sleep(15)
+        rest = [node for node in self.nodes if node not in away]
+        self._cut_power(rest)
         self.notes["also"] = "D10"
-        whole = self.rig.whole
-        a, b, c = self.dice.sample(self._members(whole, whole["directory"]), 3)
-        missed = [c] * self.dice.randrange(2)
-        self.rig.kill(*missed)
-        new = [self._add_node() for _ in range(2 * len(missed))]
-        time.sleep(10 * len(missed))
-        self.rig.kill(a, b)
-        if not missed:
-            with self._expect("serving", "D9", shards=[s["id"] for s in whole["shards"] if not {a, b} <= set(self._members(whole, s))]):
-                time.sleep(5)
-        self.rig.start(*missed)
-        time.sleep(5 * len(missed))
+        self.rig.start(*away)
+        time.sleep(7)
+        self._force_directory(rest)
+        self._retire(*new)
+
+    def _force_directory(self, down):
         self.notes["forced"] = manual.force_directory(self.rig)
         self._hold(2, 4)
-        self._restart([a, b])
-        self._retire(*new)
+        self._restart(down)
+        up = lambda s: s and len(s["nodes"]) == len(self.nodes) and all(n["silent"] < 900 for n in s["nodes"])
+        time.sleep(3)
+        self._await(lambda: up(self.rig.status()), 120, "the status does not list every node after 120 s")
+        manual.say_all_started(self.rig)
 
     def seeds_lose_their_disks(self):
         """Three nodes on one host become the seeds. The power fails, that host loses its disk, and it is up first. They must found no new cluster."""
