@@ -66,11 +66,17 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
         this.channel = channel;
         this.dialer = dialer;
         if (dialer == null) {
-            handshake = new Handshake();
+            handshake = new Handshake(this::receivedFromStranger, this::close);
             channel.pipeline().addFirst(handshake);
             sockets.admission.handshakeBegan();
         }
         channel.closeFuture().addListener(done -> close());
+    }
+
+    private void receivedFromStranger(Handshake stranger) {
+        // TLS goes on reading for a while after a close, and by then nothing is charged for it.
+        if (closed) stranger.close();
+        else sockets.admission.received(stranger);
     }
 
     Source source() {
@@ -200,7 +206,7 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
     }
 
     private void endHandshake() {
-        if (handshake != null) sockets.admission.handshakeEnded();
+        if (handshake != null) sockets.admission.handshakeEnded(handshake);
         handshake = null;
     }
 
