@@ -258,8 +258,9 @@ public final class Heap {
     }
 
     private long swap(int slot, long address, long value) {
-        beforeChange(slot);
         long old = Memory.getLong(address);
+        if (snapshot != null) snapshot.saveWord(slot, (int) (address - address(slot)), old);
+        if (changeListener != null) changeListener.accept(slot);
         Memory.putLong(address, value);
         return old;
     }
@@ -291,7 +292,8 @@ public final class Heap {
 
     public void setFrozen(int slot, boolean frozen) {
         long entry = liveEntry(slot);
-        beforeChange(slot);
+        if (snapshot != null) snapshot.saveWord(slot, SavedWords.ENTRY, entry & Slots.REPLICATED);
+        if (changeListener != null) changeListener.accept(slot);
         slots.put(slot, entry & ~Slots.FROZEN | (frozen ? Slots.FROZEN : 0));
     }
 

@@ -1,18 +1,27 @@
 package io.driftwood.heap;
 
 import io.driftwood.wire.Writer;
+import java.util.TreeMap;
 
 /**
  * A copy-on-write snapshot: the heap at one instant, written out while it goes on changing. A cursor walks the slots, and a slot ahead of the
  * cursor that is about to change is copied out first. So each slot is written once, in no fixed order.
+ *
+ * <p>M4. Of a large object only the words that change are saved, or a request of a few bytes could have megabytes copied.
  */
 public final class HeapSnapshot {
+    private static final int MAX_SMALL_BYTES = 1024;
+
+    /** Past this, the objects that have saved words are written first. */
+    private static final int MAX_WAITING_WORD_BYTES = 8 << 20;
 
     private final Heap heap;
     private final int end;
     private final Bitmap savedEarly = new Bitmap();
     private final CopyOnWriteBuffer copies = new CopyOnWriteBuffer();
     private final long[] ahead = new long[64];
+    private final TreeMap<Integer, SavedWords> words = new TreeMap<>();
+    private long wordBytes;
     private int cursor;
 
     HeapSnapshot(Heap heap) {
@@ -21,18 +30,54 @@ public final class HeapSnapshot {
     }
 
     void save(int slot) {
-        if (slot < cursor || slot >= end || savedEarly.get(slot)) return;
+        if (!isUnwritten(slot)) return;
         savedEarly.set(slot);
-        heap.writeSlot(slot, copies.next());
+        writeAsItWas(slot, copies.next());
+    }
+
+    /** @param offset in the object's image, or {@link SavedWords#ENTRY} */
+    void saveWord(int slot, int offset, long old) {
+        if (!isUnwritten(slot)) return;
+        int objectBytes = heap.cellBytes(slot);
+        SavedWords saved = objectBytes > MAX_SMALL_BYTES ? words.get(slot) : null;
+        if (objectBytes <= MAX_SMALL_BYTES || (saved != null && saved.sizeBytes() > objectBytes / 4)) {
+            save(slot);
+            return;
+        }
+        if (saved == null) {
+            saved = new SavedWords();
+            words.put(slot, saved);
+        } else {
+            wordBytes -= saved.sizeBytes();
+        }
+        saved.add(offset, old);
+        wordBytes += saved.sizeBytes();
+    }
+
+    private boolean isUnwritten(int slot) {
+        return slot >= cursor && slot < end && !savedEarly.get(slot);
+    }
+
+    private void writeAsItWas(int slot, Writer out) {
+        int imageAt = out.length() + 2 * Integer.BYTES;
+        heap.writeSlot(slot, out);
+        SavedWords saved = words.isEmpty() || heap.cellBytes(slot) <= MAX_SMALL_BYTES ? null : words.remove(slot);
+        if (saved == null) return;
+        saved.undoIn(out.array(), imageAt);
+        wordBytes -= saved.sizeBytes();
     }
 
     /** Appends whole slots, and returns whether any are left. */
     public boolean write(Writer out, int targetBytes) {
         int stop = out.length() + targetBytes;
         while (copies.bytes() > 0 && out.length() < stop) copies.moveTo(out);
+        while (wordBytes > MAX_WAITING_WORD_BYTES && out.length() < stop) {
+            savedEarly.set(words.firstKey());
+            writeAsItWas(words.firstKey(), out);
+        }
         for (; cursor < end && out.length() < stop; cursor++) {
             if (cursor % ahead.length == 0) fetchAhead();
-            if (!savedEarly.get(cursor)) heap.writeSlot(cursor, out);
+            if (!savedEarly.get(cursor)) writeAsItWas(cursor, out);
         }
         if (cursor < end || copies.bytes() > 0) return true;
         abandon();
@@ -53,11 +98,13 @@ public final class HeapSnapshot {
     }
 
     public int backlogBytes() {
-        return (int) Math.min(copies.bytes(), Integer.MAX_VALUE);
+        return (int) Math.min(copies.bytes() + wordBytes, Integer.MAX_VALUE);
     }
 
     public void abandon() {
         copies.clear();
+        words.clear();
+        wordBytes = 0;
         heap.end(this);
     }
 }

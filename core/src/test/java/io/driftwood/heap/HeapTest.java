@@ -181,6 +181,31 @@ class HeapTest {
             else heap.setLong(Refs.slot(refs.get(random.nextInt(refs.size()))), 0, random.nextLong());
         };
         for (int i = 0; i < 20_000; i++) change.run();
+        assertSnapshotIsOfOneInstant(change);
+    }
+
+    @Test
+    void soItDoesOfLargeObjectsOfWhichOnlyWordsAreSaved() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Long> refs = new ArrayList<>();
+        for (int i = 0; i < 500; i++) refs.add(add(100 + random.nextInt(900), random.nextLong()));
+        assertSnapshotIsOfOneInstant(() -> {
+            int index = random.nextInt(random.nextBoolean() ? refs.size() : 3);
+            int slot = Refs.slot(refs.get(refs.size() - 1 - index));
+            switch (random.nextInt(200)) {
+                case 0 -> {
+                    heap.setFrozen(slot, false);
+                    heap.free(slot);
+                    refs.set(refs.size() - 1 - index, add(100 + random.nextInt(900), random.nextLong()));
+                }
+                case 1, 2, 3, 4, 5 -> heap.setFrozen(slot, !heap.isFrozen(slot));
+                case 6, 7, 8, 9, 10 -> heap.setType(slot, random.nextInt(100));
+                default -> heap.setLong(slot, random.nextInt(100), random.nextLong());
+            }
+        });
+    }
+
+    private void assertSnapshotIsOfOneInstant(Runnable change) {
         byte[] before = contents(heap);
         Writer out = new Writer();
         heap.writeHead(out);

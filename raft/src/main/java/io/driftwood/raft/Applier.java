@@ -21,6 +21,8 @@ final class Applier {
     /** M4. An entry's size says little of its cost, and the loop has other groups to serve. */
     private static final long SLICE_NS = 5_000_000;
 
+    private static final int MAX_WAITING_ENTRIES = 8;
+
     private final RaftContext context;
     private final RaftLog log;
     private final Supplier<StateMachine> machines;
@@ -35,6 +37,7 @@ final class Applier {
     private long offloadedNs;
     private boolean awaitsDisk;
     private boolean isMidEntry;
+    private boolean ranOutOfTime;
     private boolean isUnloaded;
 
     Applier(RaftContext context, RaftLog log, Supplier<StateMachine> machines) {
@@ -83,9 +86,15 @@ final class Applier {
         return machine() != null && log.bytes(appliedIndex, log.commitIndex()) <= 16 * SLICE_BYTES;
     }
 
+    /** M4. Whether more may be logged. Bytes are no bound on the time that the entries which are waiting will take. */
+    boolean isKeepingUp() {
+        return isReady() && (log.commitIndex() - appliedIndex <= MAX_WAITING_ENTRIES || !ranOutOfTime);
+    }
+
     /** Does a slice of work, and says whether there is more to do at once. */
     boolean advance(boolean leads) {
-        if (log.isEmpty() || isUnloaded || isApplying()) return false;
+        if (async != null) async.resume();
+        if (log.isEmpty() || isUnloaded || isApplying() || checkpointer.isFarBehind()) return false;
         StateMachine target = machine == null ? open() : machine;
         if (loading != null) return load(target, loading);
         if (leads || async == null) return apply();
@@ -106,7 +115,7 @@ final class Applier {
     /** Does a slice of a checkpoint and of the machine's own housekeeping, and says whether there was any. */
     boolean tidy() {
         StateMachine loaded = machine();
-        if (loaded == null || isApplying()) return false;
+        if (loaded == null || (isApplying() && !Objects.requireNonNull(async).isWaiting())) return false;
         boolean wrote = checkpointer.advance();
         return loaded.tidy() || wrote;
     }
@@ -116,7 +125,7 @@ final class Applier {
         appliedIndex = log.checkpointIndex();
         loading = checkpoint == null ? null : checkpoint.read();
         machine = machines.get();
-        async = machine.allowsOffload() ? new AsyncApplier(context.loop(), machine) : null;
+        async = machine.allowsOffload() ? new AsyncApplier(context.loop(), machine, checkpointer::isFarBehind) : null;
         return machine;
     }
 
@@ -151,7 +160,9 @@ final class Applier {
         if (appliedIndex == log.commitIndex()) return false;
         deadlineNs = context.loop().nanoTime() + SLICE_NS;
         // A slice that finishes an entry ends there. Or under load none might end between two, and no checkpoint begin.
-        appliedIndex = takeSlice(isMidEntry ? 1 : SLICE_ENTRIES, applyHere);
+        boolean wasMidEntry = isMidEntry;
+        appliedIndex = takeSlice(wasMidEntry ? 1 : SLICE_ENTRIES, applyHere);
+        ranOutOfTime = isMidEntry || (wasMidEntry && ranOutOfTime);
         return appliedIndex < log.commitIndex() && !awaitsDisk;
     }
 

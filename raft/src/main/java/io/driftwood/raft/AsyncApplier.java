@@ -5,6 +5,7 @@ import static io.driftwood.wire.Invariants.check;
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.function.BooleanSupplier;
 
 /**
  * Gives committed entries, or a checkpoint's chunks, to a follower's state machine on the node's second core. Two thirds
@@ -15,6 +16,8 @@ final class AsyncApplier {
     private enum State {
         IDLE,
         APPLYING,
+        /** Between two slices, with the machine back on the loop, until {@link #resume}. */
+        WAITING,
         /** Applying, and the machine is to be closed afterwards. */
         CLOSING,
         CLOSED
@@ -30,6 +33,7 @@ final class AsyncApplier {
 
     private final Loop loop;
     private final StateMachine machine;
+    private final BooleanSupplier mustWait;
     private final Reader all = new Reader();
     private final Reader entry = new Reader();
     private final Runnable giveSlice = this::giveSlice;
@@ -43,13 +47,24 @@ final class AsyncApplier {
     /** Set as a slice ends, which the loop may hear of much later, or never if the node is stopping. */
     private volatile boolean isSliceOver;
 
-    AsyncApplier(Loop loop, StateMachine machine) {
+    AsyncApplier(Loop loop, StateMachine machine, BooleanSupplier mustWait) {
+        this.mustWait = mustWait;
         this.loop = loop;
         this.machine = machine;
     }
 
     boolean isApplying() {
         return state != State.IDLE;
+    }
+
+    boolean isWaiting() {
+        return state == State.WAITING;
+    }
+
+    void resume() {
+        if (!isWaiting() || mustWait.getAsBoolean()) return;
+        state = State.APPLYING;
+        offloadSlice();
     }
 
     void add(Reader bytes) {
@@ -79,7 +94,8 @@ final class AsyncApplier {
         if (state == State.CLOSING) {
             machine.close();
         } else if (state == State.APPLYING && takenBytes < entries.length()) {
-            offloadSlice();
+            state = State.WAITING;
+            resume();
         } else if (state == State.APPLYING) {
             state = State.IDLE;
             entries = entries.length() > 1 << 20 ? new Writer() : entries.truncate(0);

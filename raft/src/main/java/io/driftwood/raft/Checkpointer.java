@@ -19,6 +19,9 @@ final class Checkpointer {
     /** With this much copied on write and waiting in memory, a checkpoint goes twice as fast; and so on. */
     private static final int HURRY_BYTES = 8 << 20;
 
+    /** M4. With this much, nothing more is applied until some of it has been written, or memory could double. */
+    private static final int MAX_BACKLOG_BYTES = 96 << 20;
+
     /**
      * A member's log may have one entry more for so much state, which costs 2% more memory. Otherwise a stream of small
      * entries would have a large state written again and again (journal/disk-bytes.md).
@@ -173,6 +176,11 @@ final class Checkpointer {
             else high = middle;
         }
         return low;
+    }
+
+    /** Not while the machine is on another thread. */
+    boolean isFarBehind() {
+        return source != null && source.backlogBytes() > MAX_BACKLOG_BYTES;
     }
 
     /** Writes a chunk if it may, and says whether it did. */

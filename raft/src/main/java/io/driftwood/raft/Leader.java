@@ -125,7 +125,7 @@ final class Leader implements Role {
         return serving != null
                 && transferee == null
                 && (log.lastIndex() - log.commitIndex() < window || isSlowToCommit())
-                && member.applier().isReady()
+                && member.applier().isKeepingUp()
                 && context.storage().hasRoom();
     }
 

@@ -2,6 +2,7 @@ package io.driftwood.raft;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.Reader;
@@ -18,6 +19,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AsyncApplierTest implements Loop {
     private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
     private final List<String> events = new ArrayList<>();
+    private boolean mustWait;
+
+    @Test
+    void itPausesBetweenSlicesWhileACheckpointIsFarBehind() {
+        AsyncApplier slow = start("slow", 2);
+        mustWait = true;
+        while (!steps.isEmpty()) steps.remove().run();
+        slow.resume();
+        assertTrue(slow.isWaiting() && steps.isEmpty());
+        mustWait = false;
+        slow.resume();
+        while (!steps.isEmpty()) steps.remove().run();
+        assertEquals(List.of("slow", "slow", "slow is done"), events);
+    }
 
     @Test
     void aSlowEntryLetsOtherGroupsHaveTheThread() {
@@ -39,7 +54,7 @@ class AsyncApplierTest implements Loop {
     }
 
     private AsyncApplier start(String name, int slices) {
-        AsyncApplier applier = new AsyncApplier(this, new Machine());
+        AsyncApplier applier = new AsyncApplier(this, new Machine(), () -> mustWait);
         applier.add(Reader.of(new byte[] {7}));
         AsyncApplier.Taker taker = (entry, _) -> {
             assertEquals(7, entry.u8());

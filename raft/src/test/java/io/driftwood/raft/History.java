@@ -26,6 +26,10 @@ final class History {
     /** A machine stops in the middle of any entry that is longer. */
     int sliceBytes = Integer.MAX_VALUE;
 
+    /** What every unfinished checkpoint says that it has copied on write. */
+    int backlogBytes;
+
+    int appliedUnderCheckpoints;
     int interruptions;
     int checkpoints;
 
@@ -43,6 +47,7 @@ final class History {
         private int restored;
         private boolean leading;
         private int begunBytes;
+        private boolean isInCheckpoint;
         long count;
 
         Machine(Group group) {
@@ -80,6 +85,7 @@ final class History {
                     first,
                     digest,
                     () -> "R1: all members apply the same entries, but not " + ((Member) group).status());
+            if (isInCheckpoint) appliedUnderCheckpoints++;
             if (leading) acknowledged = Math.max(acknowledged, count);
         }
 
@@ -103,6 +109,7 @@ final class History {
         public Checkpoint beginCheckpoint() {
             assertEquals(0, begunBytes, "M4: a checkpoint is of whole entries");
             checkpoints++;
+            isInCheckpoint = true;
             long[] state = {count, digest};
             return new Checkpoint() {
                 private int written;
@@ -110,12 +117,13 @@ final class History {
                 @Override
                 public boolean writeChunk(Writer out, int targetBytes) {
                     out.i32(written).longs(state).reserve(300);
-                    return ++written < CHUNKS;
+                    isInCheckpoint = ++written < CHUNKS;
+                    return isInCheckpoint;
                 }
 
                 @Override
                 public int backlogBytes() {
-                    return 0;
+                    return backlogBytes;
                 }
 
                 @Override
