@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +39,7 @@ final class ClaimTable {
     private final Map<TransactionId, Claim> byId = new HashMap<>();
     private final TreeSet<Claim> byEnd =
             new TreeSet<>(Comparator.comparingLong(Claim::endMs).thenComparing(Claim::id));
-    private final Long2ObjectHashMap<TreeSet<Claim>> queues = new Long2ObjectHashMap<>();
+    private final Map<Long, TreeSet<Claim>> queues = new HashMap<>();
     private int count;
 
     /** Reads are never held up: only a write can make a claimant lose. */
@@ -91,7 +90,7 @@ final class ClaimTable {
         byId.put(claim.id(), claim);
         byEnd.add(claim);
         for (long object : claim.objects().keySet())
-            queues.computeIfAbsent(object, (long _) -> new TreeSet<>(BY_TURN)).add(claim);
+            queues.computeIfAbsent(object, _ -> new TreeSet<>(BY_TURN)).add(claim);
         count += claim.objects().size();
     }
 

@@ -30,8 +30,16 @@ final class Interpreter {
     /** Once a frame has read, rewritten or undone this much, its other requests get BUSY, and others get a turn. */
     private static final int FRAME_BUDGET_BYTES = 1 << 20;
 
-    /** About as many bytes can be copied in the time that it takes to look at one claim. */
+    /**
+     * The same for all the frames of an entry, which can be a thousand. What is logged outlasts its sender, a failover and a
+     * restart, so its cost must be bounded as its bytes are.
+     */
+    private static final int ENTRY_BUDGET_BYTES = 8 << 20;
+
+    /** About as many bytes can be copied in the time that it takes to look at one claim, and to queue for one object. */
     private static final int WORK_BYTES_PER_CLAIM = 64;
+
+    private static final int WORK_BYTES_PER_CLAIMED_OBJECT = 512;
 
     private static final int MAX_RESERVE = Limit.RESERVED_OBJECTS.max();
     private static final int MAX_LISTED_ROOTS = Limit.LISTED_ROOTS.max();
@@ -46,6 +54,7 @@ final class Interpreter {
     private final Reader in = new Reader();
     private final RequestFailure conflict = new RequestFailure(Outcome.CONFLICT);
 
+    private int entryBudgetBytes;
     private int program;
     private FrameKind kind = FrameKind.READ;
 
@@ -77,6 +86,10 @@ final class Interpreter {
         }
     }
 
+    void beginEntry() {
+        entryBudgetBytes = ENTRY_BUDGET_BYTES;
+    }
+
     /**
      * Appends an outcome for each request to the reply, and returns how many there were.
      *
@@ -95,14 +108,16 @@ final class Interpreter {
         this.program = program;
         this.kind = kind;
         results.beginFrame(reply, number, clientRoots, roomBytes, ifNoRoom);
-        int budgetEnd = reply.length() + FRAME_BUDGET_BYTES;
+        boolean isEntrySpent = kind == FrameKind.WRITE && entryBudgetBytes < 0;
+        int replyAt = reply.length();
+        int budgetEnd = replyAt + FRAME_BUDGET_BYTES;
         int count = 0;
         for (; frame.hasMore(); count++) {
             in.slice(frame, frame.i32());
             results.beginRequest();
             try {
                 results.checkRoomToRun();
-                if (reply.length() > budgetEnd) throw new RequestFailure(Outcome.BUSY);
+                if (isEntrySpent || reply.length() > budgetEnd) throw new RequestFailure(Outcome.BUSY);
                 runRequest();
                 if (hasConflict) budgetEnd -= fail(conflict);
                 else results.endRequest();
@@ -115,6 +130,9 @@ final class Interpreter {
             }
             budgetEnd -= finish();
         }
+        int workBytes = replyAt + FRAME_BUDGET_BYTES - budgetEnd;
+        // Results are only copied, which is much quicker than other work.
+        if (kind == FrameKind.WRITE) entryBudgetBytes -= workBytes + (reply.length() - replyAt) / 4;
         return count;
     }
 
@@ -389,6 +407,10 @@ final class Interpreter {
     }
 
     private void writeRoot(Op op, String name) {
+        if (state.rootShard == 0) throw new RequestFailure(Outcome.BUSY);
+        // Nobody would look for it here, so it could never be listed or removed.
+        if (state.rootShard != heap.shard())
+            throw new RequestFailure("named roots are kept by shard " + state.rootShard);
         Pins pins = state.pins;
         long old = pins.root(name);
         boolean matches = op != Op.CAS_ROOT || operands.target(in) == old;
@@ -465,12 +487,13 @@ final class Interpreter {
             claims.remove(id);
             if (old != null) claims.add(old);
         });
+        mutator.charge(WORK_BYTES_PER_CLAIMED_OBJECT
+                * (objects.size() + (old == null ? 0 : old.objects().size())));
         long endMs = state.clockMs + Math.min(lifeMs, Limit.CLAIM_MS.max());
         var claim = new ClaimTable.Claim(id, timestamp > 0 ? timestamp : claims.nextTimestamp(objects), endMs, objects);
         claims.checkRoomFor(claim);
         claims.add(claim);
-        mutator.charge(WORK_BYTES_PER_CLAIM
-                * (claims.rivals(claim) + (old == null ? 0 : old.objects().size())));
+        mutator.charge(WORK_BYTES_PER_CLAIM * claims.rivals(claim));
         results.plain().i64(claim.timestamp()).i32(claims.turnsBefore(claim));
     }
 

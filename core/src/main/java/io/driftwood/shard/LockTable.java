@@ -11,10 +11,11 @@ import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +27,9 @@ final class LockTable {
     private static final int LARGE_BYTES = 512;
 
     private final TreeMap<TransactionId, Prepared> prepared = new TreeMap<>();
-    private final Long2ObjectHashMap<Prepared> writers = new Long2ObjectHashMap<>();
+    private final Map<Long, Prepared> writers = new HashMap<>();
     /** The ranks of each object's readers, in order. M4: one frame can meet thousands of readers, thousands of times. */
-    private final Long2ObjectHashMap<List<Long>> readers = new Long2ObjectHashMap<>();
+    private final Map<Long, List<Long>> readers = new HashMap<>();
 
     private int count;
     private int largeBytes;
@@ -124,7 +125,7 @@ final class LockTable {
     }
 
     private void addShared(long ref, long rank) {
-        List<Long> ranks = readers.computeIfAbsent(ref, (long _) -> new ArrayList<>(2));
+        List<Long> ranks = readers.computeIfAbsent(ref, _ -> new ArrayList<>(2));
         int at = Collections.binarySearch(ranks, rank);
         ranks.add(at < 0 ? ~at : at, rank);
     }

@@ -8,7 +8,8 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.PathLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
-import org.agrona.collections.LongHashSet;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Runs {@link Op#FOLLOW}: writes out all that a path leads to without leaving the shard.
@@ -77,7 +78,7 @@ final class PathWalker {
     }
 
     private void followChain(long object, int start, int field, int edge) {
-        LongHashSet links = new LongHashSet();
+        Set<Long> links = new HashSet<>();
         links.add(object);
         int link = start;
         for (int left = PathLayout.times(path, edge); left > 0 && link != ABSENT; left--) {

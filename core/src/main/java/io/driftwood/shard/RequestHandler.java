@@ -113,9 +113,7 @@ final class RequestHandler {
                 client.link = from;
                 boolean nobodyCanConfirm = type == MessageType.PROVISIONAL_READ && group.quorumPeers().length == 0;
                 MessageType servedAs = nobodyCanConfirm ? MessageType.READ : type;
-                if (client.readsWaiting < MessageType.MAX_WRITES_IN_FLIGHT
-                        && reads.add(program, from, body, servedAs, priority(client.readsWaiting, body)))
-                    client.readsWaiting++;
+                queueRead(program, client, from, body, servedAs);
             }
             case WRITE -> write(program, client, from, body);
             case ROOT_UPDATE -> updateRoots(program, from, RootUpdateMessage.read(body));
@@ -139,14 +137,13 @@ final class RequestHandler {
         if (client == null || state.collector.boundary().lacksProgram(head.program())) return;
         // It waits as a frame of the program's would, with its budget in place of a number.
         out.truncate(0).i64(head.budget()).i64(0).raw(requests.array(), requests.position(), requests.remaining());
-        Reader body = peek.wrap(out.array(), 0, out.length());
+        queueRead(
+                head.program(), client, client.link, peek.wrap(out.array(), 0, out.length()), MessageType.PASSED_READ);
+    }
+
+    private void queueRead(int program, ClientConnection client, Link from, Reader body, MessageType type) {
         if (client.readsWaiting < MessageType.MAX_WRITES_IN_FLIGHT
-                && reads.add(
-                        head.program(),
-                        client.link,
-                        body,
-                        MessageType.PASSED_READ,
-                        priority(client.readsWaiting, body))) client.readsWaiting++;
+                && reads.add(program, from, body, type, priority(client.readsWaiting, body))) client.readsWaiting++;
     }
 
     private static Priority priority(int framesWaiting, Reader body) {
@@ -198,11 +195,15 @@ final class RequestHandler {
     }
 
     private void readAfterApply(int program, Link from, Reader body, MessageType type) {
-        if (!readAccount.tryTake(body.remaining(), Priority.BULK)) return;
+        ClientConnection client = clients.get(program);
+        if (client == null || !readAccount.tryTake(body.remaining(), Priority.BULK)) return;
+        client.readsWaiting++;
         byte[] frame = Arrays.copyOfRange(body.array(), body.position(), body.position() + body.remaining());
         log.afterApply(() -> {
             readAccount.giveBack(frame.length);
-            read(program, from, Reader.of(frame), type);
+            client.readsWaiting--;
+            // M4: back in the queue, since all that have waited come due at once.
+            queueRead(program, client, from, Reader.of(frame), type);
         });
     }
 
@@ -244,9 +245,10 @@ final class RequestHandler {
                 .filter(entry -> entry.open() && !state.peers.get(entry.id()))
                 .mapToInt(ClusterMap.ShardEntry::id)
                 .toArray();
-        if (news.length > 0) {
-            Writer record = log.beginRecord(RecordKind.PEERS, 2 * news.length, Priority.SMALL);
+        if (news.length > 0 || map.rootShard() != state.rootShard) {
+            Writer record = log.beginRecord(RecordKind.PEERS, 2 + 2 * news.length, Priority.SMALL);
             if (record == null) return;
+            record.u16(map.rootShard());
             for (int peer : news) record.u16(peer);
             log.endRecord();
         }

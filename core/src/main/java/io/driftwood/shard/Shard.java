@@ -121,6 +121,7 @@ public final class Shard implements StateMachine {
             return;
         }
         state.applyHeader(entry);
+        interpreter.beginEntry();
         lookAhead(ahead.wrap(entry.array(), entry.position(), entry.remaining()));
     }
 
@@ -142,9 +143,7 @@ public final class Shard implements StateMachine {
             case DELIVERED -> state.outbox.drop(record.u16(), record.i64());
             case INQUIRE -> state.home.applyInquiry(InquireMessage.read(record));
             case COLLECTOR -> state.collector.apply(record);
-            case PEERS -> {
-                while (record.hasMore()) state.peers.set(record.u16());
-            }
+            case PEERS -> state.applyPeers(record);
             case RESOLVED -> {
                 ClientSession session = state.sessions.get(record.i32());
                 if (session != null) state.sessions.forget(session, record.i64());

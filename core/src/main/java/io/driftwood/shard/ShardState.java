@@ -32,6 +32,9 @@ final class ShardState implements RootProvider {
     /** The shards that are known to be open, which they then are for good. Members' maps differ, so the log says. */
     final BitSet peers = new BitSet();
 
+    /** Which of them keeps the named roots, or 0 if the log has not said yet. */
+    int rootShard;
+
     private final ShardObserver observer;
 
     /**
@@ -77,6 +80,12 @@ final class ShardState implements RootProvider {
         }
     }
 
+    void applyPeers(Reader record) {
+        int named = record.u16();
+        if (named != 0) rootShard = named;
+        while (record.hasMore()) peers.set(record.u16());
+    }
+
     void unpin(Pins.Ticket ticket) {
         pins.remove(ticket);
         collector.barrier().onUnpin(ticket.ref());
@@ -115,7 +124,7 @@ final class ShardState implements RootProvider {
         outgoing.write(out.next());
         incoming.write(out.next());
         sessions.write(out);
-        out.next().longs(peers.toLongArray());
+        out.next().longs(peers.toLongArray()).u16(rootShard);
         locks.write(out.next());
         claims.write(out.next());
         outbox.write(out.next());
@@ -133,6 +142,7 @@ final class ShardState implements RootProvider {
         incoming.read(in);
         sessions.read(in);
         peers.or(BitSet.valueOf(in.longs()));
+        rootShard = in.u16();
         locks.read(in);
         claims.read(in);
         outbox.read(in);

@@ -12,10 +12,12 @@ import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.WakeMessage;
 import io.driftwood.wire.message.WatchMessage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntConsumer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -56,13 +58,21 @@ final class Watches {
     /** No waiter has asked before this. Finding the oldest in every turn would make garbage. */
     private long earliestAskedNs;
 
-    private Int2ObjectHashMap<Chain> bySlot = new Int2ObjectHashMap<>();
+    private Map<Integer, Chain> bySlot = new HashMap<>();
     /** The slots with chains that the entry being applied has touched. */
     private final IntArrayList changed = new IntArrayList();
 
     private int workBytes;
 
-    private record Name(int program, long token) {}
+    /** M4: a program chooses its tokens. Keys that have an order are kept in a tree if they share a hash. */
+    private record Name(int program, long token) implements Comparable<Name> {
+        @Override
+        public int compareTo(Name other) {
+            return program != other.program
+                    ? Integer.compare(program, other.program)
+                    : Long.compare(token, other.token);
+        }
+    }
 
     private static final class Waiter {
         final Name name;
@@ -173,7 +183,7 @@ final class Watches {
     private Waiter add(Name name, Link from, List<Condition> conditions) {
         Waiter waiter = new Waiter(name, from, conditions.size());
         for (Condition condition : conditions) {
-            Chain chain = bySlot.computeIfAbsent(Refs.slot(condition.object()), (int _) -> new Chain());
+            Chain chain = bySlot.computeIfAbsent(Refs.slot(condition.object()), _ -> new Chain());
             Chained added = new Chained(waiter, condition);
             added.next = chain.first;
             if (chain.first != null) chain.first.previous = added;
@@ -200,7 +210,7 @@ final class Watches {
             int slot = Refs.slot(gone.condition.object());
             if (gone.next != null) gone.next.previous = gone.previous;
             if (gone.previous != null) gone.previous.next = gone.next;
-            else if (gone.next != null) bySlot.get(slot).first = gone.next;
+            else if (gone.next != null) Objects.requireNonNull(bySlot.get(slot)).first = gone.next;
             else bySlot.remove(slot);
         }
         // W4: a write pays nothing while nobody waits.
@@ -244,7 +254,7 @@ final class Watches {
             if (!waiters.isEmpty()) continue;
             // Tables never shrink.
             waiters = new LinkedHashMap<>();
-            bySlot = new Int2ObjectHashMap<>();
+            bySlot = new HashMap<>();
             return;
         }
         earliestAskedNs = oldest().askedNs;

@@ -4,9 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.gc.GcCommand;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Op;
+import io.driftwood.wire.OutageBoundary;
+import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +45,38 @@ class ShortTurnsTest {
             reply.skip(3);
             assertEquals(number, reply.i64());
         }
+    }
+
+    @Test
+    void soAreThoseThatHaveWaitedForTheOutageBoundaryToBeForgotten() {
+        byte[] read = new Writer().code(Op.READ).i64(rig.allocate()).toArray();
+        var boundary = new OutageBoundary(1, new int[0], new int[] {1});
+        rig.command(new GcCommand.BarrierOn(1, boundary, new int[] {Rig.SHARD, Rig.OTHER_SHARD}), 0);
+        rig.collects = false;
+        rig.isLogStuck = true;
+        for (int i = 0; i < FRAMES; i++) rig.submit(MessageType.READ, List.of(read));
+        rig.settle();
+        assertEquals(0, rig.program.frames.size());
+
+        rig.isLogStuck = false;
+        rig.clockStepNs = MS;
+        rig.settle();
+        assertTrue(rig.program.frames.size() < FRAMES / 2);
+        rig.collects = true;
+        rig.settle();
+        assertEquals(FRAMES, rig.program.frames.size());
+    }
+
+    /** Each frame makes 65,536 objects, and then fails. What is not run is BUSY, on every member alike. */
+    @Test
+    void anEntryOfCostlyFramesRunsOnlyAFewOfThem() {
+        byte[] costly = Rig.allocation(new Writer(), Refs.name(65_535)).toArray();
+        for (int i = 0; i < FRAMES; i++) rig.submit(MessageType.WRITE, List.of(costly));
+        rig.settle();
+        int run = 0;
+        for (int i = 0; i < FRAMES; i++) if (Outcome.read(rig.nextReply()) != Outcome.BUSY) run++;
+        assertTrue(run > 0 && run < 10, run + " were run");
+        assertEquals(Outcome.OK, Outcome.read(rig.write(Rig.allocation(new Writer()))));
     }
 
     @Test
