@@ -44,6 +44,10 @@ final class Leader implements Role {
     private final ReadIndex readIndex;
     private final Reconfigurer reconfigurer;
     private final long firstIndex;
+
+    /** The position in the node's storage that makes this term durable. */
+    private final long termPosition;
+
     private final AppendOkMessage appendOk = new AppendOkMessage();
     private final ReadIndexAckMessage readIndexAck = new ReadIndexAckMessage();
     private List<Progress> followers = List.of();
@@ -74,6 +78,7 @@ final class Leader implements Role {
         settings = context.settings();
         log = member.log();
         term = log.term();
+        termPosition = log.writtenPosition();
         readIndex = new ReadIndex(member);
         reconfigurer = new Reconfigurer(member);
         if (recovered != null) change(recovered);
@@ -262,6 +267,9 @@ final class Leader implements Role {
 
     @Override
     public boolean endTurn() {
+        // R4. It counted its own vote before its disk had the term. A term that only one disk knows of may be used
+        // again by a full-restart recovery, so until then none of its entries may leave.
+        if (context.storage().durable() < termPosition) return false;
         long appliedIndex = member.applier().appliedIndex();
         consensus.durable(log.durableIndex());
         // The state machine's own end of turn has passed, so what is applied here needs another.
