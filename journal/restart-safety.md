@@ -75,11 +75,26 @@ leader adds a blank entry after each roster commits. Otherwise an idle group wou
 
 ## Empty is not new
 
-A group starts empty only on the processes that its placement names as founders, and only once. A level-up goes on with
-one voter empty, but not with a majority empty, unless the placement still names founders (so nothing was ever stored).
-A leader that was deposed unawares must not hide that, so it feeds no learner until the roster that names it is committed,
-and the majority is counted in the committed roster as well as the latest.
-An *old* disk can't be told from a good one, so two at once can lose writes unnoticed. That is outside the promise.
+A group starts empty only on the processes that its placement names as founders, and only once.
+
+A level-up used to go on with one voter empty. But replacing a lost disk copies the group's data, and not that disk's
+knowledge of who came after it. Say B dies and is replaced, and later C loses its disk and is replaced. After a power cut, A
+comes back from a backup, and A, B and C are up first. Their disks are, byte for byte, those of a group that lost C's disk
+in a power cut at the moment when B died. No rule among them can allow the one and refuse the other
+([consensus-1](bugs/consensus-1.md)).
+
+| option | verdict |
+|---|---|
+| wait for every node of the map | Their map is as old as they are. Not enough. |
+| count a lost disk until every former member has deleted its copy | A weaker promise, which nobody could keep track of. |
+| let a directory that has a leader vouch for its shards | Sound, if it confirms that it leads and every node has answered. It would leave only the directory to an operator. Not built. |
+| **assume one old disk, and wait if that and the lost ones could be a majority** | One lost disk of three takes an operator. |
+
+A learner that is being filled is no lost disk if its own disk shows that it has been kept since the log took it in. So a power
+cut in the middle of an ordinary repair or move seldom takes an operator.
+A leader that was deposed unawares must not hide a loss, so it feeds no learner until the roster that names it is committed,
+and the majority is counted in the committed roster as well as the latest, and in each that is one step from those.
+An *old* disk can't be told from a good one, so two at once can lose writes unnoticed, until the two pasts meet. That is outside the promise.
 
 ## Forced recovery
 
@@ -90,7 +105,7 @@ were only cut off still serve each other: force only when they are really gone.
 
 ## What it costs
 
-A power cut needs every member back, or an operator. So does one member gone for good and a second restarting before
+A power cut needs every member back, with a whole copy, or an operator. So does one member gone for good and a second restarting before
 the first is replaced. And while a restarted member is a learner, the group needs both of the others.
 
 A failover needs several writes to the disk, one after another: the candidate's term, the vote, the new term's first

@@ -67,6 +67,7 @@ class BootstrapTest {
                     cluster.start(victim);
                 }
                 cluster.mostDelayNs = MS;
+                cluster.forceWhatAsks();
                 cluster.awaitSettled(3);
                 cluster.nodes().forEach(node -> ids.add(node.map().cluster()));
                 assertEquals(2, ids.size(), "seed " + seed);

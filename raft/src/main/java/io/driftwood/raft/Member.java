@@ -8,6 +8,7 @@ import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.config.Terms;
 import io.driftwood.raft.log.EntryTag;
+import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.IncarnationReplyMessage;
 import io.driftwood.raft.message.InstallSnapshotMessage;
@@ -66,7 +67,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     /** Every founder writes the same first entry, so it is committed from the start. */
     private void found(List<Identity> founders) {
         Writer first = new Writer();
-        new Configuration(0, founders, List.of(), "").write(first);
+        Configuration.founding(founders).write(first);
         log.raiseTerm(1);
         log.append(1, 1, EntryTag.of(EntryTag.CONFIGURATION, 0), first.array(), 0, first.length());
         log.commit(1);
@@ -83,6 +84,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     private void fence(int epoch) {
         if (epoch <= fenceEpoch) return;
         fenceEpoch = epoch;
+        shared.setNodeWithOtherPast(0);
         if (!isRecovering()) newIncarnation("an operator has begun epoch " + epoch);
         recovery = null;
     }
@@ -107,6 +109,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
             if (!recovering.mayKeepLogIn(fenceEpoch))
                 setAside("it is of epoch " + epoch() + ", and an operator has begun epoch " + fenceEpoch);
             log.raiseTerm(Terms.of(fenceEpoch, 0));
+            if (!log.isWhole()) log.refillFor(identity().incarnation());
             become(new Follower(shared, new RaftPeer(shared)));
         }
         return Objects.requireNonNull(role.peer());
@@ -136,13 +139,39 @@ final class Member implements Group, FullRestartRecovery.Seeker {
      * committed has every entry that was committed in that copy. The checkpoint must have been read back, too.
      */
     private boolean hasReplacement() {
-        return identity().equals(log.configuration().on(context.node()))
-                && log.commitIndex() >= log.configurationIndex()
-                && applier.isReady();
+        return isNamedInLog() && log.commitIndex() >= log.configurationIndex() && applier.isReady();
+    }
+
+    private boolean isNamedInLog() {
+        return identity().equals(log.configuration().on(context.node()));
+    }
+
+    /** R4. Every identity comes into a group by a report or an incarnation's reply, and both say what it has committed. */
+    private void comparePasts(RaftHeader header, LogPosition committed) {
+        boolean isCurrent = committed.configuration().epoch() >= Math.max(fenceEpoch, header.epoch());
+        if (!isCurrent || isHalted() || !committed.contradicts(log.committed())) return;
+        shared.setNodeWithOtherPast(header.from().node());
+        halt();
+    }
+
+    /** Neither past can be told to be the wrong one, so it stops, and keeps its copy for an operator to choose. */
+    private void halt() {
+        newIncarnation(twoPasts());
+    }
+
+    private String twoPasts() {
+        return "it has TWO PASTS: node " + shared.nodeWithOtherPast() + " has committed other entries than this one."
+                + " It has stopped, and keeps its copy. See 'Two pasts' in docs/operations.md";
+    }
+
+    @Override
+    public boolean isHalted() {
+        return shared.nodeWithOtherPast() != 0;
     }
 
     void receiveQuery(RaftHeader header, RecoveryQueryMessage query) {
         if (isAddressee(header)) fence(header.epoch());
+        comparePasts(header, query.committed());
         if (recovery != null) recovery.queriedBy(header.from().node());
         shared.sender().send(header.from(), new RecoveryReportMessage(placement(), query.sentNs(), report()));
     }
@@ -150,8 +179,10 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     void receiveReport(RaftHeader header, RecoveryReportMessage answer) {
         if (!isAddressee(header)) return;
         fence(header.epoch());
-        // Fencing may have ended the identity that asked, and then its recovery has ended too.
-        if (recovery != null) recovery.reported(answer.sentNs(), answer.report());
+        comparePasts(header, answer.report().committed());
+        // Either may have ended the identity that asked, and then its recovery has ended too. So has a leader's first
+        // append in this same turn, and the reports from before it would have this member leave again.
+        if (recovery != null && followedLeader() == null) recovery.reported(answer.sentNs(), answer.report());
     }
 
     /** Takes any other message. */
@@ -160,11 +191,14 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         RaftMessageType type = header.type();
         if (type == RaftMessageType.INCARNATION_QUERY || !isAddressee(header)) {
             if (type == RaftMessageType.INCARNATION_QUERY || type == RaftMessageType.APPEND)
-                shared.sender().send(header.from(), new IncarnationReplyMessage(header.to()));
+                shared.sender().send(header.from(), new IncarnationReplyMessage(header.to(), log.committed()));
         } else if (type == RaftMessageType.INCARNATION_REPLY) {
-            if (role instanceof Leader leader) leader.met(header.from(), IncarnationReplyMessage.read(in));
-        } else if (header.epoch() == fenceEpoch) {
+            IncarnationReplyMessage reply = IncarnationReplyMessage.read(in);
+            comparePasts(header, reply.committed());
+            if (role instanceof Leader leader) leader.met(header.from(), reply);
+        } else if (header.epoch() == fenceEpoch && !isHalted()) {
             receiveInEpoch(header, in);
+            if (isHalted()) halt();
         }
     }
 
@@ -216,6 +250,8 @@ final class Member implements Group, FullRestartRecovery.Seeker {
             log.remember(log.committed());
             setAside(damage);
         }
+        // R4. The entry that names this identity comes after all that the node acknowledged before it lost its copy.
+        if (log.refillingFor() != 0 && isNamedInLog()) log.refillFor(0);
         boolean isTick = context.clock().isTick();
         if (isTick && log.whySetAside() != null && hasReplacement()) log.replaced();
         if (isTick && role instanceof Leader leader && !leader.checkQuorum()) {
@@ -308,6 +344,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         };
         GroupPlacement placement = placement();
         boolean founder = placement != null && placement.founders().contains(context.process());
+        boolean isUntouched = log.isEmpty() && log.refillingFor() == 0;
         return new RecoveryReport(
                 identity(),
                 log.term(),
@@ -316,7 +353,9 @@ final class Member implements Group, FullRestartRecovery.Seeker {
                 log.committed(),
                 log.possibleMembers(),
                 placement,
-                founder);
+                founder,
+                isUntouched ? identity().incarnation() : log.refillingFor(),
+                role instanceof Recovering recovering ? recovering.epochAtBirth() : Terms.epoch(log.term()));
     }
 
     MemberStatus status() {
@@ -337,6 +376,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
                 Configuration.nodes(log.configuration().voters()),
                 log.lastIndex(),
                 applier.appliedIndex(),
+                log.isWhole(),
                 isFollowing || isLeading(),
                 role instanceof Leader leader && leader.isSettled(),
                 recovery == null ? List.of() : recovery.waitingFor(),
@@ -347,6 +387,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
 
     /** A read that is failing is the node's problem, and no reason to force the group on. */
     private String problem() {
+        if (isHalted()) return twoPasts();
         String trouble = context.storage().writeTrouble();
         if (trouble != null) return trouble;
         if (applier.isUnloaded() && recovery == null)

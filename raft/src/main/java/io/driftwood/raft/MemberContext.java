@@ -21,6 +21,7 @@ final class MemberContext {
     private final MemberSender sender;
     private @Nullable GroupPlacement placement;
     private boolean avoidsLeading;
+    private int nodeWithOtherPast;
     private long stateLimitBytes = Long.MAX_VALUE;
 
     MemberContext(int group, RaftContext context, Identity identity, Supplier<StateMachine> machines) {
@@ -66,6 +67,15 @@ final class MemberContext {
 
     boolean isVoter() {
         return log.configuration().voters().contains(identity());
+    }
+
+    /** R4. A node that has committed what this member's log excludes, or 0. It is not forgotten when that node goes. */
+    int nodeWithOtherPast() {
+        return nodeWithOtherPast;
+    }
+
+    void setNodeWithOtherPast(int node) {
+        nodeWithOtherPast = node;
     }
 
     void avoidLeading() {

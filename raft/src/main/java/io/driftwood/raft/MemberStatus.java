@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param leader a node, or 0
  * @param members the nodes of its latest configuration, learners included
+ * @param whole its copy is neither empty nor being refilled, so it has all that its node has ever acknowledged
  * @param caughtUp it votes, follows a live leader (or leads), and has applied nearly all that is committed
  * @param settled it leads, its voters are exactly the placement's nodes, and all are caught up
  * @param waitingFor while the group cannot elect a leader: the nodes that a full-restart recovery needs and has not heard from
@@ -27,6 +28,7 @@ public record MemberStatus(
         List<Integer> voters,
         long lastIndex,
         long appliedIndex,
+        boolean whole,
         boolean caughtUp,
         boolean settled,
         List<Integer> waitingFor,

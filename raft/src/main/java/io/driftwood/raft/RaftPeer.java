@@ -147,6 +147,11 @@ final class RaftPeer implements Consensus.Output {
     }
 
     @Override
+    public void appendContradicts(Identity leader) {
+        member.setNodeWithOtherPast(leader.node());
+    }
+
+    @Override
     public void ballot(Identity to, long term, RaftMessageBody body) {
         if (body instanceof PreVoteReplyMessage reply) grantedPreVote = reply.granted();
         if (body instanceof VoteReplyMessage reply && reply.granted()) replies.grantVote(to, term);

@@ -1,6 +1,7 @@
 package io.driftwood.raft;
 
 import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.config.Terms;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.raft.message.RecoveryVoteGrantedMessage;
@@ -14,22 +15,29 @@ import org.jspecify.annotations.Nullable;
 final class Recovering implements Role {
     private final MemberContext member;
     private final RaftLog log;
+    private final int epochAtBirth;
 
     /** The latest request for a vote that was granted. */
     private @Nullable RaftHeader grant;
 
-    private boolean sharesCandidatesEpoch;
+    private boolean isContinuedByCandidate;
 
     Recovering(MemberContext member) {
         this.member = member;
         log = member.log();
+        epochAtBirth = Terms.epoch(log.term());
+    }
+
+    /** The latest in which an earlier identity on this disk took any part. */
+    int epochAtBirth() {
+        return epochAtBirth;
     }
 
     /** Grants one candidate in each term. */
     void vote(RaftHeader header, RecoveryVoteMessage request) {
         if (header.term() < log.term() || (header.term() == log.term() && !header.equals(grant))) return;
         grant = header;
-        sharesCandidatesEpoch = request.logEpoch() == log.configuration().epoch();
+        isContinuedByCandidate = request.continuesLog();
         log.raiseTerm(header.term());
         // Durable first: the next recovery must find this term, even if the candidate's disk is lost by then.
         RaftContext context = member.context();
@@ -46,11 +54,11 @@ final class Recovering implements Role {
                                         new RecoveryVoteGrantedMessage()));
     }
 
-    /** What an older epoch committed may not be what the new one went on from, unless its first leader saw this log. */
+    /** What an older epoch committed may not be what the new one went on from, unless its first leader has said so. */
     boolean mayKeepLogIn(int epoch) {
-        boolean wasSeen =
-                grant != null && sharesCandidatesEpoch && grant.term() == log.term() && grant.epoch() == epoch;
-        return log.isEmpty() || log.configuration().epoch() >= epoch || wasSeen;
+        boolean isContinued =
+                grant != null && isContinuedByCandidate && grant.term() == log.term() && grant.epoch() == epoch;
+        return log.isEmpty() || log.configuration().epoch() >= epoch || isContinued;
     }
 
     @Override

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class Cluster {
     static final int GROUP = 1;
 
+    private static final long OPERATOR_MS = 5000;
+
     private record Event(long atNs, long order, Runnable task) {}
 
     final SplittableRandom random;
@@ -43,6 +45,9 @@ final class Cluster {
     long jitterNs = 1;
     boolean writing = true;
     GroupPlacement placement;
+
+    /** Whether someone forces the group on, if it asks for that while it is awaited. It must lose nothing by that. */
+    boolean hasOperator;
 
     Cluster(long seed, int size, int members, ReplicationSettings settings) {
         random = new SplittableRandom(seed);
@@ -120,11 +125,27 @@ final class Cluster {
     }
 
     long await(String what, BooleanSupplier condition) {
-        long ms = runUntil(60_000, condition);
+        long ms = -1;
+        for (long waitedMs = 0; ms < 0 && waitedMs < 60_000; waitedMs += OPERATOR_MS) {
+            if (waitedMs > 0 && hasOperator && asksForOperator()) forceOn();
+            long foundMs = runUntil(OPERATOR_MS - 1, condition);
+            if (foundMs >= 0) ms = waitedMs + foundMs;
+        }
         assertTrue(
                 ms >= 0,
                 () -> "no " + what + ": " + nodes.stream().map(TestNode::status).toList());
         return ms;
+    }
+
+    boolean asksForOperator() {
+        return leader() == null
+                && nodes.stream()
+                        .map(TestNode::status)
+                        .anyMatch(status -> status != null && status.problem().contains("only an operator"));
+    }
+
+    void forceOn() {
+        place(new GroupPlacement(placement.nodes(), placement.epoch() + 1, List.of()));
     }
 
     /** Waits until something more is acknowledged, and returns how many milliseconds that took. */

@@ -11,10 +11,13 @@ import java.util.Map;
 
 /** The one sequence of entries that every member must apply, and state machines that check themselves against it. */
 final class History {
-    /** By epoch and count. */
+    /** By whether they come after a loss, and by count. */
     private final Map<Long, Long> digests = new HashMap<>();
 
-    /** A forced recovery must keep the first epoch's entries up to here. */
+    /** The one epoch that may begin with a loss. */
+    private int lossEpoch = Integer.MAX_VALUE;
+
+    /** It must keep the earlier entries up to here. */
     private long kept;
 
     private long leadingTerm;
@@ -33,8 +36,20 @@ final class History {
     int interruptions;
     int checkpoints;
 
-    /** After a forced recovery, what came later may be lost. */
+    /** Takes the group's word for its past, which lets two pasts be made. */
+    void forget() {
+        digests.clear();
+        acknowledged = 0;
+        leadingTerm = 0;
+    }
+
+    /** After the first forced recovery, what came later may be lost. */
     void rewindTo(long count) {
+        rewindTo(count, 1);
+    }
+
+    void rewindTo(long count, int epoch) {
+        lossEpoch = epoch;
         kept = count;
         acknowledged = Math.min(acknowledged, count);
     }
@@ -79,8 +94,8 @@ final class History {
             assertTrue(restored == 0 || restored == CHUNKS, "nothing is applied to half a checkpoint");
             while (entry.hasMore()) digest = 31 * digest + entry.u8();
             // By the term, since a new member may apply what an epoch kept before it has that epoch's configuration.
-            long epoch = ++count <= kept ? 0 : Terms.epoch(group.term());
-            long first = digests.computeIfAbsent(epoch << 32 | count, _ -> digest);
+            long losses = ++count > kept && Terms.epoch(group.term()) >= lossEpoch ? 1 : 0;
+            long first = digests.computeIfAbsent(losses << 32 | count, _ -> digest);
             assertEquals(
                     first,
                     digest,

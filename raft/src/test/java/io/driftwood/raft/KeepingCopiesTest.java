@@ -114,6 +114,7 @@ class KeepingCopiesTest {
         spoilCheckpoints(cluster.node(1).disk());
         cluster.node(3).start();
         cluster.await("damage", () -> keepsOldCopy(1));
+        cluster.hasOperator = true; // Node 3 has restarted too.
         cluster.settle();
         cluster.await("release", () -> !keepsOldCopy(1));
     }

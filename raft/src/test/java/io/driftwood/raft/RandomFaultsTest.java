@@ -39,6 +39,7 @@ class RandomFaultsTest {
             members = seed % 4 == 0 ? 5 : 3;
             forces = seed % 3 == 1;
             cluster = new Cluster(seed, NODES, members, ReplicationSettings.SMALL);
+            cluster.hasOperator = true;
             for (TestNode node : cluster.nodes) oldDisks.add(node.copyOfDisk());
         }
 
@@ -101,8 +102,9 @@ class RandomFaultsTest {
             for (int node : placed) if (!next.contains(node)) gone.add(cluster.node(node));
             gone.forEach(TestNode::crash);
             for (int node = 1; node <= NODES && next.size() < 3; node++) if (!placed.contains(node)) next.add(node);
-            cluster.history.rewindTo(survived);
-            cluster.place(new GroupPlacement(next, 1, List.of()));
+            int epoch = cluster.placement.epoch() + 1;
+            cluster.history.rewindTo(survived, epoch);
+            cluster.place(new GroupPlacement(next, epoch, List.of()));
         }
 
         private void welcomeBack() {

@@ -236,6 +236,9 @@ class ReplicationTest {
         cluster.node(3).start();
         assertNoWrites();
         cluster.node(1).start();
+        assertNoWrites();
+        assertTrue(cluster.asksForOperator());
+        cluster.forceOn();
         assertTrue(cluster.awaitWrite() < 500);
         cluster.settle();
     }

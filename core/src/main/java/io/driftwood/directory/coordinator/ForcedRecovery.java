@@ -8,6 +8,7 @@ import io.driftwood.directory.placement.PlacementPlanner;
 import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.config.GroupPlacement;
+import io.driftwood.raft.config.Terms;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Limit;
@@ -99,13 +100,13 @@ public final class ForcedRecovery {
     private static boolean isComingBack(ShardEntry group, NodeLiveness liveness, List<MemberReport> survivors) {
         int[] nodes = group.nodes();
         if (Arrays.stream(nodes).anyMatch(node -> liveness.stateOf(node) != Liveness.UP)) return false;
-        for (int i = 0; i < group.founders().length; i++) {
+        for (int i = 0; survivors.isEmpty() && i < group.founders().length; i++) {
             if (liveness.incarnation(nodes[i]) == group.founders()[i]) return true;
         }
         return !survivors.isEmpty()
                 && survivors.stream()
                         .map(MemberReport::status)
-                        .noneMatch(status -> status.epoch() >= group.epoch() && isStuck(status, liveness));
+                        .noneMatch(status -> Terms.epoch(status.term()) >= group.epoch() && isStuck(status, liveness));
     }
 
     /** Whether it waits for a node that is not up, or has heard from them all and still can't go on. */

@@ -220,7 +220,8 @@ public final class NodeRemoval {
                 new TreeSet<>(survivors.stream().map(MemberReport::node).toList());
         List<MemberStatus> logs = survivors.stream().map(MemberReport::status).toList();
         NavigableSet<Integer> absent = union(logs, MemberStatus::witnesses);
-        absent.removeAll(present);
+        // A disk that is still being refilled has some of the log, but not what it had before it was lost.
+        for (MemberReport survivor : survivors) if (survivor.status().whole()) absent.remove(survivor.node());
         boolean known = logs.stream()
                 .allMatch(
                         log -> log.epoch() == group.epoch() && !log.witnesses().isEmpty());

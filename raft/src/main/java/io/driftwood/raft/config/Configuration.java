@@ -12,8 +12,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param loss what the forced recovery that began this epoch may have lost, in words
  */
-public record Configuration(int epoch, List<Identity> voters, List<Identity> learners, String loss) {
-    public static final Configuration NONE = new Configuration(0, List.of(), List.of(), "");
+public record Configuration(int epoch, List<Identity> voters, List<Identity> learners, String loss, Lineage lineage) {
+    public static final Configuration NONE = founding(List.of());
+
+    public static Configuration founding(List<Identity> founders) {
+        return new Configuration(0, founders, List.of(), "", Lineage.NONE);
+    }
 
     public int majority() {
         return voters.size() / 2 + 1;
@@ -32,16 +36,16 @@ public record Configuration(int epoch, List<Identity> voters, List<Identity> lea
     }
 
     public Configuration without(int node) {
-        return new Configuration(epoch, except(voters, node), except(learners, node), loss);
+        return new Configuration(epoch, except(voters, node), except(learners, node), loss, lineage);
     }
 
     /** Adds a learner, in place of any other member on its node. */
     public Configuration withLearner(Identity member) {
-        return new Configuration(epoch, except(voters, member.node()), plus(learners, member), loss);
+        return new Configuration(epoch, except(voters, member.node()), plus(learners, member), loss, lineage);
     }
 
     public Configuration withVoter(Identity member) {
-        return new Configuration(epoch, plus(voters, member), except(learners, member.node()), loss);
+        return new Configuration(epoch, plus(voters, member), except(learners, member.node()), loss, lineage);
     }
 
     public static List<Integer> nodes(List<Identity> members) {
@@ -64,10 +68,12 @@ public record Configuration(int epoch, List<Identity> voters, List<Identity> lea
                 .list(voters, Identity::write)
                 .list(learners, Identity::write)
                 .string(loss);
+        lineage.write(out);
     }
 
     public static Configuration read(Reader in) {
-        return new Configuration(in.u8(), in.list(Identity::read), in.list(Identity::read), in.string());
+        return new Configuration(
+                in.u8(), in.list(Identity::read), in.list(Identity::read), in.string(), Lineage.read(in));
     }
 
     @Override

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     deletes its data.
  * @param epoch raised by an operator to force the group on from the best log that survives
  * @param founders the only identities that may start the group empty. Name them until the group is first used, and
- *     never afterwards: while they are named, an empty disk is not taken for a lost one.
+ *     never afterwards.
  */
 public record GroupPlacement(List<Integer> nodes, int epoch, List<Identity> founders) {
     public static final int MAX_EPOCH = Limit.FORCED_RECOVERIES.max();
@@ -26,6 +26,14 @@ public record GroupPlacement(List<Integer> nodes, int epoch, List<Identity> foun
 
     public static GroupPlacement of(int[] nodes, int epoch, List<Identity> founders) {
         return new GroupPlacement(Arrays.stream(nodes).boxed().toList(), epoch, founders);
+    }
+
+    /**
+     * Whether it names a lone founder, which is too few to start on. That is a node's own word that its cluster has yet
+     * to form, and so that its empty disk is new and not lost. No map says it, since a map can be years old.
+     */
+    public boolean isForming() {
+        return founders.size() == 1;
     }
 
     public void write(Writer out) {

@@ -19,6 +19,17 @@ public record LogPosition(long index, int term, Configuration configuration) {
         return ORDER.compare(this, other) > 0;
     }
 
+    /** Whether no one log can hold both. A later epoch may have gone on without anything, so it contradicts nothing. */
+    public boolean contradicts(LogPosition other) {
+        if (configuration.epoch() != other.configuration.epoch()) return false;
+        return excludes(other) || other.excludes(this);
+    }
+
+    private boolean excludes(LogPosition other) {
+        return (index <= other.index && term > other.term)
+                || configuration.lineage().misses(other.configuration.lineage(), index);
+    }
+
     public void write(Writer out) {
         configuration.write(out.i64(index).i32(term));
     }

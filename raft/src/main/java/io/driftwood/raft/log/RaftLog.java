@@ -44,6 +44,9 @@ public final class RaftLog {
     /** What the group had committed when this node last left it. */
     private LogPosition tombstone = LogPosition.START;
 
+    /** The latest incarnation that has joined on this copy since it was empty, or 0 once the copy is whole. */
+    private long refillingFor;
+
     private long term;
     private long commitIndex;
     private long durableIndex;
@@ -58,6 +61,7 @@ public final class RaftLog {
         if (stored.state().length > 0) {
             Reader state = Reader.of(stored.state());
             term = state.i64();
+            refillingFor = state.i64();
             tombstone = LogPosition.read(state);
             while (state.hasMore()) noted.put(state.i64(), Configuration.read(state));
         }
@@ -99,7 +103,7 @@ public final class RaftLog {
 
     /** The configurations are repeated in the state record, so that recovery needs to read no entry. */
     private void saveState() {
-        Writer state = new Writer().i64(term);
+        Writer state = new Writer().i64(term).i64(refillingFor);
         tombstone.write(state);
         configurations.tailMap(checkpointIndex(), false).forEach((index, each) -> each.write(state.i64(index)));
         stored.setState(state.toArray());
@@ -156,6 +160,36 @@ public final class RaftLog {
 
     public boolean isEmpty() {
         return lastIndex() == 0;
+    }
+
+    /** R4. A copy that began empty stands for a lost disk, until it has all that the node can have acknowledged before. */
+    public boolean isWhole() {
+        return !isEmpty() && refillingFor == 0;
+    }
+
+    /** The incarnation that is refilling it, or 0. */
+    public long refillingFor() {
+        return refillingFor;
+    }
+
+    /** Comes before the first entry that an incarnation adds to a copy that is not whole; and with 0, once it is. */
+    public void refillFor(long incarnation) {
+        refillingFor = incarnation;
+        saveState();
+    }
+
+    /** Whether a log that has come as far as that can be continued from this one. */
+    public boolean continues(LogPosition position) {
+        long index = position.index();
+        return position.configuration().epoch() <= configuration.epoch()
+                && index <= lastIndex()
+                && (index < baseIndex() || termAt(index) == position.term())
+                && !position.contradicts(positionAt(lastIndex()));
+    }
+
+    /** Whether an entry is committed here with another term. */
+    public boolean hasCommittedOtherThan(long index, int entryTerm) {
+        return index >= baseIndex() && index <= commitIndex && termAt(index) != entryTerm;
     }
 
     /** The last entry that is no longer here. */

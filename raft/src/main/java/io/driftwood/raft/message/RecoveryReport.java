@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param committed the latest place that it knows to be committed, even if it has since deleted its copy
  * @param possibleMembers the nodes that may have acknowledged entries which this log lacks
  * @param founder its placement names its process as a founder
+ * @param keptSince 0 if its copy is whole. Otherwise an incarnation since whose start the node has lost nothing
+ * @param enteredEpoch the latest in which this disk has taken any part, but for this identity's votes in a recovery
  */
 public record RecoveryReport(
         Identity from,
@@ -28,7 +30,9 @@ public record RecoveryReport(
         LogPosition committed,
         List<Integer> possibleMembers,
         @Nullable GroupPlacement placement,
-        boolean founder) {
+        boolean founder,
+        long keptSince,
+        int enteredEpoch) {
     public static final Comparator<RecoveryReport> BY_LOG =
             Comparator.comparing(RecoveryReport::end, LogPosition.ORDER);
 
@@ -70,6 +74,10 @@ public record RecoveryReport(
         return end.index() == 0;
     }
 
+    public boolean isWhole() {
+        return keptSince == 0;
+    }
+
     public boolean isRecovering() {
         return standing == Standing.RECOVERING;
     }
@@ -82,7 +90,7 @@ public record RecoveryReport(
         end.write(out.code(standing));
         committed.write(out);
         GroupPlacement.writeOptional(placement, out.list(possibleMembers, (node, to) -> to.i32(node)));
-        out.bool(founder);
+        out.bool(founder).i64(keptSince).u8(enteredEpoch);
     }
 
     static RecoveryReport read(RaftHeader header, Reader in) {
@@ -94,6 +102,8 @@ public record RecoveryReport(
                 LogPosition.read(in),
                 in.list(Reader::i32),
                 GroupPlacement.readOptional(in),
-                in.bool());
+                in.bool(),
+                in.i64(),
+                in.u8());
     }
 }

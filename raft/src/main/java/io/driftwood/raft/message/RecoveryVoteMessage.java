@@ -6,11 +6,11 @@ import io.driftwood.wire.Writer;
 /**
  * Asks a recovering member to accept the sender as this term's leader (R4).
  *
- * @param logEpoch that of the last configuration in the sender's log
+ * @param continuesLog the sender's log is of the same epoch as that member's, and has all that it reported as committed
  */
-public record RecoveryVoteMessage(int logEpoch) implements RaftMessageBody {
+public record RecoveryVoteMessage(boolean continuesLog) implements RaftMessageBody {
     public static RecoveryVoteMessage read(Reader in) {
-        return new RecoveryVoteMessage(in.u8());
+        return new RecoveryVoteMessage(in.bool());
     }
 
     @Override
@@ -20,6 +20,6 @@ public record RecoveryVoteMessage(int logEpoch) implements RaftMessageBody {
 
     @Override
     public void write(Writer out) {
-        out.u8(logEpoch);
+        out.bool(continuesLog);
     }
 }

@@ -58,6 +58,9 @@ public final class Consensus {
 
         void appendRejected(Identity leader, long previousIndex);
 
+        /** The leader's log differs from what is committed here, so the append was neither taken nor answered. */
+        void appendContradicts(Identity leader);
+
         /** A request for a vote or a pre-vote, or an answer to one. */
         void ballot(Identity to, long term, RaftMessageBody body);
     }
@@ -263,8 +266,20 @@ public final class Consensus {
     /** Takes an append, whose entries are the rest of the frame. */
     public void append(RaftHeader header, AppendMessage append, Reader in) {
         readEntries(header, append, in);
-        if (!extend(header, append)) handleAppend(header, append);
+        if (contradictsCommitted(header, append)) output.appendContradicts(header.from());
+        else if (!extend(header, append)) handleAppend(header, append);
         entries.clear();
+    }
+
+    /** Raft rules this out, so MicroRaft acknowledges all that is committed here without matching it. */
+    private boolean contradictsCommitted(RaftHeader header, AppendMessage append) {
+        if (header.raftTerm() < state.term()) return false;
+        if (log.hasCommittedOtherThan(append.previousIndex(), append.previousTerm())) return true;
+        for (int i = 0; i < entries.size() && entries.get(i).getIndex() <= log.commitIndex(); i++) {
+            if (log.hasCommittedOtherThan(
+                    entries.get(i).getIndex(), entries.get(i).getTerm())) return true;
+        }
+        return false;
     }
 
     void readEntries(RaftHeader header, AppendMessage append, Reader in) {

@@ -42,6 +42,9 @@ public final class FullRestartRecovery {
 
         boolean isRecovering();
 
+        /** It has met another past of its group, and only asks and answers. */
+        boolean isHalted();
+
         /** Ends its identity, as a restart would. */
         void newIncarnation(String why);
 
@@ -94,9 +97,7 @@ public final class FullRestartRecovery {
                 || decision.best().configuration().epoch() < member.fenceEpoch()) return List.of();
         for (RecoveryReport report : reports.values())
             if (report.committed().isAfter(decision.best().end())) return List.of();
-        TreeSet<Integer> nodes = new TreeSet<>(decision.needed());
-        nodes.addAll(log.possibleMembers());
-        return List.copyOf(nodes);
+        return decision.witnesses(reports);
     }
 
     public String problem() {
@@ -128,7 +129,8 @@ public final class FullRestartRecovery {
         if (decision != null) nodes.addAll(decision.needed());
         for (RecoveryReport report : reports.values()) nodes.addAll(report.possibleMembers());
         nodes.remove(self);
-        for (int node : nodes) sender.sendToNode(node, new RecoveryQueryMessage(placement, clock.nowNs()));
+        var query = new RecoveryQueryMessage(placement, clock.nowNs(), log.committed());
+        for (int node : nodes) sender.sendToNode(node, query);
         if (candidacy != null) ask(candidacy);
     }
 
@@ -155,6 +157,7 @@ public final class FullRestartRecovery {
         RecoveryReport own = member.report();
         reports.put(self, own);
         decision = null;
+        if (member.isHalted()) return;
         RecoveryReport leader = reports.get(leaderNode());
         if (leader != null) {
             if (isRemoved(own, leader)) {
@@ -207,11 +210,15 @@ public final class FullRestartRecovery {
     }
 
     private void ask(Candidacy asking) {
-        for (Identity other : asking.unanswered.values())
-            sender.send(
-                    other,
-                    asking.term,
-                    new RecoveryVoteMessage(log.configuration().epoch()));
+        for (Identity other : asking.unanswered.values()) {
+            RecoveryReport report = reports.get(other.node());
+            if (report != null) sender.send(other, asking.term, new RecoveryVoteMessage(continues(report)));
+        }
+    }
+
+    /** In a forced recovery even the best log may lack what a survivor has committed, and applied. */
+    private boolean continues(RecoveryReport report) {
+        return report.configuration().epoch() == log.configuration().epoch() && log.continues(report.committed());
     }
 
     /**

@@ -3,9 +3,9 @@ package io.driftwood.raft.recovery;
 import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.config.Lineage;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.message.RecoveryReport;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -43,12 +43,7 @@ record RecoveryDecision(
             obstacle = "waiting to hear where epoch " + epoch + " is placed";
         } else {
             needed.addAll(placement.nodes());
-            // Starting empty takes the very processes that the operator's command named, so it can't happen twice.
-            boolean mayStart = !best.isEmpty()
-                    || placement.nodes().stream()
-                            .map(reports::get)
-                            .allMatch(report -> report == null || report.founder());
-            obstacle = mayStart && placement.nodes().size() >= 2 ? "" : "no member has any of its data";
+            obstacle = forcedObstacle(reports, best, placement);
         }
         List<Integer> missing =
                 needed.stream().filter(node -> !reports.containsKey(node)).toList();
@@ -62,12 +57,30 @@ record RecoveryDecision(
                 .orElseThrow();
     }
 
+    private static String forcedObstacle(
+            Map<Integer, RecoveryReport> reports, RecoveryReport best, GroupPlacement placement) {
+        List<RecoveryReport> placed = placement.nodes().stream()
+                .filter(reports::containsKey)
+                .map(reports::get)
+                .toList();
+        // Starting empty takes the very processes that the operator's command named, so it can't happen twice.
+        boolean mayStart = !best.isEmpty() || placed.stream().allMatch(RecoveryReport::founder);
+        if (!mayStart || placement.nodes().size() < 2) return "no member has any of its data";
+        // An order stays in the map, but is good only once. If the epoch may have begun, lost disks may have had its
+        // log.
+        boolean mayHaveBegun = reports.values().stream().anyMatch(report -> report.enteredEpoch() >= placement.epoch());
+        List<Integer> lost = placed.stream()
+                .filter(report -> !report.isWhole())
+                .map(RecoveryReport::node)
+                .toList();
+        return mayHaveBegun && !lost.isEmpty() ? askingForOperator(lost) : "";
+    }
+
     /** Adds the nodes that an ordinary full-restart recovery needs, and says what else stands in its way. */
     private static String ordinaryObstacle(
             Map<Integer, RecoveryReport> reports, RecoveryReport best, SortedSet<Integer> needed) {
         if (best.isEmpty()) return "no member that has answered has any of its data";
         needed.addAll(best.possibleMembers());
-        List<Integer> empty = new ArrayList<>();
         for (int node : best.possibleMembers()) {
             RecoveryReport report = reports.get(node);
             if (report == null || !report.isEmpty()) continue;
@@ -75,24 +88,36 @@ record RecoveryDecision(
             if (placement == null) return "node " + node + " has no data, and has not heard where the group is placed";
             // It may have left the group long ago, and then lost its tombstone with its disk.
             needed.addAll(placement.nodes());
-            if (placement.founders().isEmpty()) empty.add(node);
         }
-        // A forced recovery that was cut short leaves new voters that never had anything.
-        boolean begun =
-                best.committed().configuration().epoch() == best.configuration().epoch();
-        // The latest configuration may be a deposed leader's, which drops one of the very two that went on without it.
-        boolean mayHaveLost = isMajority(empty, best.configuration())
-                || isMajority(empty, committed(reports).configuration());
-        return mayHaveLost && begun
-                ? "nodes " + empty + " have lost its data, so only an operator can make it go on"
-                : "";
+        LostCopies lost = lostCopies(reports, best);
+        if (lost.areMajority())
+            return "nodes " + lost.nodes() + " have lost its data, so only an operator can make it go on";
+        return lost.areMajorityWithAnOldDisk() ? askingForOperator(lost.nodes()) : "";
     }
 
-    private static boolean isMajority(List<Integer> nodes, Configuration configuration) {
-        return Configuration.nodes(configuration.voters()).stream()
-                        .filter(nodes::contains)
-                        .count()
-                >= configuration.majority();
+    private static String askingForOperator(List<Integer> lost) {
+        return "nodes " + lost + " have no whole copy, so the rest can't tell whether it went on without them."
+                + " Start every node that has been in the cluster. If it still waits, only an operator can make it go"
+                + " on: that loses nothing, unless a second disk is lost or was put back from a copy";
+    }
+
+    private static LostCopies lostCopies(Map<Integer, RecoveryReport> reports, RecoveryReport best) {
+        return LostCopies.of(reports, best, committed(reports).configuration());
+    }
+
+    /**
+     * Nodes of which two synced the first committed entry that the best log lacks, if there is one. That entry may promote a
+     * learner, but of four voters or more it takes three to commit it.
+     */
+    List<Integer> witnesses(Map<Integer, RecoveryReport> reports) {
+        Configuration committed = committed(reports).configuration();
+        SortedSet<Integer> nodes = new TreeSet<>();
+        for (Configuration each : List.of(best.configuration(), committed)) {
+            if (each.epoch() == best.configuration().epoch())
+                nodes.addAll(Configuration.nodes(each.voters().size() > 2 ? each.voters() : each.members()));
+        }
+        nodes.removeIf(node -> reports.containsKey(node) && LostCopies.hasNeverCounted(reports.get(node), committed));
+        return List.copyOf(nodes);
     }
 
     /** Whether some member could still win an ordinary election, so that no full-restart recovery is needed. */
@@ -115,7 +140,14 @@ record RecoveryDecision(
     Configuration configuration(Map<Integer, RecoveryReport> reports, int epoch) {
         Configuration old = best.configuration();
         List<Integer> voters = forced ? List.copyOf(needed) : Configuration.nodes(old.voters());
-        Configuration next = new Configuration(epoch, List.of(), List.of(), forced ? loss(reports) : old.loss());
+        var recovery = new Lineage.Recovery(
+                best.end().index() + 1, Long.hashCode(best.from().incarnation()));
+        Configuration next = new Configuration(
+                epoch,
+                List.of(),
+                List.of(),
+                forced ? loss(reports) : old.loss(),
+                old.lineage().after(recovery));
         for (int node : voters)
             next = next.withVoter(Objects.requireNonNull(reports.get(node)).from());
         for (int node : forced ? List.<Integer>of() : Configuration.nodes(old.learners()))
@@ -125,8 +157,9 @@ record RecoveryDecision(
 
     private String loss(Map<Integer, RecoveryReport> reports) {
         if (best.isEmpty()) return "It was started again empty: all that it held is lost.";
+        List<Integer> lost = lostCopies(reports, best).nodes();
         List<Integer> gone = Configuration.nodes(best.configuration().voters()).stream()
-                .filter(node -> !reports.containsKey(node) || reports.get(node).isEmpty())
+                .filter(node -> !reports.containsKey(node) || lost.contains(node))
                 .toList();
         String from = "It went on from entry " + best.end().index() + " of term "
                 + best.end().term() + ", on node " + best.node() + ". ";

@@ -2,6 +2,7 @@ package io.driftwood.raft.microraft;
 
 import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.config.Lineage;
 import io.driftwood.raft.config.Terms;
 import io.driftwood.raft.log.EntryCache;
 import io.driftwood.raft.log.EntryTag;
@@ -40,7 +41,7 @@ final class LoneMember implements Consensus.Output {
 
         static Entry configuration(int term, List<Identity> voters, List<Identity> learners) {
             Writer out = new Writer();
-            new Configuration(0, voters, learners, "").write(out);
+            new Configuration(0, voters, learners, "", Lineage.NONE).write(out);
             return new Entry(term, EntryTag.of(EntryTag.CONFIGURATION, 1), Reader.of(out.toArray()));
         }
 
@@ -141,6 +142,11 @@ final class LoneMember implements Consensus.Output {
     @Override
     public void appendRejected(Identity leader, long previousIndex) {
         say(new Rejected(leader, previousIndex));
+    }
+
+    @Override
+    public void appendContradicts(Identity leader) {
+        throw new AssertionError("an append contradicts what is committed");
     }
 
     @Override

@@ -61,6 +61,7 @@ public final class FaultInjector {
     private final Cluster cluster;
     private final Workload workload;
     private final SimulatedOperator operator;
+    private final AskedOperator askedOperator;
     private final ActiveFaults active;
     private final LinkFaults network;
     private final MachineFaults machines;
@@ -100,6 +101,7 @@ public final class FaultInjector {
         this.faults = faults;
         this.latencyNs = latencyNs;
         this.operator = new SimulatedOperator(cluster, net, random.split());
+        this.askedOperator = new AskedOperator(world, cluster, operator);
         this.active = new ActiveFaults(world);
         this.network = new LinkFaults(net, random, cluster, workload, active);
         this.machines = new MachineFaults(world, random, cluster, operator, active);
@@ -124,6 +126,7 @@ public final class FaultInjector {
     public void heal() {
         raging = false;
         active.healAll();
+        askedOperator.waitAfresh();
         net.profile(NetworkProfile.fair(latencyNs));
     }
 
@@ -314,6 +317,7 @@ public final class FaultInjector {
     public boolean isRepaired() {
         if (cluster.isRepaired()) return true;
         machines.undrainAll();
+        askedOperator.look();
         return false;
     }
 

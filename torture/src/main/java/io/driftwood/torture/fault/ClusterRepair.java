@@ -12,9 +12,12 @@ import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Waits for the cluster to repair itself after the faults, and does what an operator would, only where one must. */
 public final class ClusterRepair {
@@ -24,6 +27,9 @@ public final class ClusterRepair {
     private static final long OPERATOR_AFTER_MS = 30_000;
     private static final long LIMIT_MS = 120_000;
     private static final long FAULTS_LIMIT_MS = 300_000;
+
+    private static final Pattern ASKS_FOR_OPERATOR =
+            Pattern.compile("^(?:Shard (\\d+)|The directory) on node \\d+: nodes \\S.* have no whole copy");
 
     private ClusterRepair() {}
 
@@ -43,6 +49,7 @@ public final class ClusterRepair {
                 entry.done(0);
                 return true;
             }
+            forceWhatAsks(testbed, poller, recorder);
             if (nodeWasLost && !patient.getAsBoolean()) {
                 forceOn(poller, recorder);
                 patient = StatusPoller.within(OPERATOR_AFTER_MS);
@@ -57,16 +64,24 @@ public final class ClusterRepair {
     /**
      * Waits for the last faults to end. An attack begins only once the cluster has served it, and that may take an operator.
      *
-     * @param mayForce whether a node was lost, and no fault is left that could make a sound member seem silent
+     * @param before the nodes that there were before the faults
+     * @param isCalm whether no fault is left that could make a sound member seem silent
      */
-    static void awaitEnd(Future<?> faults, BooleanSupplier mayForce, StatusPoller poller, Recorder recorder) {
+    static void awaitEnd(
+            Future<?> faults,
+            Testbed testbed,
+            List<NodeProcess> before,
+            BooleanSupplier isCalm,
+            StatusPoller poller,
+            Recorder recorder) {
         BooleanSupplier patient = StatusPoller.within(OPERATOR_AFTER_MS);
         for (BooleanSupplier going = StatusPoller.within(FAULTS_LIMIT_MS); !faults.isDone(); Clock.sleepMs(100)) {
             if (!going.getAsBoolean())
                 throw new IllegalStateException("a fault was still waiting for the cluster after five minutes");
-            if (mayForce.getAsBoolean()) {
+            if (isCalm.getAsBoolean()) {
                 if (patient.getAsBoolean()) continue;
-                forceOn(poller, recorder);
+                forceWhatAsks(testbed, poller, recorder);
+                if (!testbed.nodes().containsAll(before)) forceOn(poller, recorder);
             }
             patient = StatusPoller.within(OPERATOR_AFTER_MS);
         }
@@ -88,16 +103,17 @@ public final class ClusterRepair {
     }
 
     private static boolean isRepaired(Testbed testbed, ClusterStatus status) {
+        return StatusPoller.isWhole(status) && hearsAll(testbed, status);
+    }
+
+    private static boolean hearsAll(Testbed testbed, ClusterStatus status) {
         List<String> up = status.nodes().stream()
                 .filter(StatusPoller::isFresh)
                 .map(ClusterStatus.Node::address)
                 .sorted()
                 .toList();
-        return StatusPoller.isWhole(status)
-                && up.equals(testbed.nodes().stream()
-                        .map(NodeProcess::address)
-                        .sorted()
-                        .toList());
+        return up.equals(
+                testbed.nodes().stream().map(NodeProcess::address).sorted().toList());
     }
 
     static void reviveIfDead(NodeProcess node, Recorder recorder) {
@@ -120,6 +136,20 @@ public final class ClusterRepair {
                         .toList())
                 .orElse(List.of(0));
         for (int group : stuck) command(poller, recorder, AdminCommand.RECOVER, group + " force");
+    }
+
+    /**
+     * A full-restart recovery in which a member has no whole copy waits for an operator too (R4). This does as the status
+     * says, once every node is up. Only one disk was lost, so again the checks are not relaxed.
+     */
+    private static void forceWhatAsks(Testbed testbed, StatusPoller poller, Recorder recorder) {
+        poller.askAnyNode().filter(status -> hearsAll(testbed, status)).stream()
+                .flatMap(status -> status.problems().stream())
+                .map(ASKS_FOR_OPERATOR::matcher)
+                .filter(Matcher::find)
+                .map(asking -> Objects.requireNonNullElse(asking.group(1), "0"))
+                .distinct()
+                .forEach(group -> command(poller, recorder, AdminCommand.RECOVER, group + " force"));
     }
 
     private static boolean hasSilentMember(ClusterStatus.Group shard) {

@@ -80,7 +80,7 @@ public final class Nemesis {
                 .mapToObj(_ -> fork(() -> lane(recorder, lanes == 1, going)))
                 .toArray(CompletableFuture<?>[]::new));
         while (going.getAsBoolean()) hurryCycles();
-        ClusterRepair.awaitEnd(ended, () -> !testbed.nodes().containsAll(before) && hasOnlyAttacks(), poller, recorder);
+        ClusterRepair.awaitEnd(ended, testbed, before, this::hasOnlyAttacks, poller, recorder);
         ended.join();
     }
 

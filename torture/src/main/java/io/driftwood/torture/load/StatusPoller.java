@@ -66,8 +66,13 @@ public final class StatusPoller implements AutoCloseable {
 
     /** Nothing, if no coordinator answers. */
     public Optional<ClusterStatus> ask() {
+        return askAnyNode().filter(status -> status.coordinator() != 0);
+    }
+
+    /** With no coordinator, this is what some node has found by asking the others. */
+    public Optional<ClusterStatus> askAnyNode() {
         try {
-            return Optional.of(operator.status()).filter(status -> status.coordinator() != 0);
+            return Optional.of(operator.status());
         } catch (DriftwoodException e) {
             return Optional.empty();
         }

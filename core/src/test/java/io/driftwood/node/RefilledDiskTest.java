@@ -1,0 +1,111 @@
+package io.driftwood.node;
+
+import static io.driftwood.node.TestCluster.MS;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.platform.Link.Role;
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.RemovalPlan;
+import io.driftwood.wire.RemovalPlan.Action;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** R4. A disk that was emptied is a lost one until it has been refilled, though it has the start of a log meanwhile. */
+class RefilledDiskTest {
+    private static final int SHARD = 1;
+
+    private final TestCluster cluster = TestCluster.of(3);
+    private long committed;
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    @Test
+    void aRestartWithAnEmptyDiskWaitsForAnOperatorWhoIsToldWhatToDo() {
+        loseOneDiskWhileAnotherIsBehind();
+        String problems = ClusterStatus.read(Reader.of(
+                        cluster.ask("n1", Role.PROGRAM, AdminCommand.STATUS, "").bytes()))
+                .problems()
+                .toString();
+        assertTrue(problems.contains("Start every node") && problems.contains("'driftwood recover 0'"), problems);
+
+        forceTheDirectory();
+        for (int shard = 1; shard <= 3; shard++) force(shard);
+        cluster.awaitSettled(3);
+        assertTrue(member("n2").appliedIndex() > committed);
+    }
+
+    @Test
+    void aDiskThatIsStillBeingRefilledProvesNothing() {
+        loseTheLeaderWhileItRefillsADisk();
+        TestCluster.Answer answer = cluster.ask(cluster.coordinator(), Role.OPERATOR, AdminCommand.RECOVER, "gone 1");
+        assertTrue(answer.ok(), answer.text());
+        assertEquals(
+                List.of(Action.FORCE_WITH_LOSS),
+                RemovalPlan.read(Reader.of(answer.bytes())).steps().stream()
+                        .filter(step -> step.group() == SHARD)
+                        .map(RemovalPlan.Step::action)
+                        .toList());
+    }
+
+    /** With two disks lost, only an operator may make it go on, and in a new epoch (H2). */
+    @Test
+    void aShardDoesNotGoOnByItselfFromADiskThatWasStillBeingRefilled() {
+        loseTheLeaderWhileItRefillsADisk();
+        cluster.start("n1");
+        cluster.run(3000 * MS);
+        for (String address : TestCluster.SEEDS)
+            assertNotEquals(MemberStatus.Role.LEADER, member(address).role());
+        force(SHARD);
+        cluster.await("a leader", () -> member("n2").leader() != 0);
+    }
+
+    private void loseOneDiskWhileAnotherIsBehind() {
+        cluster.kill("n3");
+        for (int cycle = 0; cycle < 40; cycle++) {
+            cluster.command(AdminCommand.COLLECT, "");
+            cluster.run(200 * MS);
+        }
+        committed = member("n1").appliedIndex();
+        cluster.destroy("n2");
+        cluster.start("n2");
+        cluster.start("n3");
+        cluster.run(5000 * MS);
+    }
+
+    /** Leaves n2 with the first part of the shard's log, n3 with an old log, and n1 destroyed. */
+    private void loseTheLeaderWhileItRefillsADisk() {
+        loseOneDiskWhileAnotherIsBehind();
+        forceTheDirectory();
+        force(SHARD);
+        for (int step = 0; step < 1_000_000 && member("n2").lastIndex() == 0; step++) cluster.run(MS / 100);
+        cluster.destroy("n1");
+        cluster.run(5000 * MS);
+        long kept = Math.max(member("n2").lastIndex(), member("n3").lastIndex());
+        assertTrue(member("n2").lastIndex() > 0 && kept < committed, kept + " of " + committed);
+    }
+
+    private void forceTheDirectory() {
+        TestCluster.Answer answer = cluster.ask("n1", Role.OPERATOR, AdminCommand.RECOVER, "0 force");
+        assertTrue(answer.ok(), answer.text());
+        cluster.run(5000 * MS);
+    }
+
+    private void force(int shard) {
+        TestCluster.Answer answer = cluster.command(AdminCommand.RECOVER, shard + " force");
+        assertTrue(answer.ok(), answer.text());
+    }
+
+    private MemberStatus member(String address) {
+        return requireNonNull(cluster.node(address).member(SHARD));
+    }
+}

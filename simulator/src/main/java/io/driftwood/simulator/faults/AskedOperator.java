@@ -1,0 +1,63 @@
+package io.driftwood.simulator.faults;
+
+import static io.driftwood.simulator.world.World.SECOND;
+
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.cluster.Machine;
+import io.driftwood.simulator.cluster.SimulatedOperator;
+import io.driftwood.simulator.world.World;
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.Refs;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R4. A full-restart recovery in which a member has no whole copy waits for an operator. This one does as the status
+ * says: once every node is up, it forces on the groups that ask for that, and no others. No check is relaxed.
+ */
+final class AskedOperator {
+    /** Time for every node to be heard from. To force a group on without one would lose its writes. */
+    private static final long LOOK_EVERY_NS = 3 * SECOND;
+
+    private final World world;
+    private final Cluster cluster;
+    private final SimulatedOperator operator;
+    private long nextLookNs;
+
+    AskedOperator(World world, Cluster cluster, SimulatedOperator operator) {
+        this.world = world;
+        this.cluster = cluster;
+        this.operator = operator;
+    }
+
+    void waitAfresh() {
+        nextLookNs = world.nowNs() + LOOK_EVERY_NS;
+    }
+
+    void look() {
+        if (world.nowNs() < nextLookNs) return;
+        waitAfresh();
+        if (cluster.machines().stream().anyMatch(machine -> machine.node() == null)) return;
+        IntStream.concat(IntStream.of(Refs.DIRECTORY), Arrays.stream(cluster.openShards()))
+                .filter(group -> cluster.leaderOf(group) == null)
+                .forEach(this::forceIfAsked);
+    }
+
+    private void forceIfAsked(int group) {
+        List<Machine> asking = cluster.machines().stream()
+                .filter(machine -> asks(machine.member(group)))
+                .toList();
+        if (asking.isEmpty()) return;
+        world.log("an operator forces group " + group + " on");
+        world.count("forced on: for a copy that is not whole");
+        if (group == Refs.DIRECTORY) operator.ask(asking.getFirst(), AdminCommand.RECOVER, group + " force");
+        else operator.ask(AdminCommand.RECOVER, group + " force");
+    }
+
+    private static boolean asks(@Nullable MemberStatus member) {
+        return member != null && member.problem().contains("have no whole copy");
+    }
+}
