@@ -79,18 +79,20 @@ class Operations(Nemesis):
             self._retire(new)
 
     def forced_directory(self):
-        """Two of the directory's nodes are down, and it is forced on from the third. Then they return."""
+        """Most of the directory's nodes are down, and it is forced on from the rest. Then they return."""
         whole, self.notes["also"] = self.rig.whole, "D10"
-        down = self.dice.sample(self._members(whole, whole["directory"]), 2)
+        directory = self._members(whole, whole["directory"])
+        down = self.dice.sample(directory, len(directory) // 2 + 1)
         self.rig.kill(*down)
-        with self._expect("serving", "D9", shards=[s["id"] for s in whole["shards"] if not set(down) <= set(self._members(whole, s))]):
+        with self._expect("serving", "D9", shards=[s["id"] for s in whole["shards"] if len(set(down) & set(self._members(whole, s))) < 2]):
             time.sleep(5)
         self._force_directory(down)
 
     def forced_directory_that_missed_growth(self):
         """Two nodes are away while three join. The power fails, those two are up first, and the directory is forced on from what they know."""
         directory = self._members(self.rig.whole, self.rig.whole["directory"])
-        away = [self.dice.choice(directory), self.dice.choice([node for node in self.nodes if node not in directory])]
+        away = self.dice.sample(directory, len(directory) // 2)
+        away += self.dice.sample([node for node in self.nodes if node not in directory], 2 - len(away))
         self.rig.kill(*away)
         new = [self._add_node() for _ in range(3)]
         time.sleep(15)
