@@ -40,11 +40,19 @@ final class ClaimTable {
     private final TreeSet<Claim> byEnd =
             new TreeSet<>(Comparator.comparingLong(Claim::endMs).thenComparing(Claim::id));
     private final Map<Long, TreeSet<Claim>> queues = new HashMap<>();
+    /** How many of the claims on each object are for writing it. */
+    private final Map<Long, Integer> writers = new HashMap<>();
+
     private int count;
 
     /** Reads are never held up: only a write can make a claimant lose. */
     void checkUnclaimed(long object) {
         if (count > 0 && queues.containsKey(object)) throw claimed;
+    }
+
+    /** But a shared lock is. Readers whose locks overlapped would otherwise keep a writer out for ever. */
+    void checkNoWriterWaits(long object) {
+        if (count > 0 && writers.containsKey(object)) throw claimed;
     }
 
     /** A timestamp that comes after every claim on these objects. */
@@ -89,8 +97,10 @@ final class ClaimTable {
         if (claim.objects().isEmpty()) return;
         byId.put(claim.id(), claim);
         byEnd.add(claim);
-        for (long object : claim.objects().keySet())
+        for (long object : claim.objects().keySet()) {
             queues.computeIfAbsent(object, _ -> new TreeSet<>(BY_TURN)).add(claim);
+            if (claim.writes(object)) writers.merge(object, 1, Integer::sum);
+        }
         count += claim.objects().size();
     }
 
@@ -103,6 +113,7 @@ final class ClaimTable {
             TreeSet<Claim> queue = requireNonNull(queues.get(object));
             queue.remove(claim);
             if (queue.isEmpty()) queues.remove(object);
+            if (claim.writes(object)) writers.computeIfPresent(object, (_, left) -> left == 1 ? null : left - 1);
         }
         count -= claim.objects().size();
         return claim;

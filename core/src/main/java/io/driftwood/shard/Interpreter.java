@@ -185,6 +185,9 @@ final class Interpreter {
             results.checkSize();
         }
         operands.end();
+        // X9. Only now, since a prepare says that it has its turn after it has named its locks.
+        if (ignoresClaims || state.locks.taken().isEmpty()) return;
+        for (LockTable.Lock lock : state.locks.taken()) state.claims.checkNoWriterWaits(lock.object());
     }
 
     private void read(Op op) {

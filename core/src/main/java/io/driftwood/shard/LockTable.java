@@ -130,6 +130,11 @@ final class LockTable {
         ranks.add(at < 0 ? ~at : at, rank);
     }
 
+    /** Those that the request which is running has taken. */
+    List<Lock> taken() {
+        return running == null ? List.of() : running.locks;
+    }
+
     void endRequest() {
         running = null;
     }

@@ -72,6 +72,11 @@ final class ShardModel {
                 completed.add(op);
             }
             require(named.size() == allocated);
+            for (LockTable.Lock lock : own) {
+                boolean isAwaited =
+                        state.claimsOn(lock.object()).stream().anyMatch(claim -> claim.writes(lock.object()));
+                require(ignoresClaims || !isAwaited, Outcome.CLAIMED);
+            }
             return new Reply(Outcome.OK, out);
         } catch (RequestFailure | MalformedException e) {
             state = before;

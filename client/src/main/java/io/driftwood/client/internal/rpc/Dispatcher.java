@@ -30,6 +30,9 @@ public final class Dispatcher implements OutcomeHandler {
     private static final long MAP_WAIT_NS = 1000 * MS;
     private static final long BRISK_POLL_NS = 12 * MS;
     private static final long MAX_GIVING_WAY_NS = 250 * MS;
+    /** X9. Most locks are gone within so many tries, and a claim would only hold others up. */
+    private static final int TRIES_BEFORE_CLAIMING = 3;
+
     private static final int APART = -1;
 
     private final ProgramLoop loop;
@@ -38,6 +41,7 @@ public final class Dispatcher implements OutcomeHandler {
     private final ForwardingCache forwarding;
     private final RequestListener listener;
     private final PassedReplies passed;
+    private long lastClaim;
 
     public Dispatcher(
             ProgramLoop loop,
@@ -278,8 +282,7 @@ public final class Dispatcher implements OutcomeHandler {
             }
             case FROZEN -> awaitObject(request, shard, outcome, "the object is being migrated");
             case LOCKED -> {
-                if (request.mayWaitForLocks(in.i64()))
-                    retryAfterMove(request, shard, "the object is locked by a transaction");
+                if (request.mayWaitForLocks(in.i64())) awaitLocks(request, shard);
                 else decline(request, outcome);
             }
             case CLAIMED -> giveWay(request, shard);
@@ -344,14 +347,30 @@ public final class Dispatcher implements OutcomeHandler {
         else decline(request, outcome);
     }
 
+    private void awaitLocks(Request request, int shard) {
+        retryAfterMove(request, shard, "the object is locked by a transaction");
+        // One that holds locks elsewhere is part of a transaction, which has a claim of its own.
+        boolean mayClaim = request.writes && request.mayWait() && !request.mayLeaveNeighbour;
+        if (request.ended || !mayClaim || request.retries < TRIES_BEFORE_CLAIMING) return;
+        if (request.waiting != null && !request.waiting.isAt(shard)) withdrawClaim(request);
+        if (request.waiting == null) request.waiting = new WaitingWrite(--lastClaim, shard);
+        submit(request.waiting.claim(request), loop.now() + WaitingWrite.LIFE_NS);
+    }
+
+    private void withdrawClaim(Request request) {
+        WaitingWrite waiting = request.waiting;
+        request.waiting = null;
+        if (waiting != null) submit(waiting.withdrawal(), loop.now() + WaitingWrite.LIFE_NS);
+    }
+
     /** X9. A plain call has no place in the queue, which may never empty. So it gives way only for a while. */
     private void giveWay(Request request, int shard) {
-        if (request.queuesForClaims()) {
+        if (request.queuesForClaims() && request.waiting == null) {
             decline(request, Outcome.CLAIMED);
             return;
         }
-        if (loop.now() - request.startNs > Math.min(MAX_GIVING_WAY_NS, (request.deadlineNs - request.startNs) / 4))
-            request.ignoreClaims();
+        long patienceNs = Math.min(MAX_GIVING_WAY_NS, (request.deadlineNs - request.startNs) / 4);
+        if (request.waiting != null || loop.now() - request.startNs > patienceNs) request.ignoreClaims();
         retryAfterMove(request, shard, "transactions are queueing for the object");
     }
 
@@ -398,6 +417,7 @@ public final class Dispatcher implements OutcomeHandler {
         if (!request.ended) sessions.backlog.requests--;
         request.ended = true;
         if (request.hold != null) request.hold.release();
+        withdrawClaim(request);
         if (request.sequencer != null) request.sequencer.ended(ran);
     }
 }

@@ -355,8 +355,9 @@ public final class Committer {
             @Override
             protected void onReply(Reader in) {
                 holdAllocated(in);
-                if (plan.takesLocks() && 8 * (loop.now() - startNs) < patienceMs * MS)
-                    patienceMs = Math.max(MIN_PATIENCE_MS, patienceMs / 2);
+                // Twice what has just been enough. Others would otherwise pay for an abort long ago.
+                long enoughMs = Math.max(MIN_PATIENCE_MS, 2 * (loop.now() - startNs) / MS);
+                if (plan.takesLocks()) patienceMs = (int) Math.min(patienceMs, enoughMs);
                 caller.done(plan.refs);
             }
 

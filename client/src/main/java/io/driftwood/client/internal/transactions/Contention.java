@@ -6,10 +6,9 @@ import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.routing.ForwardingCache;
+import io.driftwood.client.internal.rpc.ClaimRequest;
 import io.driftwood.client.internal.rpc.Dispatcher;
-import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import java.util.LinkedHashMap;
@@ -27,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Contention {
     /** With fewer, objects would stand idle while their claimants queue for others (journal/contention.md). */
     private static final int CONFLICTS_BEFORE_CLAIMING = 4;
+
+    /** Those conflicts and their waits take about seven attempts' time. With less than this many left, it claims at once. */
+    private static final int ATTEMPTS_TO_SPARE = 16;
 
     /** A turn is a read, two writes, and the asking. Each is about as long as a round of claims. */
     private static final long ROUNDS_PER_TURN = 4;
@@ -94,7 +96,8 @@ public final class Contention {
                 lost.writes().forEach(this::note);
                 lost.reads().forEach(this::note);
             }
-            boolean claims = conflicts >= CONFLICTS_BEFORE_CLAIMING && !objects.isEmpty();
+            boolean isPressed = deadlineNs - loop.now() < ATTEMPTS_TO_SPARE * tookNs;
+            boolean claims = (conflicts >= CONFLICTS_BEFORE_CLAIMING || isPressed || hasTurn()) && !objects.isEmpty();
             long waitNs = claims ? 0 : loop.random().nextLong(2 * paceNs);
             if (!hasTimeAfter(waitNs)) stopWaiting(outOfTime());
             else if (claims) new Round(true).send();
@@ -130,7 +133,7 @@ public final class Contention {
         }
 
         private void withdrawFrom(int shard) {
-            dispatcher.submit(new ClaimRequest(null, shard, Map.of(), 0), loop.now() + MAX_LIFE_MS * MS);
+            dispatcher.submit(ClaimRequest.withdrawal(shard, number), loop.now() + MAX_LIFE_MS * MS);
         }
 
         private void stopWaiting(@Nullable CallFailure failure) {
@@ -168,7 +171,7 @@ public final class Contention {
                 unanswered = byShard.size();
                 long lifeMs = Math.min(MAX_LIFE_MS, Math.max(MIN_LIFE_MS, 4 * attemptNs / MS));
                 byShard.forEach((shard, there) -> {
-                    if (round == this) dispatcher.submit(new ClaimRequest(this, shard, there, lifeMs), deadlineNs);
+                    if (round == this) dispatcher.submit(new PartOfRound(this, shard, there, lifeMs), deadlineNs);
                 });
             }
 
@@ -202,27 +205,22 @@ public final class Contention {
             }
         }
 
-        private final class ClaimRequest extends Request {
-            private final @Nullable Round of;
+        private final class PartOfRound extends ClaimRequest {
+            private final Round of;
 
-            /** The objects are only named, so nothing need hold them. */
-            ClaimRequest(@Nullable Round of, int shard, Map<Long, Boolean> there, long lifeMs) {
-                super(24 + 9 * there.size());
+            PartOfRound(Round of, int shard, Map<Long, Boolean> there, long lifeMs) {
+                super(shard, number, timestamp, lifeMs, there);
                 this.of = of;
-                onlyAt(shard);
-                op(Op.CLAIM);
-                ops.i64(number).i64(timestamp).u16((int) lifeMs).i32(there.size());
-                there.forEach((object, writes) -> ops.i64(object).bool(writes));
             }
 
             @Override
             protected void onReply(Reader in) {
-                if (of != null) of.answered(in.i64(), in.i32());
+                of.answered(in.i64(), in.i32());
             }
 
             @Override
             protected void onFailure(CallFailure failure) {
-                if (of != null) of.failed(failure);
+                of.failed(failure);
             }
 
             @Override
