@@ -1,5 +1,5 @@
 """The steps that docs/operations.md gives an operator, each in one place. When the manual changes, change them here."""
-import os, shutil, subprocess, time
+import os, re, shutil, subprocess, time
 import power
 
 
@@ -41,3 +41,16 @@ def say_all_started(rig):
     for _ in range(10):
         if rig.command("recover", "--all-started", "--force").returncode == 0: return
         time.sleep(1)
+
+
+def groups_that_ask(status):
+    """Those that wait for an operator's word, after a lost disk and a restart together. The directory is 0."""
+    asking = [re.match(r"Shard (\d+)", problem) for problem in status["problems"] if "have no whole copy" in problem]
+    return sorted({int(shard[1]) if shard else 0 for shard in asking})
+
+
+def vouch_for(rig, groups):
+    """Every node has been started, and no second disk is lost. The manual says that this loses nothing."""
+    for group in [0] if 0 in groups else groups:
+        rig.command("recover", group, "--force")
+    if 0 in groups: say_all_started(rig)
