@@ -1,6 +1,9 @@
 package io.driftwood.transport;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
 
 /** A host and a port, written {@code host:port}, or {@code [host]:port} for IPv6. */
 public record Address(String host, int port) {
@@ -17,6 +20,15 @@ public record Address(String host, int port) {
     /** May ask DNS, so never call it on a running loop. */
     public InetSocketAddress resolve() {
         return new InetSocketAddress(host, port);
+    }
+
+    /** All that a name stands for, or nothing if DNS does not say. Never call it on a running loop. */
+    static List<InetAddress> lookUp(String name) {
+        try {
+            return List.of(InetAddress.getAllByName(name));
+        } catch (UnknownHostException unknown) {
+            return List.of();
+        }
     }
 
     @Override

@@ -4,7 +4,10 @@ import io.driftwood.wire.Writer;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,6 +16,7 @@ final class DialedLink extends SocketLink {
     private static final Logger LOG = LoggerFactory.getLogger(DialedLink.class);
     private static final long MIN_BACKOFF_NS = 10_000_000;
     private static final long MAX_BACKOFF_NS = 250_000_000;
+    private static final long LOOK_UP_EVERY_NS = 1_000_000_000;
 
     private final String address;
     private final BiConsumer<DialedLink, InetSocketAddress> dialer;
@@ -22,6 +26,8 @@ final class DialedLink extends SocketLink {
     private boolean wanted;
     private long backoffNs = MIN_BACKOFF_NS;
     private String lastRefusal = "";
+    /** What its name stood for when it was last dialled. Null if the address is a number. */
+    private @Nullable InetAddress dialledByName;
 
     DialedLink(SocketContext context, String address, BiConsumer<DialedLink, InetSocketAddress> dialer) {
         super(context, Role.NODE);
@@ -88,15 +94,37 @@ final class DialedLink extends SocketLink {
             dialer.accept(this, new InetSocketAddress(literal, parsed.port()));
             return;
         }
-        context.helpers.execute(() -> {
-            InetSocketAddress resolved = parsed.resolve();
-            context.loop.execute(() -> context.deferred.add(() -> dial(resolved)));
+        lookUp(found -> {
+            dialledByName = found.isEmpty() ? null : found.get(0);
+            if (dialledByName == null) closed();
+            else dialer.accept(this, new InetSocketAddress(dialledByName, parsed.port()));
         });
     }
 
-    private void dial(InetSocketAddress resolved) {
-        if (resolved.isUnresolved()) closed();
-        else dialer.accept(this, resolved);
+    private void lookUp(Consumer<List<InetAddress>> then) {
+        context.helpers.execute(() -> {
+            List<InetAddress> found = context.names.apply(Address.parse(address).host());
+            context.loop.execute(() -> context.deferred.add(() -> then.accept(found)));
+        });
+    }
+
+    /**
+     * Another name may be only another spelling. But the node may also have moved, and another have taken its number
+     * while an old answer of DNS was still cached. That connection would never fail, so the name is watched.
+     */
+    void answeredBy(String advertised) {
+        if (connection != null && dialledByName != null && !advertised.equals(address)) closeWhenNameMoves(connection);
+    }
+
+    private void closeWhenNameMoves(LinkConnection open) {
+        context.loop.schedule(LOOK_UP_EVERY_NS, () -> {
+            if (connection != open) return;
+            lookUp(found -> {
+                if (connection != open) return;
+                if (found.isEmpty() || found.contains(dialledByName)) closeWhenNameMoves(open);
+                else open.close();
+            });
+        });
     }
 
     @Override

@@ -10,9 +10,11 @@ import io.driftwood.wire.Reader;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -126,6 +129,12 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
      */
     public EventLoop spaceTurns(LongSupplier nanos) {
         spacingNs = nanos;
+        return this;
+    }
+
+    /** What stands in for DNS. */
+    EventLoop lookUpBy(Function<String, List<InetAddress>> names) {
+        context.names = names;
         return this;
     }
 

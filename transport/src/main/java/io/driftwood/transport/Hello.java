@@ -7,7 +7,7 @@ import io.driftwood.wire.Writer;
 
 /**
  * The first frame of a connection: {@code magic:i32 version:u16 role:u8 advertised:string token:string process:i64}.
- * The answer is {@code magic:i32 version:u16 refusal:string process:i64}, with no refusal for a welcome. The magic, the
+ * The answer is {@code magic:i32 version:u16 refusal:string process:i64}. A welcome has no refusal, and ends with {@code advertised:string}. The magic, the
  * version and the refusal keep their form in every version, so that any two versions can tell each other that they differ.
  *
  * @param advertised the address of the node that connects; empty for a program or an operator
@@ -40,7 +40,8 @@ record Hello(Role role, String advertised, String token, long process) {
     }
 
     Writer answer(String refusal) {
-        return new Writer().i32(MAGIC).u16(VERSION).string(refusal).i64(process);
+        Writer answer = new Writer().i32(MAGIC).u16(VERSION).string(refusal).i64(process);
+        return refusal.isEmpty() ? answer.string(advertised) : answer;
     }
 
     static String readRefusal(Reader in) {

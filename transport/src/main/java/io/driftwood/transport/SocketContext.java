@@ -5,10 +5,13 @@ import io.driftwood.wire.Reader;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +38,9 @@ final class SocketContext {
 
     /** The links that have something to write, or want to connect, at the end of this turn. */
     final ArrayDeque<SocketLink> dueLinks = new ArrayDeque<>();
+
+    /** DNS. It is asked only on the {@link #helpers}. */
+    volatile Function<String, List<InetAddress>> names = Address::lookUp;
 
     /** When this turn's writing began. */
     long writingNs;

@@ -164,8 +164,14 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
 
     private void answered(DialedLink dialed, Reader answer) {
         String refusal = Hello.readRefusal(answer);
-        if (refusal.isEmpty()) open(dialed, answer.i64());
-        else refuse(refusal);
+        if (!refusal.isEmpty()) {
+            refuse(refusal);
+            return;
+        }
+        long process = answer.i64();
+        String advertised = answer.string();
+        open(dialed, process);
+        dialed.answeredBy(advertised);
     }
 
     private void greeted(Hello hello) {

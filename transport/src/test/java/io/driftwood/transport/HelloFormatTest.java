@@ -28,6 +28,12 @@ class HelloFormatTest {
     }
 
     @Test
+    void aWelcome() {
+        String bytes = DRFT_AND_VERSION + "00000000" + "0900000000000000" + "03000000613a31";
+        assertEquals(bytes, HEX.formatHex(HELLO.answer("").toArray()));
+    }
+
+    @Test
     void aRefusalFromAnyVersion() {
         assertEquals("no", Hello.readRefusal(Reader.of(HEX.parseHex("44524654" + "ffff" + "020000006e6f"))));
     }
