@@ -1,5 +1,6 @@
 package com.example.freight;
 
+import io.driftwood.client.Followed;
 import io.driftwood.client.Watch;
 import io.driftwood.client.collections.HeapEntry;
 import io.driftwood.client.collections.HeapMap;
@@ -11,10 +12,10 @@ import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.springframework.stereotype.Service;
 
 /**
@@ -23,24 +24,28 @@ import org.springframework.stereotype.Service;
  */
 @Service
 class Shipments implements AutoCloseable {
-    private static final Fetch<Shipment> HISTORY = Fetch.of(Shipment.LATEST, Fetch.chain(Event.PREVIOUS));
+    private static final Fetch<Event> EARLIER = Fetch.chain(Event.PREVIOUS);
+    private static final Fetch<Shipment> HISTORY = Fetch.of(Shipment.LATEST, EARLIER);
 
     private final Schema schema;
     private final Timetable timetable;
     private final HeapMap<UUID, Shipment> shipments;
+    private final Cancellations cancellations;
 
     Shipments(Schema schema, Timetable timetable) {
         this.schema = schema;
         this.timetable = timetable;
         shipments = HeapMap.open(schema, "shipments", UUID.class, Shipment.class, Shipment.BY_TERMINAL);
+        cancellations = new Cancellations(schema.heap());
     }
 
-    /** Takes slots on every leg, or on none. The caller chooses the id. */
+    /** Takes slots on every leg, or on none. The caller chooses the id, which is never used again. */
     Shipment book(UUID id, Booking booking) {
         try (TypedScope scope = schema.scope()) {
             return scope.transact(tx -> {
                 Shipment shipment = shipments.get(tx, id);
                 if (shipment == null) {
+                    if (cancellations.contains(tx, id)) throw new RejectedException(id + " has been cancelled");
                     shipment = reserve(tx, id, booking);
                     shipments.put(tx, id, shipment);
                 }
@@ -65,6 +70,8 @@ class Shipments implements AutoCloseable {
     void cancel(UUID id) {
         try (TypedScope scope = schema.scope()) {
             scope.update(tx -> {
+                // Even if it is not booked, since a request to book it may still be on its way.
+                cancellations.add(tx, id);
                 Handle<Shipment> removed = shipments.remove(tx, id);
                 if (removed == null) return;
                 Booking booking = tx.get(removed).booking();
@@ -73,15 +80,21 @@ class Shipments implements AutoCloseable {
         }
     }
 
-    /** A scan that is no later than the latest is ignored. */
+    /** Scans can arrive in any order, and more than once. Each is kept, and the latest gives the shipment its status. */
     void record(UUID id, Scan scan) {
         try (TypedScope scope = schema.scope()) {
             scope.update(tx -> {
                 Shipment shipment = shipments.get(tx, id);
                 if (shipment == null) throw new RejectedException(id + " is not booked");
                 Handle<Event> latest = shipment.latest();
-                if (latest != null && !scan.at().isAfter(tx.get(latest).scan().at())) return;
-                shipments.put(tx, id, shipment.after(scan, tx.create(new Event(scan, latest))));
+                Event first = latest == null ? null : tx.get(latest);
+                if (first == null || scan.at().isAfter(first.scan().at())) {
+                    shipments.put(tx, id, shipment.after(scan, tx.create(new Event(scan, latest))));
+                } else if (!scan.equals(first.scan())) {
+                    // The latest stays first. The rest are put in order, and their repeats left out, as they are read.
+                    Handle<Event> late = tx.create(new Event(scan, first.previous()));
+                    shipments.put(tx, id, shipment.after(first.scan(), tx.create(new Event(first.scan(), late))));
+                }
             });
         }
     }
@@ -112,9 +125,18 @@ class Shipments implements AutoCloseable {
         try (TypedScope scope = schema.scope()) {
             Snapshot<Shipment> shipment = shipments.read(scope, id, HISTORY);
             if (shipment == null || shipment.value().latest() == null) return List.of();
-            Snapshot<Event> latest = shipment.follow(Shipment.LATEST);
-            return Stream.concat(Stream.of(latest), latest.followChain(Event.PREVIOUS).stream())
-                    .map(event -> event.value().scan())
+            Snapshot<Event> from = shipment.follow(Shipment.LATEST);
+            List<Scan> scans = new ArrayList<>(List.of(from.value().scan()));
+            while (true) {
+                Followed<Snapshot<Event>> earlier = from.followChain(Event.PREVIOUS);
+                earlier.forEach(event -> scans.add(event.value().scan()));
+                // One read follows only so many links.
+                if (!earlier.reachedBound()) break;
+                from = scope.read(earlier.get(earlier.size() - 1).handle(), EARLIER);
+            }
+            return scans.stream()
+                    .distinct()
+                    .sorted(Comparator.comparing(Scan::at).reversed())
                     .toList();
         }
     }
@@ -122,5 +144,6 @@ class Shipments implements AutoCloseable {
     @Override
     public void close() {
         shipments.close();
+        cancellations.close();
     }
 }
