@@ -166,7 +166,8 @@ public final class AsyncScope {
     public CompletableFuture<Void> setRoot(String name, @Nullable Ref value) {
         if (value == null) return removeRoot(name);
         long wanted = value.id();
-        ClientCall call = onRoot(Op.CAS_ROOT, name).compared(null).value(value);
+        ClientCall call =
+                onRoot(Op.CAS_ROOT, Roots.checkNotReserved(name)).compared(null).value(value);
         CallFuture<Long> found = call.send(call.expect((self, in) -> in.i64()));
         CallFuture<Void> promise = new CallFuture<>();
         checkWasUnset(name, wanted, found, promise);
@@ -189,16 +190,20 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<Void> removeRoot(String name) {
-        ClientCall call = onRoot(Op.SWAP_ROOT, name).value(null);
+        ClientCall call = onRoot(Op.SWAP_ROOT, Roots.checkNotReserved(name)).value(null);
         return call.send(call.expect(NOTHING));
     }
 
     public CompletableFuture<@Nullable Ref> replaceRoot(String name, @Nullable Ref value) {
-        ClientCall call = onRoot(Op.SWAP_ROOT, name).value(value);
+        ClientCall call = onRoot(Op.SWAP_ROOT, Roots.checkNotReserved(name)).value(value);
         return call.send(call.expect(ClientCall::readRef));
     }
 
     public CompletableFuture<Boolean> compareAndSetRoot(String name, @Nullable Ref expected, @Nullable Ref value) {
+        return compareAndSetAnyRoot(Roots.checkNotReserved(name), expected, value);
+    }
+
+    CompletableFuture<Boolean> compareAndSetAnyRoot(String name, @Nullable Ref expected, @Nullable Ref value) {
         long wanted = expected == null ? Refs.NULL : expected.id();
         ClientCall call = onRoot(Op.CAS_ROOT, name).compared(expected).value(value);
         return call.send(call.expect((self, in) -> in.i64() == wanted));

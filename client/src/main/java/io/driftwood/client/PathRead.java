@@ -64,8 +64,12 @@ final class PathRead implements Runnable {
     }
 
     private void setLaterRoot(View view) {
+        root = later(view);
+    }
+
+    private static View later(View view) {
         view.cameLater = true;
-        root = view;
+        return view;
     }
 
     @Override
@@ -182,7 +186,7 @@ final class PathRead implements Runnable {
                 boolean isPresent = isPresent(in);
                 elements.found.add(isPresent ? visit(next, then, in) : null);
                 int index = i;
-                if (!isPresent && next != Refs.NULL) goOn(next, then, view -> elements.found.set(index, view));
+                if (!isPresent && next != Refs.NULL) goOn(next, then, view -> elements.found.set(index, later(view)));
             }
         }
 

@@ -2,6 +2,7 @@ package io.driftwood.client;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -189,6 +190,12 @@ public final class Scope implements AutoCloseable {
     /** Sets a named root if it is as expected, where null means that there is none. */
     public boolean compareAndSetRoot(String name, @Nullable Ref expected, @Nullable Ref value) {
         return engine.await(blocking().compareAndSetRoot(name, expected, value));
+    }
+
+    /** For {@code Schema.declare}, and not for programs: the one way to change {@link Roots#TYPES}, which every other call refuses. */
+    public boolean compareAndSetTypes(@Nullable Ref expected, Ref declarations) {
+        return engine.await(
+                blocking().compareAndSetAnyRoot(Roots.TYPES, expected, Objects.requireNonNull(declarations)));
     }
 
     /** Up to {@code limit} names of roots, in order, from the first that comes after {@code after}. Begin with "". At most 1,024. */

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * all, if nothing that it read has changed (optimistic concurrency control, validated by value).
  *
  * <p>An attempt that is going to fail may see objects as of different instants. So the body should do nothing but use
- * its transaction, and it may run more than once. The handles of a failed attempt are closed.
+ * its transaction, and it may run more than once. The handles of a failed attempt are closed. Threads that the body
+ * waits for may share it.
  */
 public final class Transaction {
     private final HandleOwner owner;
@@ -44,10 +46,11 @@ public final class Transaction {
     /** The latest reading of each mutable object. */
     private final Map<Long, View> seen = new HashMap<>(4);
 
-    /** The first so many writes, by their objects. Most bodies never read after they write, so it is made when needed. */
-    private Map<Long, List<Access>> writesByObject = Map.of();
+    /** Where the first so many writes are, by their objects. Most bodies never read after they write, so it is made when needed. */
+    private Map<Long, List<Integer>> writesByObject = Map.of();
 
     private Map<Object, Deferred> deferred = Map.of();
+    private final CallLock calls = new CallLock();
     private boolean isFlushed;
     private int writesIndexed;
     /** The one reply that all its readings came in, and whether there were others after all. */
@@ -77,7 +80,19 @@ public final class Transaction {
     public synchronized CompletableFuture<View> readAsync(Ref object, ReadPath path) {
         checkRunning();
         if (writes.isEmpty() && !isNew(object)) return readCommitted(object, path);
-        return new OwnChanges(new Changes(), idOf(object), path).read();
+        return new Changes(Integer.MAX_VALUE, created).readAsync(object, path);
+    }
+
+    /** A {@link #readAsync} that shows the changes made so far and none that come later, for what reads as it is consumed. */
+    public synchronized BiFunction<Ref, ReadPath, CompletableFuture<View>> readerAsOfNow() {
+        checkRunning();
+        Changes soFar = new Changes(writes.size(), List.copyOf(created));
+        return soFar::readAsync;
+    }
+
+    /** Runs a call that reads and then writes, as a collection's does, while no other thread of the body is in such a call. */
+    public <T extends @Nullable Object> T exclusively(Supplier<T> call) {
+        return calls.run(call, timeLeftNs());
     }
 
     private CompletableFuture<View> readCommitted(Ref object, ReadPath path) {
@@ -169,7 +184,32 @@ public final class Transaction {
         snapshot = reply;
     }
 
+    /** The first so many writes, and the new objects as they then were. */
     private final class Changes implements OwnChanges.Source {
+        private final int writeCount;
+        private final List<ChangeSet.NewObject> newObjects;
+
+        Changes(int writeCount, List<ChangeSet.NewObject> newObjects) {
+            this.writeCount = writeCount;
+            this.newObjects = newObjects;
+        }
+
+        CompletableFuture<View> readAsync(Ref object, ReadPath path) {
+            synchronized (Transaction.this) {
+                checkRunning();
+                if (writeCount == 0 && !isNew(object)) return readCommitted(object, path);
+                return new OwnChanges(this, idOf(object), path).read();
+            }
+        }
+
+        /** One that had yet to be defined has no earlier state to show. */
+        private byte[] newImage(long name) {
+            int slot = Refs.slot(name);
+            boolean wasDefined =
+                    slot < newObjects.size() && newObjects.get(slot).image().length > 0;
+            return wasDefined ? newObjects.get(slot).image() : image(owner.handle(name));
+        }
+
         @Override
         public CompletableFuture<View> read(long id, ReadPath path) {
             synchronized (Transaction.this) {
@@ -182,10 +222,10 @@ public final class Transaction {
         public @Nullable View changed(long id, @Nullable View read, ReadPath path) {
             synchronized (Transaction.this) {
                 keepBorrowed();
-                if (Refs.isName(id)) return new View(owner, id, 0, image(owner.handle(id)), 0, path);
+                if (Refs.isName(id)) return new View(owner, id, 0, newImage(id), 0, path);
                 if (read == null) return null;
                 byte[] image = read.image();
-                for (Access write : writesTo(id)) image = Images.after(write, image);
+                for (int at : writesTo(id)) if (at < writeCount) image = Images.after(writes.get(at), image);
                 return new View(owner, id, read.shard(), image, 0, path);
             }
         }
@@ -286,14 +326,14 @@ public final class Transaction {
         writes.add(write);
     }
 
-    private List<Access> writesTo(long object) {
+    private List<Integer> writesTo(long object) {
         for (; writesIndexed < writes.size(); writesIndexed++) {
             if (writesByObject.isEmpty()) writesByObject = new HashMap<>();
             Access write = writes.get(writesIndexed);
             if (!write.needsHome())
                 writesByObject
                         .computeIfAbsent(write.object(), id -> new ArrayList<>(2))
-                        .add(write);
+                        .add(writesIndexed);
         }
         return writesByObject.getOrDefault(object, List.of());
     }
@@ -343,6 +383,7 @@ public final class Transaction {
 
     /** As {@link Scope#setRoot}. If another object has the name, the transaction fails when its body has returned. */
     public synchronized void setRoot(String name, @Nullable Ref value) {
+        Roots.checkNotReserved(name);
         if (value != null) {
             CompletableFuture<Void> check = getRootAsync(name).thenAccept(old -> {
                 if (old != null && !old.equals(value)) throw rootIsSet(name);
@@ -360,6 +401,7 @@ public final class Transaction {
 
     /** Sets a named root whatever it points to, without reading it. */
     public synchronized void replaceRoot(String name, @Nullable Ref value) {
+        Roots.checkNotReserved(name);
         writes.add(new Access.SetRoot(Utf8.encode(name, BadArgumentException::new), idOf(value)));
     }
 
@@ -378,6 +420,9 @@ public final class Transaction {
 
     /** Null if nothing was deferred, or it has been flushed. */
     synchronized @Nullable CompletableFuture<?> flush() {
+        if (!calls.close())
+            return CompletableFuture.failedFuture(new BadArgumentException(
+                    "a transaction's body returned while another thread was still changing a collection with it"));
         if (deferred.isEmpty() || isFlushed) return null;
         isFlushed = true;
         return CompletableFuture.allOf(List.copyOf(deferred.values()).stream()

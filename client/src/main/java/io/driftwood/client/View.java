@@ -81,7 +81,7 @@ public final class View {
     }
 
     /**
-     * For the result of a lookup, or of following a field: whether this may show a change that was made after the key or field
+     * For the result of a lookup, or of following a field or each: whether this may show a change that was made after the key or field
      * had ceased to point to it. That takes a mutable object on another shard.
      */
     public boolean mayHaveChangedSinceFound() {

@@ -153,8 +153,9 @@ class LimitsTest extends SmallCluster {
             atLimit(Limit.DECLARED_TYPES, n -> {
                 byte[][] lines = new byte[n - 1][];
                 Arrays.setAll(lines, i -> ("Type" + i + ";0").getBytes(StandardCharsets.UTF_8));
-                raw.replaceRoot(
-                        "driftwood/types", raw.allocate(Draft.of(listType).bytes(lines)));
+                assertTrue(raw.compareAndSetTypes(
+                        raw.getRoot("driftwood/types"),
+                        raw.allocate(Draft.of(listType).bytes(lines))));
                 Schema.declare(heap, Item.class);
             });
         }

@@ -172,7 +172,12 @@ public final class HeapList<T> implements AutoCloseable {
         if (pageOf(context, index) == null && element == null) return;
         Ref page = pages().make(pageNumber(index));
         if (context instanceof TypedScope scope) scope.raw().setRef(page, offset(index), Handle.refOf(element));
-        else ((TypedTransaction) context).raw().setRef(page, offset(index), Handle.refOf(element));
+        else Parts.transact(context, tx -> setIn(tx, page, offset(index), element));
+    }
+
+    private boolean setIn(TypedTransaction tx, Ref page, int field, @Nullable Handle<T> element) {
+        tx.raw().setRef(page, field, Handle.refOf(element));
+        return true;
     }
 
     public boolean compareAndSet(
@@ -183,9 +188,10 @@ public final class HeapList<T> implements AutoCloseable {
             Ref page = pages().make(pageNumber(index));
             return scope.raw().compareAndSetRef(page, offset(index), Handle.refOf(expected), Handle.refOf(element));
         }
-        boolean matches = Objects.equals(handle(context, index), expected);
-        if (matches) set(context, index, element);
-        return matches;
+        return Parts.transact(
+                context,
+                tx -> Objects.equals(handle(tx, index), expected)
+                        && setIn(tx, pages().make(pageNumber(index)), offset(index), element));
     }
 
     /** Sets elements from an index on. In a scope that is one atomic batch for each page, so a failure may leave some set. */
@@ -193,11 +199,14 @@ public final class HeapList<T> implements AutoCloseable {
         if (elements.isEmpty()) return;
         checkIndex(context, from);
         checkIndex(context, from + elements.size() - 1);
+        if (!(context instanceof TypedScope scope)) {
+            Parts.exclusively(context, () -> {
+                for (int i = 0; i < elements.size(); i++) set(context, from + i, elements.get(i));
+                return true;
+            });
+            return;
+        }
         for (int done = 0; done < elements.size(); ) {
-            if (!(context instanceof TypedScope scope)) {
-                set(context, from + done, elements.get(done++));
-                continue;
-            }
             Ref page = pages().make(pageNumber(from + done));
             Batch batch = scope.raw().batch();
             for (int at = offset(from + done); at < pageSize && done < elements.size(); at++)
@@ -228,7 +237,8 @@ public final class HeapList<T> implements AutoCloseable {
     }
 
     private long append(Context context, MapWriter.Value<T> element) {
-        if (context instanceof TypedTransaction tx) return append(tx.raw(), withRoom(end(tx)), element);
+        if (context instanceof TypedTransaction tx)
+            return tx.raw().exclusively(() -> append(tx.raw(), withRoom(end(tx)), element));
         Scope scope = ((TypedScope) context).raw();
         for (long deadlineNs = System.nanoTime() + scope.deadline().toNanos(); ; ) {
             try {
@@ -276,15 +286,17 @@ public final class HeapList<T> implements AutoCloseable {
      * each handle is held until the scope closes: see {@link #forEach}.
      */
     public Stream<HeapEntry<Long, T>> stream(Context context) {
-        Source source = new Source(context);
-        return new ListScan<>(heap, pages(), type, size(context), () -> source).stream();
+        return Parts.exclusively(context, () -> {
+            Source source = Source.forStream(context);
+            return new ListScan<>(heap, pages(), type, size(context), () -> source).stream();
+        });
     }
 
     /** As {@link #stream}, for a list of any size, since an element's handles last only for its visit. */
     public void forEach(Consumer<HeapEntry<Long, T>> action) {
         try (TypedScope scope = schema.scope();
                 ListScan<T> scan =
-                        new ListScan<>(heap, pages(), type, size(scope), () -> new Source(schema.scope(), true))) {
+                        new ListScan<>(heap, pages(), type, size(scope), () -> Source.forOnePage(schema.scope()))) {
             scan.stream().forEach(action);
         }
     }

@@ -101,7 +101,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         String values = ElementTypes.nameOf(type);
         valuePath = Fetch.<V>alone().path(type);
         keyAt = spread.keyAt();
-        String declaration = (spread == Spread.BY_HASH ? "HeapMap by " : "HeapSortedMap by ") + codec.name();
+        String declaration = (spread == Spread.BY_HASH ? "HeapMap by " : "HeapSortedMap by ") + codec.declaration();
         try (TypedScope scope = schema.scope()) {
             Draft empty = Draft.of(Parts.MAP, 1, 1, 1)
                     .setBytes(0, (declaration + TO + values).getBytes(StandardCharsets.UTF_8))
@@ -120,7 +120,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
             Parts.expect(view, view.type() == Parts.MAP && view.longCount() == 1 && view.bytesCount() > 0, "a map");
             String remembered = view.getString(0);
             if (!remembered.startsWith(declaration + TO))
-                throw new DeclarationException("expected a " + declaration + ", but found a " + remembered);
+                throw new DeclarationException(
+                        "expected a " + declaration + ", but found a " + remembered + codec.advice());
             ElementTypes.expect(remembered.substring(declaration.length() + TO.length()), type);
             Ref header = kept.keep(view.ref());
             BTree tree = new BTree(schema, kept.keep(Objects.requireNonNull(view.getRef(0))), Parts.MAP_NODE, spread);
@@ -268,10 +269,10 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
      */
     public final @Nullable V update(Context context, K key, UnaryOperator<@Nullable V> change) {
         return Parts.transact(context, tx -> {
-            V old = get(tx, key);
-            V next = change.apply(old);
-            if (next == null) remove(tx, key);
-            else if (next != old) put(tx, key, next);
+            V next = change.apply(get(tx, key));
+            // Even if it is the record that went in, since the function may have changed an array inside that.
+            if (next != null) put(tx, key, next);
+            else remove(tx, key);
             return next;
         });
     }
@@ -354,8 +355,10 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     private static Stream<Scan.Item> scan(
             Merger of, Context context, Scan.Bounds bounds, @Nullable ReadPath valuePath) {
-        Source source = new Source(context);
-        return new Scan(of.tree, () -> source, bounds, valuePath, ownChanges(of, context, bounds)).stream();
+        return Parts.exclusively(context, () -> {
+            Source source = Source.forStream(context);
+            return new Scan(of.tree, () -> source, bounds, valuePath, ownChanges(of, context, bounds)).stream();
+        });
     }
 
     private static NavigableMap<byte[], TreeChanges.Change> ownChanges(Merger of, Context context, Scan.Bounds bounds) {
@@ -363,11 +366,11 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     }
 
     private Source scopeForPage(Duration deadline) {
-        return new Source(schema.in(schema.heap().scope(deadline)), true);
+        return Source.forOnePage(schema.in(schema.heap().scope(deadline)));
     }
 
     private HeapEntry<K, V> entry(Scan.Item item, int treeKeyAt) {
-        View value = tree().await(Objects.requireNonNull(item.value()));
+        View value = Objects.requireNonNull(item.value());
         return item.source().entry(codec.read(item.key(), treeKeyAt + keyAt), value, type);
     }
 

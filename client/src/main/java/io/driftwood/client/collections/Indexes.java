@@ -110,8 +110,8 @@ final class Indexes<V> implements AutoCloseable {
             String name = declaration.substring(0, declaration.indexOf(' '));
             Index<V, ?> index = declared.get(name);
             if (root != null && index != null && !declaration.equals(declarationOf(index)))
-                throw new DeclarationException(
-                        "the heap has the index '" + declaration + "', not '" + declarationOf(index) + "'");
+                throw new DeclarationException("the heap has the index '" + declaration + "', not '"
+                        + declarationOf(index) + "'" + index.codec.advice());
             BTree tree = root == null ? null : new BTree(schema, kept.keep(root), Parts.INDEX_NODE, Spread.IN_RUNS);
             stored.add(new Stored(1L << number, name, tree == null ? null : new Merger(tree)));
         }
@@ -119,7 +119,7 @@ final class Indexes<V> implements AutoCloseable {
     }
 
     private static String declarationOf(Index<?, ?> index) {
-        return index.name + " by " + index.codec.name();
+        return index.name + " by " + index.codec.declaration();
     }
 
     private @Nullable Stored named(String name) {
@@ -146,8 +146,9 @@ final class Indexes<V> implements AutoCloseable {
 
     /** The tree to search. */
     Merger ready(Index<V, ?> index) {
-        if (!declared.containsKey(index.name))
-            throw new DeclarationException("the map was not opened with the index " + index);
+        Index<V, ?> opened = declared.get(index.name);
+        if (opened == null || !declarationOf(opened).equals(declarationOf(index)))
+            throw new DeclarationException("the map was not opened with the index " + declarationOf(index));
         Stored known = named(index.name);
         if (known == null || known.merger == null || !isReady(known) || known.merger.tree.hasDroppedLeaf) reload();
         Stored found = named(index.name);

@@ -3,6 +3,7 @@ package io.driftwood.client.collections;
 import static java.util.Objects.requireNonNull;
 
 import io.driftwood.client.BadArgumentException;
+import io.driftwood.client.typed.Declaration;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapName;
@@ -29,6 +30,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -42,9 +44,11 @@ import java.util.stream.Stream;
  * Turns keys into bytes that sort as the keys do, as FoundationDB's tuples do. No key's bytes begin another's, so they can
  * be joined. This is a stored format.
  *
- * @param name what the heap remembers of the type
+ * @param name what its bytes are made of, such as {@code (String, enum)}
+ * @param meaning what tells it from other types with such bytes, such as {@code Berth(port,side:Side)}. Empty for a simple type
  */
-record KeyCodec<K>(Class<K> type, String name, BiConsumer<K, Writer> writer, Function<Reader, K> reader) {
+record KeyCodec<K>(
+        Class<K> type, String name, String meaning, BiConsumer<K, Writer> writer, Function<Reader, K> reader) {
     static final int MAX_BYTES = Limit.MAP_KEY_BYTES.max();
 
     /** A string ends with 0 and 1, and a 0 within it is followed by 255. */
@@ -148,6 +152,18 @@ record KeyCodec<K>(Class<K> type, String name, BiConsumer<K, Writer> writer, Fun
         if (length > MAX_BYTES) throw new BadArgumentException(Limit.MAP_KEY_BYTES.exceededBy(length));
     }
 
+    /** What the heap remembers of the type. */
+    String declaration() {
+        return meaning.isEmpty() ? name : name + " as " + meaning;
+    }
+
+    /** The end of a message that says that the heap remembers another. */
+    String advice() {
+        return meaning.isEmpty()
+                ? ""
+                : ". If a key's type or component was only renamed or moved, give it its old name with @HeapName";
+    }
+
     void write(K key, Writer out) {
         int start = out.length();
         writeAny(key, out);
@@ -166,7 +182,7 @@ record KeyCodec<K>(Class<K> type, String name, BiConsumer<K, Writer> writer, Fun
     /** The same codec, by a class that may be the primitive one. */
     private <T> KeyCodec<T> as(Class<T> same) {
         Class<T> boxed = (Class<T>) MethodType.methodType(same).wrap().returnType();
-        return new KeyCodec<>(boxed, name, this::writeAny, in -> boxed.cast(reader.apply(in)));
+        return new KeyCodec<>(boxed, name, meaning, this::writeAny, in -> boxed.cast(reader.apply(in)));
     }
 
     private <T> KeyCodec<T> as(Class<T> other, Function<T, K> to, Function<K, T> from) {
@@ -174,7 +190,7 @@ record KeyCodec<K>(Class<K> type, String name, BiConsumer<K, Writer> writer, Fun
     }
 
     private static <K> KeyCodec<K> simple(Class<K> type, BiConsumer<K, Writer> writer, Function<Reader, K> reader) {
-        return new KeyCodec<>(type, type.getSimpleName(), writer, reader);
+        return new KeyCodec<>(type, type.getSimpleName(), "", writer, reader);
     }
 
     /** Big-endian, with the sign bit turned over. */
@@ -262,12 +278,17 @@ record KeyCodec<K>(Class<K> type, String name, BiConsumer<K, Writer> writer, Fun
             if (byName.put(name, constant) != null)
                 throw new DeclarationException(type.getName() + " has two constants called " + name);
         }
-        return new KeyCodec<>(type, "enum", (key, out) -> STRING.writeAny(requireNonNull(names.get(key)), out), in -> {
-            String name = STRING.reader.apply(in);
-            K constant = byName.get(name);
-            if (constant == null) throw new DeclarationException(type.getName() + " has no constant " + name);
-            return constant;
-        });
+        return new KeyCodec<>(
+                type,
+                "enum",
+                Declaration.nameOf(type),
+                (key, out) -> STRING.writeAny(requireNonNull(names.get(key)), out),
+                in -> {
+                    String name = STRING.reader.apply(in);
+                    K constant = byName.get(name);
+                    if (constant == null) throw new DeclarationException(type.getName() + " has no constant " + name);
+                    return constant;
+                });
     }
 
     private static <K> KeyCodec<K> ofRecord(Class<K> type, boolean takesHandles) {
@@ -293,11 +314,21 @@ record KeyCodec<K>(Class<K> type, String name, BiConsumer<K, Writer> writer, Fun
             }
         };
         String name = parts.stream().map(KeyCodec::name).collect(Collectors.joining(", ", "(", ")"));
-        return new KeyCodec<>(type, name, writer, in -> {
+        return new KeyCodec<>(type, name, meaningOf(type, parts), writer, in -> {
             Object[] values = new Object[accessors.length];
             Arrays.setAll(values, i -> parts.get(i).reader.apply(in));
             return reflect(type, () -> canonical.newInstance(values));
         });
+    }
+
+    private static String meaningOf(Class<?> record, List<KeyCodec<?>> parts) {
+        StringJoiner meaning = new StringJoiner(",", Declaration.nameOf(record) + "(", ")");
+        RecordComponent[] components = record.getRecordComponents();
+        for (int i = 0; i < components.length; i++) {
+            String inner = parts.get(i).meaning;
+            meaning.add(Declaration.nameOf(components[i]) + (inner.isEmpty() ? "" : ":" + inner));
+        }
+        return meaning.toString();
     }
 
     private interface Reflection<T> {

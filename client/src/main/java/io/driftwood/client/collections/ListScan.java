@@ -21,6 +21,9 @@ final class ListScan<T> implements AutoCloseable {
     /** In pages. It reads one more ahead for each that it has passed. */
     private static final int MAX_READ_AHEAD = 4;
 
+    /** In elements, each of which may take a transaction. */
+    private static final int MAX_VALUES_AT_ONCE = 128;
+
     private final Driftwood heap;
     private final ListPages pages;
     private final Class<T> type;
@@ -28,13 +31,18 @@ final class ListScan<T> implements AutoCloseable {
     private final long size;
     private final Supplier<Source> sources;
     private final Deque<Pending> reading = new ArrayDeque<>();
-    private @Nullable Source current;
+
+    /** The page that it is on, and the first field there that it has not passed. */
+    private @Nullable Pending page;
+
+    private int field;
     private int passed;
     private long unasked;
 
     private record Pending(Source source, long first, CompletableFuture<Source.Page> page) {}
 
-    private record Element(Source source, long index, CompletableFuture<View> value) {}
+    /** @param value gives null if the element has become so since its page was read */
+    private record Element(Source source, long index, CompletableFuture<@Nullable View> value) {}
 
     /** @param sources gives one for each page, which is released when the scan has left that page */
     ListScan(Driftwood heap, ListPages pages, Class<T> type, long size, Supplier<Source> sources) {
@@ -47,40 +55,64 @@ final class ListScan<T> implements AutoCloseable {
     }
 
     Stream<HeapEntry<Long, T>> stream() {
-        return Stream.iterate(List.<Element>of(), Objects::nonNull, elements -> nextPage())
+        return Stream.iterate(List.<Element>of(), Objects::nonNull, elements -> nextElements())
                 .flatMap(List::stream)
-                .map(element -> element.source.entry(element.index, heap.await(element.value), type));
+                .map(this::await)
+                .filter(Objects::nonNull);
     }
 
-    private @Nullable List<Element> nextPage() {
-        if (current != null) current.release();
-        while (unasked < size && reading.size() < Math.max(1, Math.min(passed, MAX_READ_AHEAD))) ask();
-        Pending pending = reading.poll();
-        if (pending == null) return null;
-        current = pending.source;
-        passed++;
-        Source.Page page = heap.await(pending.page);
+    private @Nullable HeapEntry<Long, T> await(Element element) {
+        View value = heap.await(element.value);
+        return value == null ? null : element.source.entry(element.index, value, type);
+    }
+
+    private @Nullable List<Element> nextElements() {
+        if (page == null || field >= length(page)) turnPage();
+        if (page == null) return null;
+        Source.Page read = heap.await(page.page);
         List<Element> elements = new ArrayList<>();
-        for (int at = 0; at < Math.min(page.view().refCount(), size - pending.first); at++) {
-            if (!page.view().isNull(at))
-                elements.add(new Element(current, pending.first + at, current.value(page, at, valuePath)));
+        for (int end = Math.min(length(page), field + MAX_VALUES_AT_ONCE); field < end; field++) {
+            if (!read.view().isNull(field)) elements.add(element(page.source, read, field, page.first + field));
         }
         return elements;
+    }
+
+    private void turnPage() {
+        if (page != null) page.source.release();
+        while (unasked < size && reading.size() < Math.max(1, Math.min(passed, MAX_READ_AHEAD))) ask();
+        page = reading.poll();
+        field = 0;
+        passed++;
+    }
+
+    private int length(Pending pending) {
+        return (int) Math.min(heap.await(pending.page).view().refCount(), size - pending.first);
+    }
+
+    private Element element(Source source, Source.Page read, int at, long index) {
+        return new Element(
+                source,
+                index,
+                source.currentValue(
+                        read,
+                        at,
+                        valuePath,
+                        tx -> tx.raw().followAsync(read.view().ref(), at, valuePath)));
     }
 
     private void ask() {
         int number = (int) (unasked / pages.pageSize);
         Source source = sources.get();
         // A transaction could not validate a page's absence.
-        Ref page = source.context() instanceof TypedScope ? pages.find(number) : pages.make(number);
-        if (page == null) source.release();
-        else reading.add(new Pending(source, unasked, source.readPage(page, valuePath)));
+        Ref found = source.context() instanceof TypedScope ? pages.find(number) : pages.make(number);
+        if (found == null) source.release();
+        else reading.add(new Pending(source, unasked, source.readPage(found, valuePath)));
         unasked += pages.pageSize;
     }
 
     @Override
     public void close() {
-        if (current != null) current.release();
+        if (page != null) page.source.release();
         while (!reading.isEmpty()) reading.remove().source.release();
     }
 }

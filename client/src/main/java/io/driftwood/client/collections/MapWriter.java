@@ -76,7 +76,8 @@ final class MapWriter<V> {
     /** Returns what the key had, whether or not the condition held. */
     @Nullable
     Handle<V> write(Context context, byte[] key, Condition condition, Value<V> value) {
-        if (context instanceof TypedTransaction tx) return change(tx, key, condition, value);
+        if (context instanceof TypedTransaction tx)
+            return tx.raw().<@Nullable Handle<V>>exclusively(() -> change(tx, key, condition, value));
         TypedScope scope = (TypedScope) context;
         for (int tries = 0; tries < MAX_BATCHES && indexes.areNone(); tries++) {
             Ref leaf = tree.await(tree.route(new Source(scope), key)).node();

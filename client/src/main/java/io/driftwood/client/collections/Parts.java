@@ -85,7 +85,14 @@ final class Parts {
 
     /** As a part of the context's transaction, or as one of its own. */
     static <T extends @Nullable Object> T transact(Context context, Function<TypedTransaction, T> body) {
-        return context instanceof TypedScope scope ? scope.transact(body) : body.apply((TypedTransaction) context);
+        return context instanceof TypedScope scope
+                ? scope.transact(body)
+                : exclusively(context, () -> body.apply((TypedTransaction) context));
+    }
+
+    /** A call that takes several steps. In a transaction, no other thread's comes between them. */
+    static <T extends @Nullable Object> T exclusively(Context context, Supplier<T> call) {
+        return context instanceof TypedTransaction tx ? tx.raw().exclusively(call) : call.get();
     }
 
     static Throwable cause(Throwable failure) {

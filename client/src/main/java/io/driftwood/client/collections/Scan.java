@@ -1,5 +1,6 @@
 package io.driftwood.client.collections;
 
+import io.driftwood.client.Lookup;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.View;
 import io.driftwood.client.collections.BranchCache.Route;
@@ -49,7 +50,11 @@ final class Scan implements AutoCloseable {
     }
 
     /** @param value null unless values were asked for */
-    record Item(Source source, byte[] key, @Nullable CompletableFuture<View> value) {}
+    record Item(Source source, byte[] key, @Nullable View value) {}
+
+    /** @param value gives null if the key has gone since its leaf was read */
+    private record Asked(
+            Source source, byte[] key, @Nullable CompletableFuture<@Nullable View> value) {}
 
     private record Pending(Source source, CompletableFuture<TreeNode> leaf) {}
 
@@ -73,11 +78,19 @@ final class Scan implements AutoCloseable {
     }
 
     Stream<Item> stream() {
-        return Stream.iterate(List.<Item>of(), Objects::nonNull, items -> nextLeaf())
-                .flatMap(List::stream);
+        return Stream.iterate(List.<Asked>of(), Objects::nonNull, items -> nextLeaf())
+                .flatMap(List::stream)
+                .map(this::await)
+                .filter(Objects::nonNull);
     }
 
-    private @Nullable List<Item> nextLeaf() {
+    private @Nullable Item await(Asked asked) {
+        if (asked.value == null) return new Item(asked.source, asked.key, null);
+        View value = tree.await(asked.value);
+        return value == null ? null : new Item(asked.source, asked.key, value);
+    }
+
+    private @Nullable List<Asked> nextLeaf() {
         if (current != null) current.release();
         while (bounds.contains(next)) {
             while (reading.isEmpty() || (reading.size() < Math.min(passed, MAX_READ_AHEAD) && bounds.contains(unasked)))
@@ -119,22 +132,32 @@ final class Scan implements AutoCloseable {
         return bounds.isDescending ? Keys.before(low) : high;
     }
 
-    private List<Item> items(Source source, TreeNode leaf) {
+    private List<Asked> items(Source source, TreeNode leaf) {
         byte[] start = next;
         next = beyond(leaf.low(), leaf.high());
-        List<Item> items = new ArrayList<>(leaf.size());
+        List<Asked> items = new ArrayList<>(leaf.size());
         for (int i = 0; i < leaf.size(); i++) {
             byte[] key = leaf.key(i);
             if (isWanted(key, start) && !ownChanges.containsKey(key))
-                items.add(new Item(source, key, valuePath == null ? null : source.value(leaf.page(), i, valuePath)));
+                items.add(new Asked(source, key, value(source, leaf, i, key)));
         }
         for (Change own : ownChanges.subMap(leaf.low(), leaf.high()).values()) {
             if (own.value() != null && isWanted(own.key(), start))
-                items.add(new Item(source, own.key(), valuePath == null ? null : source.read(own.value(), valuePath)));
+                items.add(new Asked(source, own.key(), valuePath == null ? null : source.read(own.value(), valuePath)));
         }
         if (!ownChanges.isEmpty()) items.sort((a, b) -> Keys.ORDER.compare(a.key, b.key));
         if (bounds.isDescending) Collections.reverse(items);
         return items;
+    }
+
+    private @Nullable CompletableFuture<@Nullable View> value(Source source, TreeNode leaf, int entry, byte[] key) {
+        ReadPath path = valuePath;
+        if (path == null) return null;
+        return source.currentValue(
+                leaf.page(),
+                entry,
+                path,
+                tx -> tree.lookUp(new Source(tx), key, path).thenApply(Lookup::view));
     }
 
     /** A leaf that has merged with the last one has keys that were passed already. */

@@ -13,22 +13,42 @@ import io.driftwood.client.typed.TypedTransaction;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The untyped reads of a scope or a transaction, so that collections can treat the two alike.
  *
  * @param isOwn whether it is a scope that was opened for one page, and is closed with it
+ * @param asOfThen null unless a transaction's reads are to leave out its later changes
  */
-record Source(Context context, boolean isOwn) {
+record Source(Context context, boolean isOwn, @Nullable BiFunction<Ref, ReadPath, CompletableFuture<View>> asOfThen) {
     private static final Duration LEAST_DEADLINE = Duration.ofMillis(1);
 
     Source(Context context) {
-        this(context, false);
+        this(context, false, null);
+    }
+
+    static Source forOnePage(TypedScope scope) {
+        return new Source(scope, true, null);
+    }
+
+    /** A stream has the entries of when it was made, however far it has read ahead when its transaction changes them. */
+    static Source forStream(Context context) {
+        return new Source(
+                context,
+                false,
+                context instanceof TypedTransaction tx ? tx.raw().readerAsOfNow() : null);
     }
 
     /** An object whose references are all values, and perhaps those too. */
-    record Page(View view, @Nullable Followed<@Nullable View> values) {}
+    record Page(View view, @Nullable Followed<@Nullable View> values) {
+        @Nullable
+        View came(int field) {
+            return values == null || field >= values.size() ? null : values.get(field);
+        }
+    }
 
     Ref keep(Ref handle) {
         return context instanceof TypedScope scope
@@ -38,7 +58,7 @@ record Source(Context context, boolean isOwn) {
 
     CompletableFuture<View> read(Ref object, ReadPath path) {
         if (context instanceof TypedScope scope) return scope.raw().async().read(object, path);
-        return tx().raw().readAsync(object, path);
+        return asOfThen != null ? asOfThen.apply(object, path) : tx().raw().readAsync(object, path);
     }
 
     CompletableFuture<Lookup> lookUp(Ref table, byte[] key, @Nullable ReadPath path) {
@@ -58,9 +78,28 @@ record Source(Context context, boolean isOwn) {
 
     /** What a field that is not null points to. It is read now unless it came with its page. */
     CompletableFuture<View> value(Page page, int field, ReadPath valuePath) {
-        View came = page.values == null || field >= page.values.size() ? null : page.values.get(field);
+        View came = page.came(field);
         if (came != null) return CompletableFuture.completedFuture(came);
         return read(Objects.requireNonNull(page.view.getRef(field)), valuePath);
+    }
+
+    /**
+     * The same, in a state that it had while the page pointed to it. Between two requests a transaction may have taken it out and
+     * changed it, and looking at the page again proves nothing (X8). So a scope reads such an entry afresh, in a transaction.
+     *
+     * @param afresh gives null if the entry has gone
+     */
+    CompletableFuture<@Nullable View> currentValue(
+            Page page,
+            int field,
+            ReadPath valuePath,
+            Function<TypedTransaction, CompletableFuture<@Nullable View>> afresh) {
+        View came = page.came(field);
+        if (came != null && !came.mayHaveChangedSinceFound()) return CompletableFuture.completedFuture(came);
+        return value(page, field, valuePath)
+                .thenCompose(view -> context instanceof TypedScope scope && !view.isImmutable()
+                        ? scope.transactAsync(afresh)
+                        : CompletableFuture.completedFuture(view));
     }
 
     <K, V> HeapEntry<K, V> entry(K key, View value, Class<V> type) {

@@ -30,7 +30,7 @@ public final class StoredKeys {
     public static final int MAP_NODE_TYPE = Parts.MAP_NODE;
     public static final int INDEX_NODE_TYPE = Parts.INDEX_NODE;
 
-    private static final Pattern DECLARATION = Pattern.compile("Heap(Sorted)?Map by (.+?)( to \\S+)?");
+    private static final Pattern DECLARATION = Pattern.compile("Heap(Sorted)?Map by (.+?)( as \\S+)?( to \\S+)?");
     private static final Pattern PART = Pattern.compile("[^(), ]+");
 
     private record Part<K>(KeyCodec<K> codec, Function<String, K> parser) {

@@ -1,6 +1,7 @@
 package io.driftwood.client.typed;
 
 import io.driftwood.client.Scope;
+import java.lang.reflect.RecordComponent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,11 @@ public record Declaration(String name, List<Component> components) {
     /** What the heap calls a class: its {@link HeapName}, or else {@link Class#getName}. */
     public static String nameOf(Class<?> type) {
         return RecordShape.nameOf(type);
+    }
+
+    /** What the heap calls a record's component: its {@link HeapName}, or else its own name. */
+    public static String nameOf(RecordComponent component) {
+        return RecordShape.nameOf(component, component.getName());
     }
 
     /** All that any program has declared, by the type number that its objects have. */

@@ -5,6 +5,7 @@ import static io.driftwood.client.typed.Component.typeIn;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Ref;
+import io.driftwood.client.Roots;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.WrongTypeException;
@@ -20,7 +21,7 @@ import java.util.List;
  * for each type, and a program that declares something new replaces it by compare-and-set. A type's number is its line's.
  */
 final class TypeRegistry {
-    static final String ROOT = "driftwood/types";
+    static final String ROOT = Roots.TYPES;
 
     /** The few numbers below this, from 0xF000, are the collections' and the registry's own. */
     static final int FIRST_NUMBER = ObjectLayout.MAX_USER_TYPE + 1 - Limit.DECLARED_TYPES.max();
@@ -106,7 +107,7 @@ final class TypeRegistry {
                 throw new DeclarationException(Limit.DECLARED_TYPES.exceededBy(wanted.size()));
             Ref next = scope.allocate(
                     Draft.of(TYPE).bytes(wanted.stream().map(Entry::toBytes).toArray(byte[][]::new)));
-            if (scope.compareAndSetRoot(ROOT, current, next)) return wanted;
+            if (scope.compareAndSetTypes(current, next)) return wanted;
         }
     }
 

@@ -108,7 +108,10 @@ public final class TypedTransaction implements Context {
         tx.expectType(ref, schema.number(field.layout));
         Slot slot = field.slot;
         if (schema.wasAddedLater(field)) tx.grow(ref, slot.refField() + 1, slot.longField() + 1, slot.bytesField() + 1);
-        slot.store(value, new Writes(tx, ref));
+        // A value with handles takes two writes, and another thread's call must not come between them.
+        synchronized (tx) {
+            slot.store(value, new Writes(tx, ref));
+        }
     }
 
     private record Writes(Transaction tx, Ref object) implements Slot.Sink {

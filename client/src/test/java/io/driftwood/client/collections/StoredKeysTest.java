@@ -26,7 +26,7 @@ class StoredKeysTest {
         KeyCodec<K> codec = KeyCodec.of(type);
         Writer out = new Writer().u8(0);
         codec.write(type.cast(key), out);
-        StoredKeys keys = new StoredKeys("HeapSortedMap by " + codec.name());
+        StoredKeys keys = new StoredKeys("HeapSortedMap by " + codec.declaration());
         assertEquals(text, keys.text(out.toArray()));
         assertArrayEquals(out.toArray(), keys.bytes(List.of(words), 0), text);
     }
