@@ -303,7 +303,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         Supplier<Source> sources = context instanceof TypedScope ? () -> scopeForPage(source.deadline()) : () -> source;
         Scan.Bounds all = Scan.Bounds.ALL;
         try (Scan scan = new Scan(tree(), sources, all, null, ownChanges(merger(), context, all))) {
-            return scan.stream().count();
+            return scan.stream(item -> item).count();
         }
     }
 
@@ -316,19 +316,19 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     }
 
     final Stream<HeapEntry<K, V>> stream(Context context, Scan.Bounds bounds) {
-        return scan(merger(), context, bounds, valuePath).map(item -> entry(item, 0));
+        return scan(merger(), context, bounds, valuePath).stream(item -> entry(item, 0));
     }
 
     /** As {@link #stream}, without reading the values. */
     public final Stream<K> keys(Context context) {
-        return scan(merger(), context, Scan.Bounds.ALL, null).map(item -> codec.read(item.key(), keyAt));
+        return scan(merger(), context, Scan.Bounds.ALL, null).stream(item -> codec.read(item.key(), keyAt));
     }
 
     /** As {@link #stream}, for a map of any size, since an entry's handles last only for its visit. */
     public final void forEach(Consumer<HeapEntry<K, V>> action) {
         try (Scan scan = new Scan(
                 tree(), () -> scopeForPage(opened.get().kept.deadline()), Scan.Bounds.ALL, valuePath, NO_CHANGES)) {
-            scan.stream().forEach(item -> action.accept(entry(item, 0)));
+            scan.stream(item -> entry(item, 0)).forEach(action);
         }
     }
 
@@ -339,8 +339,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** The same for a range of keys, in their order. An entry comes once for each of its keys that is in the range. */
     public final <I> Stream<HeapEntry<K, V>> find(Context context, Index<V, I> index, Range<I> range) {
-        return scan(opened.get().indexes.ready(index), context, range.encode(index.codec), valuePath)
-                .map(item -> entry(item, Index.inMapAt(item.key())));
+        return scan(opened.get().indexes.ready(index), context, range.encode(index.codec), valuePath).stream(
+                item -> entry(item, Index.inMapAt(item.key())));
     }
 
     /** Removes an index from the heap, for every program, and returns whether there was one. If it fails, call it again. */
@@ -353,11 +353,10 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         opened.close();
     }
 
-    private static Stream<Scan.Item> scan(
-            Merger of, Context context, Scan.Bounds bounds, @Nullable ReadPath valuePath) {
+    private static Scan scan(Merger of, Context context, Scan.Bounds bounds, @Nullable ReadPath valuePath) {
         return Parts.exclusively(context, () -> {
             Source source = Source.forStream(context);
-            return new Scan(of.tree, () -> source, bounds, valuePath, ownChanges(of, context, bounds)).stream();
+            return new Scan(of.tree, () -> source, bounds, valuePath, ownChanges(of, context, bounds));
         });
     }
 

@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -55,10 +54,7 @@ final class ListScan<T> implements AutoCloseable {
     }
 
     Stream<HeapEntry<Long, T>> stream() {
-        return Stream.iterate(List.<Element>of(), Objects::nonNull, elements -> nextElements())
-                .flatMap(List::stream)
-                .map(this::await)
-                .filter(Objects::nonNull);
+        return Batches.stream(this::nextElements, this::await);
     }
 
     private @Nullable HeapEntry<Long, T> await(Element element) {

@@ -12,8 +12,8 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,11 +77,12 @@ final class Scan implements AutoCloseable {
         unasked = next;
     }
 
-    Stream<Item> stream() {
-        return Stream.iterate(List.<Asked>of(), Objects::nonNull, items -> nextLeaf())
-                .flatMap(List::stream)
-                .map(this::await)
-                .filter(Objects::nonNull);
+    /** @param decode may read too */
+    <R> Stream<R> stream(Function<Item, R> decode) {
+        return Batches.stream(this::nextLeaf, asked -> {
+            Item item = await(asked);
+            return item == null ? null : decode.apply(item);
+        });
     }
 
     private @Nullable Item await(Asked asked) {
