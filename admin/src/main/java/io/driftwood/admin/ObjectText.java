@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ public final class ObjectText {
     private static final int MAX_FIELDS = 200;
     private static final int MAX_BYTES = 64;
     private static final int MAX_CHARS = 200;
+    private static final long LOCK_PATIENCE_NS = 5_000_000_000L;
+    private static final long LOCK_POLL_NS = 2_000_000;
 
     private ObjectText() {}
 
@@ -42,8 +45,36 @@ public final class ObjectText {
         }
     }
 
-    /** @throws BadArgumentException if there is no such object */
+    /** @throws BadArgumentException if there is no such object, or a transaction keeps it locked */
     static byte[] image(Operator operator, ClusterStatus status, long ref) {
+        long deadlineNs = System.nanoTime() + LOCK_PATIENCE_NS;
+        while (true) {
+            try {
+                return imageNow(operator, status, ref);
+            } catch (BadArgumentException refusal) {
+                if (!says(refusal, AdminCommand.LOCKED_OBJECT) || System.nanoTime() - deadlineNs > 0) throw refusal;
+                LockSupport.parkNanos(LOCK_POLL_NS);
+            }
+        }
+    }
+
+    static boolean exists(Operator operator, ClusterStatus status, long ref) {
+        try {
+            imageNow(operator, status, ref);
+            return true;
+        } catch (BadArgumentException refusal) {
+            if (says(refusal, AdminCommand.LOCKED_OBJECT)) return true;
+            // A node that has just stopped leading refuses too, and that says nothing of the object.
+            if (says(refusal, AdminCommand.NO_SUCH_OBJECT)) return false;
+            throw refusal;
+        }
+    }
+
+    private static boolean says(BadArgumentException refusal, String words) {
+        return String.valueOf(refusal.getMessage()).contains(words);
+    }
+
+    private static byte[] imageNow(Operator operator, ClusterStatus status, long ref) {
         int shard = Refs.shard(ref);
         return operator.askNode(
                 Leaders.address(status, shard), AdminCommand.OBJECT, String.valueOf(shard), Refs.format(ref));
@@ -55,6 +86,7 @@ public final class ObjectText {
             case ObjectLayout.CHANNEL -> "a channel (first cell, last cell; length, capacity)";
             case ObjectLayout.CELL -> "a cell of a channel (next cell, message; the message's type)";
             case ObjectLayout.MESSAGE -> "a message in a channel,";
+            case ObjectLayout.BEFORE_IMAGE -> "a transaction's copy of an object as it was,";
             default -> "an object of type " + Table.printable(types.name(type)) + ",";
         };
     }

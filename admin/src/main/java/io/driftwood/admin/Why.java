@@ -15,21 +15,29 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Searches backwards from an object for a root. Each step asks every shard what points to the objects found so far, so
  * it costs a scan of the heap, in the background. The heap goes on changing meanwhile. A program holds whatever
- * it is working on, so the search goes on past one, until it finds a named root or runs out.
+ * it is working on, so the search goes on past one, until it finds a named root or runs out. To find none proves nothing: a
+ * reference may have moved behind the scan, or to a program since its report. Only the collector can tell garbage.
  */
 public final class Why {
     private static final int MAX_STEPS = 200;
     private static final int TARGETS_PER_STEP = 1000;
 
-    private static final List<Referrer.Kind> LASTING_FIRST =
-            List.of(Referrer.Kind.ROOT, Referrer.Kind.TICKET, Referrer.Kind.PROGRAM, Referrer.Kind.MIGRATION);
+    private static final List<Referrer.Kind> LASTING_FIRST = List.of(
+            Referrer.Kind.ROOT,
+            Referrer.Kind.TICKET,
+            Referrer.Kind.PROGRAM,
+            Referrer.Kind.MIGRATION,
+            Referrer.Kind.TRANSACTION);
 
     private final Operator operator;
     private final ClusterStatus status;
@@ -43,6 +51,9 @@ public final class Why {
     /** Followed last: an index's map has the same values, under keys that can be shown. */
     private final ArrayDeque<Long> indexNodes = new ArrayDeque<>();
 
+    /** The programs that hold more than their shards keep lists of. */
+    private final Set<Long> unlisted = new TreeSet<>();
+
     private @Nullable Referrer best;
     private boolean sawAll = true;
 
@@ -54,8 +65,7 @@ public final class Why {
     }
 
     public String explain(long ref) {
-        if (!exists(ref))
-            return Refs.format(ref) + " is not in the heap. If it ever was, it has been freed as garbage.";
+        if (!ObjectText.exists(operator, status, ref)) return freed(ref);
         frontier.add(ref);
         for (int step = 0; step < MAX_STEPS && !isExhausted() && !isNamed(best); step++) step(ref);
         boolean complete = sawAll && isExhausted();
@@ -67,10 +77,25 @@ public final class Why {
                             ? "\nNo named root leads to it."
                             : "\nA named root may lead to it too: the search gave up after " + others + ".");
         }
-        if (complete)
-            return Refs.format(ref) + " is garbage awaiting collection: no root leads to it"
-                    + (onward.isEmpty() ? "." : ", nor to the " + others + " from which it can be reached.");
-        return "The search gave up before it found a root for " + Refs.format(ref) + ", after " + others + ".";
+        if (!ObjectText.exists(operator, status, ref)) return freed(ref);
+        if (!complete)
+            return "The search gave up before it found a root for " + Refs.format(ref) + ", after " + others + ".";
+        return "The search found no root for " + Refs.format(ref)
+                + (onward.isEmpty() ? "." : ", nor for the " + others + " from which it can be reached.")
+                + aboutUnlisted()
+                + "\nIt may be alive all the same: the heap changes during a search, and shards know what programs hold only"
+                + " from their reports. If it is not, the next full cycle frees it.";
+    }
+
+    private static String freed(long ref) {
+        return Refs.format(ref) + " is not in the heap. If it ever was, it has been freed as garbage.";
+    }
+
+    private String aboutUnlisted() {
+        return unlisted.stream()
+                .map(id -> "\nProgram " + id + Table.printable(programName(id))
+                        + " may hold it: its report was too long to keep.")
+                .collect(Collectors.joining());
     }
 
     private boolean isExhausted() {
@@ -96,22 +121,13 @@ public final class Why {
     }
 
     private void found(Referrer referrer, long end) {
-        if (referrer.kind() != Referrer.Kind.OBJECT) {
+        if (referrer.kind() == Referrer.Kind.UNLISTED_PROGRAM) {
+            unlisted.add(referrer.holder());
+        } else if (referrer.kind() != Referrer.Kind.OBJECT) {
             if (best == null || LASTING_FIRST.indexOf(referrer.kind()) < LASTING_FIRST.indexOf(best.kind()))
                 best = referrer;
         } else if (referrer.holder() != end && onward.putIfAbsent(referrer.holder(), referrer) == null) {
             (referrer.type() == StoredKeys.INDEX_NODE_TYPE ? indexNodes : frontier).add(referrer.holder());
-        }
-    }
-
-    private boolean exists(long ref) {
-        try {
-            ObjectText.image(operator, status, ref);
-            return true;
-        } catch (BadArgumentException refusal) {
-            // A node that has just stopped leading refuses too, and that says nothing of the object.
-            if (String.valueOf(refusal.getMessage()).contains("no such object")) return false;
-            throw refusal;
         }
     }
 
@@ -156,11 +172,14 @@ public final class Why {
                     case ROOT -> "the named root \"" + referrer.name() + "\"";
                     case TICKET -> "a ticket that has not been redeemed";
                     case MIGRATION -> "a migration that is under way";
-                    case PROGRAM ->
+                    case TRANSACTION -> "a transaction that is under way";
+                    case PROGRAM, UNLISTED_PROGRAM ->
                         "program " + referrer.holder() + programName(referrer.holder()) + ", at its latest report";
                     case OBJECT ->
                         switch (referrer.type()) {
                             case ObjectLayout.FORWARDER -> "which has migrated to";
+                            case ObjectLayout.BEFORE_IMAGE ->
+                                "a locked object as it was, whose reference " + referrer.field() + " is";
                             case ObjectLayout.CHANNEL -> "a channel, whose queue has";
                             case ObjectLayout.MESSAGE ->
                                 "a queued message, whose reference " + referrer.field() + " is";

@@ -3,6 +3,7 @@ package io.driftwood.cli;
 import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.Types;
 import io.driftwood.admin.Why;
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Operator;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;
@@ -12,7 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "why", description = "Shows what keeps an object alive, or says that it is garbage.")
+@Command(name = "why", description = "Shows what keeps an object alive, or says that it has been freed.")
 final class WhyCommand implements Callable<Integer> {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
@@ -35,14 +36,23 @@ final class WhyCommand implements Callable<Integer> {
     private static ClusterStatus afterFreshReports(Operator operator) throws InterruptedException {
         ClusterStatus status = operator.status();
         long before = status.cycle().cycle();
-        if (status.coordinator() != 0) operator.collect();
+        boolean isComing = status.coordinator() != 0 && startsCycle(operator);
         long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
-        while (status.coordinator() != 0 && System.nanoTime() - deadlineNs < 0) {
+        while (isComing && status.coordinator() != 0 && System.nanoTime() - deadlineNs < 0) {
             Thread.sleep(100);
             status = operator.status();
             if (status.lastFullCycle() > before) return status;
         }
         System.out.println("No cycle is completing, so what programs hold may be missed. See `driftwood status`.");
         return status;
+    }
+
+    private static boolean startsCycle(Operator operator) {
+        try {
+            operator.collect();
+            return true;
+        } catch (BadArgumentException cyclesWait) {
+            return false;
+        }
     }
 }

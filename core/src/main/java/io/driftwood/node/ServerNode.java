@@ -190,8 +190,8 @@ public final class ServerNode implements Actor {
     }
 
     private static void showObject(AdminRequest request, Shard shard, long[] refs) {
-        if (refs.length == 1 && shard.contains(refs[0])) request.answer(out -> shard.copyImage(refs[0], out));
-        else request.refuse("There is no such object. It may have been freed.");
+        if (refs.length == 1) shard.show(refs[0], request::answer, request::refuse);
+        else request.refuse(AdminCommand.NO_SUCH_OBJECT);
     }
 
     private void fromNode(MessageType type, int group, Link from, Reader body) {

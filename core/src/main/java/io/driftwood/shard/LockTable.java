@@ -78,6 +78,12 @@ final class LockTable {
         if (count > 0 && readers.containsKey(ref)) throw locked(ref);
     }
 
+    /** The transaction whose undecided writes the object holds, or null. */
+    @Nullable
+    Prepared writerOf(long ref) {
+        return writers.get(ref);
+    }
+
     boolean isLocked(long ref) {
         return writers.containsKey(ref) || readers.containsKey(ref);
     }

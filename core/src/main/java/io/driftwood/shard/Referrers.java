@@ -3,11 +3,14 @@ package io.driftwood.shard;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Referrer;
+import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Referrers {
     private static final int SLICE_WORK = 4096;
     private static final int MAX_REPORTED = 1 << 18;
+    private static final int MAX_UNLISTED = 16;
 
     /** What a list takes even if it is empty, in references. */
     private static final int LIST_WORDS = 4;
@@ -23,6 +27,9 @@ final class Referrers {
 
     /** What each program marked here in the latest cycle. Nowhere else does a shard learn what programs hold. */
     private final Map<Integer, List<long[]>> reports = new TreeMap<>();
+
+    /** The programs of whose reports only a part is kept. */
+    private final Set<Integer> unlisted = new TreeSet<>();
 
     private long reportsCycle;
     private int reportedCount;
@@ -42,8 +49,13 @@ final class Referrers {
             reportsCycle = cycle;
             reportedCount = 0;
             reports.clear();
+            unlisted.clear();
         }
-        if (cycle < reportsCycle || reportedCount + refs.length > MAX_REPORTED) return;
+        if (cycle < reportsCycle) return;
+        if (reportedCount + refs.length > MAX_REPORTED) {
+            if (unlisted.size() < MAX_UNLISTED) unlisted.add(program);
+            return;
+        }
         reportedCount += LIST_WORDS + refs.length;
         reports.computeIfAbsent(program, _ -> new ArrayList<>()).add(refs);
     }
@@ -57,10 +69,13 @@ final class Referrers {
         found = new ArrayList<>();
         slot = 0;
         field = 0;
+        for (int program : unlisted) found.add(Referrer.root(Refs.NULL, Referrer.Kind.UNLISTED_PROGRAM, program, ""));
         state.pins.forEachRoot((name, ref) -> offer(ref, Referrer.Kind.ROOT, 0, name));
         state.pins.forEachTicket(ticket -> offer(ticket.ref(), Referrer.Kind.TICKET, ticket.number(), ""));
         state.outgoing.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
         state.incoming.forEachPin(ref -> offer(ref, Referrer.Kind.MIGRATION, 0, ""));
+        state.outbox.forEachPin(ref -> offer(ref, Referrer.Kind.TRANSACTION, 0, ""));
+        state.locks.forEachPin(ref -> offer(ref, Referrer.Kind.TRANSACTION, 0, ""));
         reports.forEach((program, held) -> {
             if (state.collector.isFenced(program)) return;
             for (long[] refs : held) for (long ref : refs) offer(ref, Referrer.Kind.PROGRAM, program, "");

@@ -7,8 +7,10 @@ import io.driftwood.gc.GcCommandHandler;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Bitmap;
 import io.driftwood.platform.Link;
+import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.raft.Group;
 import io.driftwood.raft.StateMachine;
+import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
@@ -67,8 +69,27 @@ public final class Shard implements StateMachine {
 
     /** Looks for what points to these objects, and answers later. A member that does not lead never answers. */
     public void findReferrers(long[] targets, Consumer<List<Referrer>> answer) {
-        if (leader != null)
-            leader.handler.referrers.find(LongStream.of(targets).sorted().toArray(), answer);
+        whenConfirmed(term ->
+                term.handler.referrers.find(LongStream.of(targets).sorted().toArray(), answer));
+    }
+
+    /** Gives an operator the object's committed image, or the reason why not. A member that does not lead never answers. */
+    public void show(long ref, Consumer<Consumer<Writer>> answer, Consumer<String> refusal) {
+        whenConfirmed(_ -> {
+            // X7. Neither image of a locked object will do: its home may have committed, and may not.
+            LockTable.Prepared writer = state.locks.writerOf(ref);
+            if (!contains(ref)) refusal.accept(AdminCommand.NO_SUCH_OBJECT);
+            else if (writer == null) answer.accept(out -> copyImage(ref, out));
+            else
+                refusal.accept(AdminCommand.LOCKED_OBJECT + " of program " + writer.id.program()
+                        + ", until its home, shard " + writer.home + ", says whether that has committed.");
+        });
+    }
+
+    /** R2: a deposed leader would show what has since been overwritten. */
+    private void whenConfirmed(Consumer<ShardLeader> task) {
+        ShardLeader term = leader;
+        if (term != null && term.log.admitsTask(Priority.SMALL)) term.log.confirm(() -> task.accept(term));
     }
 
     public GcCommandHandler gcCommandHandler() {

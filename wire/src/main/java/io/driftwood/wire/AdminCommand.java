@@ -39,6 +39,12 @@ public enum AdminCommand {
     /** {@code SHARD REF}, asked of the shard's leader: answers the object's {@link ObjectLayout}, without holding it. */
     OBJECT(true);
 
+    /** How a refusal of {@link #OBJECT} begins, if the object is not in the heap. */
+    public static final String NO_SUCH_OBJECT = "There is no such object. It may have been freed.";
+
+    /** Likewise, if it holds writes that may yet be undone. */
+    public static final String LOCKED_OBJECT = "The object is locked by a transaction";
+
     private final boolean operatorsOnly;
 
     AdminCommand(boolean operatorsOnly) {

@@ -18,7 +18,11 @@ public record Referrer(long target, Kind kind, long holder, int field, int type,
         TICKET(2),
         MIGRATION(3),
         /** As of its latest report. */
-        PROGRAM(4);
+        PROGRAM(4),
+        /** An object on its way to another shard points to it, or it is a before-image. */
+        TRANSACTION(5),
+        /** A program whose latest report was too long to keep. It has no target, and may hold any. */
+        UNLISTED_PROGRAM(6);
 
         private static final Codes<Kind> CODES = Codes.of(Kind.class);
 
