@@ -74,7 +74,7 @@ public final class Why {
             if (isNamed(best)) return path(best, ref);
             return path(best, ref)
                     + (complete
-                            ? "\nNo named root leads to it."
+                            ? "\nThe search found no named root, but can miss one whose path is changing. Ask again to be surer."
                             : "\nA named root may lead to it too: the search gave up after " + others + ".");
         }
         if (!ObjectText.exists(operator, status, ref)) return freed(ref);

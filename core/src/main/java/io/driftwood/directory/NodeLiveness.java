@@ -225,13 +225,24 @@ public final class NodeLiveness implements NodeObservations {
         return isNeeded(node, map.directoryGroup()) || map.shards().stream().anyMatch(shard -> isNeeded(node, shard));
     }
 
+    /** That no report names the node proves nothing: a member that restarts is dropped before it is replaced (R8). */
     private boolean isNeeded(int node, ShardEntry group) {
         if (group.isOn(node)) return true;
         MemberReport leader = leader(group);
-        if (leader != null) return leader.status().members().contains(node);
         List<MemberReport> members = members(group.id());
-        if (members.isEmpty()) return group.open();
-        return members.stream().anyMatch(member -> member.status().members().contains(node));
+        List<MemberReport> believed = leader == null ? members : List.of(leader);
+        if (believed.stream().anyMatch(member -> member.status().members().contains(node))) return true;
+        boolean hadCopy = members.stream()
+                .anyMatch(member -> member.node() == node && member.status().lastIndex() > 0);
+        // A node deletes its copy only once the group is whole without it.
+        if (isHeard(node)) return hadCopy;
+        if (!group.open() || (report(node) != null && !hadCopy)) return false;
+        return believed.stream().map(MemberReport::status).noneMatch(member -> hasAllVoters(member, group));
+    }
+
+    private static boolean hasAllVoters(MemberStatus member, ShardEntry group) {
+        return member.epoch() >= group.epoch()
+                && member.voters().stream().filter(group::isOn).count() == group.nodes().length;
     }
 
     @Override

@@ -162,7 +162,7 @@ final class HostedGroups {
         return print;
     }
 
-    /** The groups that the map puts here and whose members are not yet up to date. */
+    /** The groups that count on a member here which is not yet up to date. */
     List<Integer> behind() {
         List<Integer> behind = new ArrayList<>();
         if (isBehind(self.map().directoryGroup())) behind.add(Refs.DIRECTORY);
@@ -173,8 +173,10 @@ final class HostedGroups {
     }
 
     private boolean isBehind(ShardEntry group) {
-        if (!group.isOn(self.id())) return false;
         MemberStatus status = replication.status(group.id());
+        // A member that restarts on its way out is not taken back. Its group is a voter short until its copy may go
+        // (R8).
+        if (!group.isOn(self.id()) && (status == null || status.lastIndex() == 0)) return false;
         return status == null || !status.caughtUp();
     }
 

@@ -211,7 +211,7 @@ class CommandsTest {
                 Scope scope = heap.scope()) {
             String held = text(scope.allocate(Draft.of()));
             driftwood.succeeds("programs", "hoarder");
-            driftwood.succeeds("why " + held, "(hoarder)", "No named root leads to it");
+            driftwood.succeeds("why " + held, "(hoarder)", "The search found no named root");
             driftwood.fails(
                     "evict " + heap.programId() + " --credentials " + cluster.programCredentials(),
                     "not an operator's");

@@ -29,8 +29,7 @@ final class Balancer {
     }
 
     void balance() {
-        long hosts =
-                model.usable.stream().map(node -> node.entry.host()).distinct().count();
+        long hosts = model.usableHosts();
         separate(model.directory, hosts);
         for (GroupModel shard : model.shards) separate(shard, hosts);
         evenMembers();
@@ -40,9 +39,9 @@ final class Balancer {
     private void separate(GroupModel group, long hosts) {
         for (NodeModel member : List.copyOf(group.members.reversed())) {
             if (group.sharingHost(member, member) == 0 || steps == 0 || !group.isAtRest()) continue;
-            if (group.members.stream().map(node -> node.entry.host()).distinct().count() >= hosts) return;
+            if (group.isAsApartAsOn(hosts)) return;
             NodeModel target = PlacementPlanner.bestTarget(model, group, member);
-            if (target == null || group.sharingHost(target, member) > 0) return;
+            if (target == null || group.sharingHost(target, member) >= group.sharingHost(member, member)) continue;
             model.replace(group, member, target);
             steps--;
         }

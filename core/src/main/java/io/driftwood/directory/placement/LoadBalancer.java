@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The moves that are made for the sake of requests: a busy node exchanges a member of a busy shard for one of a quiet shard
  * on an idle node. A leader goes for a leader and a follower for a follower, so the {@link Balancer}'s counts stay as they
- * are, and the {@link MemoryBalancer} is left nothing to undo. Each exchange evens the load, so they come to an end.
+ * are, and it is made only if a rehearsal leaves the other balancers nothing to do. Each exchange evens the load, so they come to an end.
  */
 final class LoadBalancer {
     /** A node with less work than this is not worth a copy. */
@@ -25,15 +25,19 @@ final class LoadBalancer {
 
     private static final int MAX_EXCHANGES_AT_ONCE = 8;
     private static final int MAX_TARGETS = 4;
+    private static final int MAX_REHEARSALS = 16;
 
     /** @param peak the load of the busier of the two nodes afterwards */
     private record Exchange(MemberMove hot, MemberMove cold, double peak) {}
 
     private final PlacementModel model;
+    private final DirectorySettings settings;
     private final CapacityGauge gauge;
+    private int rehearsals;
 
     LoadBalancer(PlacementModel model, DirectorySettings settings) {
         this.model = model;
+        this.settings = settings;
         gauge = new CapacityGauge(model, settings.shardCapBytes());
     }
 
@@ -47,8 +51,8 @@ final class LoadBalancer {
             if (made == MAX_EXCHANGES_AT_ONCE || load(busy) < BUSY_PER_SECOND) return;
             Exchange exchange = best(busy, idlestFirst.subList(0, Math.min(MAX_TARGETS, idlestFirst.size())));
             if (exchange == null) continue;
-            make(exchange.hot);
-            make(exchange.cold);
+            make(exchange.hot, model);
+            make(exchange.cold, model);
             idlestFirst.remove(exchange.hot.to());
             made++;
         }
@@ -83,7 +87,11 @@ final class LoadBalancer {
             }
         }
         found.sort(Comparator.comparingDouble(Exchange::peak).thenComparingLong(each -> each.hot.shard().bytes));
-        return found.stream().filter(this::suitsMemory).findFirst().orElse(null);
+        return found.stream()
+                .filter(this::suitsMemory)
+                .filter(this::wouldLast)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Whether it wastes no memory, and either evens the data or leaves it too even to be spread. */
@@ -102,9 +110,25 @@ final class LoadBalancer {
         return isEven && gauge.isNoLoss(capacity);
     }
 
-    private void make(MemberMove move) {
-        boolean leads = move.shard().home() == move.from();
-        model.replace(move.shard(), move.from(), move.to());
-        if (leads) model.makeHome(move.shard(), move.to());
+    /** Whether the other balancers would rest after it. A move of theirs could undo it, and the two go round for ever. */
+    private boolean wouldLast(Exchange exchange) {
+        if (rehearsals++ >= MAX_REHEARSALS) return false;
+        PlacementModel rehearsal = model.whenSettled();
+        make(exchange.hot, rehearsal);
+        make(exchange.cold, rehearsal);
+        rehearsal = rehearsal.whenSettled();
+        new Balancer(rehearsal, settings, MAX_EXCHANGES_AT_ONCE).balance();
+        new MemoryBalancer(rehearsal, settings).balance();
+        return rehearsal.isStill();
+    }
+
+    /** In the move's own model, or in a copy of it. */
+    private static void make(MemberMove move, PlacementModel model) {
+        GroupModel shard = model.shard(move.shard().id);
+        NodeModel from = model.node(move.from().id());
+        NodeModel to = model.node(move.to().id());
+        boolean leads = shard.home() == from;
+        model.replace(shard, from, to);
+        if (leads) model.makeHome(shard, to);
     }
 }

@@ -11,6 +11,8 @@ import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Fullness;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +65,11 @@ final class PlacementModel {
 
         boolean canTake(GroupModel group) {
             if (group.fresh || group.votes(this)) return true;
-            return incoming < MAX_INCOMING && (group.bytes == 0 || freeBytes() >= group.bytes);
+            return incoming < MAX_INCOMING && hasRoomFor(group);
+        }
+
+        boolean hasRoomFor(GroupModel group) {
+            return group.bytes == 0 || freeBytes() >= group.bytes;
         }
 
         long memoryBytes() {
@@ -195,6 +201,21 @@ final class PlacementModel {
             return sharing;
         }
 
+        /** The member that shares its host with the most others. */
+        NodeModel mostCrowded() {
+            return Collections.max(members.reversed(), Comparator.comparingInt(node -> sharingHost(node, node)));
+        }
+
+        int mostOnOneHost() {
+            return sharingHost(mostCrowded(), null);
+        }
+
+        /** Whether no placement on so many hosts could share them less. */
+        boolean isAsApartAsOn(long hosts) {
+            long used = members.stream().map(node -> node.host).distinct().count();
+            return used >= hosts && mostOnOneHost() <= Math.ceilDiv(members.size(), hosts);
+        }
+
         ShardEntry toEntry() {
             int[] ids = new int[members.size()];
             for (int i = 0; i < ids.length; i++) ids[i] = members.get(i).id();
@@ -309,6 +330,10 @@ final class PlacementModel {
         return usable.stream()
                 .mapToDouble(node -> node.fill(0) * node.fill(0) * node.memoryBytes())
                 .sum();
+    }
+
+    long usableHosts() {
+        return usable.stream().map(node -> node.host).distinct().count();
     }
 
     NodeModel node(int id) {

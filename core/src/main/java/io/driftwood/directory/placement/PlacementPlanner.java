@@ -51,7 +51,7 @@ public final class PlacementPlanner {
         MemoryHandover handover = new MemoryHandover(model);
         if (calm) {
             model.setSparesAside();
-            planner.growDirectory();
+            planner.resizeDirectory();
             for (GroupModel shard : model.shards) planner.resize(shard);
             boolean allPlaced = planner.placeNewShards();
             // Balancing before every new shard has its place would copy members to nodes that are about to fill.
@@ -131,11 +131,26 @@ public final class PlacementPlanner {
         if (leaving == null && isCopied(group)) leaving = first(group, NodeModel::isLeaving);
         if (leaving == null) return null;
         NodeModel target = bestTarget(model, group, leaving);
+        if (target != null && isWorthWaiting(group, leaving, target)) return null;
         if (target == null && leaving.liveness == Liveness.DEAD) target = lastResort(group);
         if (target == null) return leaving;
         model.replace(group, leaving, target);
         steps--;
         return null;
+    }
+
+    /**
+     * Whether a node on a better host is only busy with copies; or, in a drain, has only just fallen silent. With two voters
+     * on one host, a write could be confirmed on that host alone.
+     */
+    private boolean isWorthWaiting(GroupModel group, NodeModel leaving, NodeModel target) {
+        int sharing = group.sharingHost(target, leaving);
+        return sharing > 0
+                && model.nodes.stream()
+                        .filter(node -> leaving.liveness == Liveness.DEAD ? node.isUsable() : !node.isLeaving())
+                        .anyMatch(node -> !group.members.contains(node)
+                                && group.sharingHost(node, leaving) < sharing
+                                && node.hasRoomFor(group));
     }
 
     /** A node that has come back with less memory than its members take gives them up, the largest first. */
@@ -195,10 +210,25 @@ public final class PlacementPlanner {
             model.remove(directory, stuck);
     }
 
-    private void growDirectory() {
+    /** Three members on three hosts outlive any one of them, and five don't if three must share a host. */
+    private boolean suitsFullDirectory() {
+        if (model.usableHosts() < REPLICATION_FACTOR) return model.usable.size() >= DIRECTORY_MEMBERS;
+        int places = model.usable.stream()
+                .map(node -> node.host)
+                .distinct()
+                .mapToInt(host -> Math.min(host.usableNodes, DIRECTORY_MEMBERS / 2))
+                .sum();
+        return places >= DIRECTORY_MEMBERS;
+    }
+
+    private void resizeDirectory() {
         GroupModel directory = model.directory;
-        int wanted = model.usable.size() >= DIRECTORY_MEMBERS ? DIRECTORY_MEMBERS : REPLICATION_FACTOR;
-        if (directory.members.size() >= wanted || !directory.isAtRest()) return;
+        if (!directory.isAtRest()) return;
+        int size = directory.members.size();
+        int wanted = suitsFullDirectory() ? DIRECTORY_MEMBERS : REPLICATION_FACTOR;
+        if (size > wanted && 2 * directory.mostOnOneHost() >= size && model.usableHosts() >= REPLICATION_FACTOR)
+            model.remove(directory, directory.mostCrowded());
+        if (size >= wanted) return;
         NodeModel target = model.usable.stream()
                 .filter(node -> !directory.members.contains(node))
                 .min(Comparator.comparingInt(node -> directory.sharingHost(node, null)))

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -250,6 +251,17 @@ final class ProblemList {
                     + " for them. If this lasts, give it more memory.");
     }
 
+    private void ofDirectorysHosts(Map<Integer, String> hostOf) {
+        Map<String, List<Integer>> byHost = new TreeMap<>();
+        for (int node : map.directory())
+            byHost.computeIfAbsent(hostOf.get(node), _ -> new ArrayList<>()).add(node);
+        byHost.forEach((host, members) -> {
+            if (members.size() > 1 && 2 * members.size() >= map.directory().length)
+                add("The directory would have no majority without " + StatusFormat.nodes(members)
+                        + ", which share the host " + host + ".");
+        });
+    }
+
     private void ofHosts(List<ClusterStatus.Group> groups, List<ClusterStatus.Node> nodes) {
         Map<Integer, String> hostOf = new HashMap<>();
         for (ClusterStatus.Node node : nodes) hostOf.put(node.id(), node.host());
@@ -262,12 +274,13 @@ final class ProblemList {
                         < group.nodes().length)
                 .mapToInt(ClusterStatus.Group::id)
                 .toArray();
-        if (sharing.length == 0) return;
         long hosts = nodes.stream()
                 .filter(node -> node.state() != NodeState.DRAINING && node.state() != NodeState.DRAINED)
                 .map(ClusterStatus.Node::host)
                 .distinct()
                 .count();
+        if (hosts >= REPLICATION_FACTOR) ofDirectorysHosts(hostOf);
+        if (sharing.length == 0) return;
         add("Members share a host in " + StatusFormat.list("shard", sharing) + ", so losing that host could lose data."
                 + (hosts < REPLICATION_FACTOR ? " Three hosts are needed, and the cluster has " + hosts + "." : ""));
     }
