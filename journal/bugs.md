@@ -786,9 +786,9 @@ A trace shows the log at 244 to 257 KB for a state of 5 KB, and still growing in
 
 ## `recover --gone` did not force a shard that had lost one disk
 
-**Open.** Seeds 918438 and 966983 at e98137f, "the cluster does not repair itself". One member of a shard was gone for good, and the other two had their logs. The simulator's operator names the node and accepts no loss, and the shard
+**Fixed**, as [operations-12](bugs/operations-12.md). Seeds 918438 and 966983 at e98137f, "the cluster does not repair itself". One member of a shard was gone for good, and the other two had their logs. The simulator's operator names the node and accepts no loss, and the shard
 stayed without a leader for 80 s. In both, a former member still had an old copy, whose witnesses were five nodes. By reading, `NodeRemoval.ofStuck` joins the witnesses of every copy, so it would count a second node as absent, though that
-is up and merely has no copy any more, and ask for `--accept-loss`. That errs on the safe side. The plan itself is not in the trace, so this is not proved. Both still fail at c28172f.
+is up and merely has no copy any more, and ask for `--accept-loss`. That errs on the safe side. The plan itself is not in the trace, so this is not proved. Both still failed at c28172f.
 
 ## The simulator struck a node that was not in the map
 

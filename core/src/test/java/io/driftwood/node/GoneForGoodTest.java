@@ -140,6 +140,32 @@ class GoneForGoodTest {
         }
     }
 
+    /** Seeds 918438 and 966983. */
+    @Test
+    void aFormerMembersOldCopyIsNoSecondLostDisk() {
+        try (TestCluster cluster = TestCluster.of(6)) {
+            int[] first = cluster.status().shards().getFirst().nodes();
+            String former = cluster.addressOf(first[0]);
+            String retired = cluster.addressOf(first[1]);
+            cluster.kill(former);
+            cluster.awaitSettled(5);
+            assertTrue(cluster.command(AdminCommand.DRAIN, retired).ok());
+            cluster.await("empty", () -> cluster.node(retired).members().isEmpty());
+            int[] now = cluster.status().shards().getFirst().nodes();
+
+            List<String> rest = new ArrayList<>();
+            for (ServerNode node : cluster.nodes()) if (node.id() != now[2]) rest.add(cluster.addressOf(node.id()));
+            cluster.destroy(cluster.addressOf(now[2]));
+            rest.forEach(address -> restart(cluster, address));
+            cluster.start(former);
+            cluster.run(5000 * MS);
+            for (Step step : plan(cluster, "" + now[2]).steps())
+                assertFalse(
+                        step.group() == 1 && step.action() == Action.FORCE_WITH_LOSS,
+                        "one disk is lost, but: " + step.text());
+        }
+    }
+
     /** Members move and lag, and then up to three disks go at once. What was applied anywhere was committed. */
     @Test
     void noGroupIsCalledSafeUnlessASurvivorHasAllThatWasCommitted() {
