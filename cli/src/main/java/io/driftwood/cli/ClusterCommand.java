@@ -41,6 +41,8 @@ final class ClusterCommand {
                 description = "Each node's limit. Default: a share of the machine's.")
         private @Nullable String memory;
 
+        // As a node's --credentials (journal/jvm-and-transport.md). Off, because a local cluster listens only on
+        // loopback. Turn it on to try a program with credentials, or on a machine that others use.
         @Option(names = "--tls", description = "Makes credentials, and requires them from now on.")
         private boolean tls;
 

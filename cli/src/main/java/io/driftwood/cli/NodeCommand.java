@@ -82,18 +82,30 @@ final class NodeCommand implements Runnable {
             description = "The most that its files may take. Three times --memory is enough. Default: what is free.")
     private @Nullable String disk;
 
+    // Gains: peers are authenticated, and traffic is encrypted. Off, because it needs certificates, and took about 11%
+    // more of the nodes' processor time in one pair of runs (journal/jvm-and-transport.md). Turn it on for any cluster
+    // that listens beyond loopback.
     @Option(names = "--credentials", paramLabel = "DIR", description = "The node directory from `certs`. Turns TLS on.")
     private @Nullable Path credentials;
 
+    // Gains: a cluster across machines with no certificates, and without that cost of TLS
+    // (journal/jvm-and-transport.md). Off, because anyone who can reach the port then has full control. Turn it on only
+    // on a network where all are trusted.
     @Option(names = "--insecure", description = "Listens beyond loopback without credentials.")
     private boolean insecure;
 
+    // Gains: metrics, and checks of health for a supervisor. Its cost was not measured. Off, because the port has no
+    // TLS and no password. Turn it on in production, at a private address. journal/out-of-room.md has the alerts that
+    // need it.
     @Option(
             names = "--http",
             paramLabel = "HOST:PORT",
             description = "Serves /metrics, /health and /ready, without TLS.")
     private @Nullable Address http;
 
+    // Gains: fewer stalls. Without it, one run at 150,000 replans a second had a p99 of 21 ms, against 10 to 15 for its
+    // neighbours (journal/stalls.md). Off, because only an operator knows which core nothing else wants. Turn it on
+    // when the node has two cores or more to itself, and the bound of 5 ms matters.
     @Option(
             names = "--loop-core",
             paramLabel = "N",

@@ -77,14 +77,26 @@ public final class Options {
         return changed;
     }
 
-    /** The program never expires. If it dies, all garbage from before then stays until an operator evicts it, even if the heap fills. */
+    /**
+     * The program never expires. If it dies, all garbage from before then stays until an operator evicts it, even if the heap fills.
+     *
+     * <p>It gains handles that outlast any pause, which is no matter of speed and was not measured. It is off because one
+     * dead program can then fill the heap (journal/leases.md). Turn it on only under a debugger, or if a supervisor evicts
+     * the program when it dies.
+     */
     public Options neverExpire() {
         Options changed = copy();
         changed.leaseMs = NEVER;
         return changed;
     }
 
-    /** Once the program has expired or been evicted, every call fails. Otherwise the client joins again, and only old handles are void. */
+    /**
+     * Once the program has expired or been evicted, every call fails. Otherwise the client joins again, and only old handles are void.
+     *
+     * <p>It gains a program that can't go on by mistake with what it knew before; there is no gain to measure. It is off
+     * because a service then has to be restarted after each expiry (journal/leases.md). Turn it on if such a restart is what
+     * you want.
+     */
     public Options neverRejoin() {
         Options changed = copy();
         changed.rejoins = false;
@@ -94,6 +106,9 @@ public final class Options {
     /**
      * The client does not close by itself when the JVM exits. Shutdown hooks run in no order, so a program that uses the
      * heap in one needs this, and should close the client there.
+     *
+     * <p>There is no gain to measure. It is off because a program that exits without closing holds up full cycles for its
+     * lease, up to ten minutes (journal/bugs.md, "A program that exited without closing").
      */
     public Options stayOpenAtExit() {
         Options changed = copy();
@@ -119,6 +134,10 @@ public final class Options {
      * While many calls are in flight, packets leave at most this often, so that more calls share each. That saves CPU
      * here and on the nodes, and adds up to this much to a call. A program with few calls in flight never waits. The
      * default is none: on a slow network, calls share packets in any case.
+     *
+     * <p>Up to 0.4 ms took a replan from 1.08 packets and 40 µs to 0.56 and 30. It is off because the median went from about
+     * 3.3 ms to 5, and callers who take turns lost a quarter of their rate (journal/planner-cpu.md). Turn it on when
+     * processor time is scarcer than latency.
      */
     public Options linger(Duration linger) {
         if (linger.isNegative() || linger.compareTo(MAX_LINGER) > 0)
@@ -131,6 +150,9 @@ public final class Options {
     /**
      * Threads always sleep while they wait. Otherwise, while one thread alone makes blocking calls that take under 0.15 ms,
      * it and the client's loop stay awake between them. That halves a call's time, and keeps two cores busy.
+     *
+     * <p>It gains little: 125 to 132 µs of processor time for a read, against 134 to 155. It is off because the read then
+     * takes about 180 µs, against 67 (journal/blocking-calls.md). Turn it on if the program's cores are rationed.
      */
     public Options neverSpin() {
         Options changed = copy();
@@ -138,14 +160,24 @@ public final class Options {
         return changed;
     }
 
-    /** Has the listener told how long each call took, and how it ended. */
+    /**
+     * Has the listener told how long each call took, and how it ended.
+     *
+     * <p>It gains metrics of calls. There is none by default, since each call then pays for two looks at the clock and a
+     * callback, which was not measured (journal/spring-starter.md). Set one if you export metrics.
+     */
     public Options listener(CallListener listener) {
         Options changed = copy();
         changed.listener = listener;
         return changed;
     }
 
-    /** Uses TLS, with the {@code program} or {@code operator} directory that {@code driftwood certs} makes. */
+    /**
+     * Uses TLS, with the {@code program} or {@code operator} directory that {@code driftwood certs} makes.
+     *
+     * <p>It is off because the client can't guess where they are. A secured cluster needs it. It took about 5% more of a
+     * planner's processor time, in one pair of runs (journal/jvm-and-transport.md).
+     */
     public Options credentials(Path directory) {
         return with(() -> Credentials.ofToken(directory));
     }

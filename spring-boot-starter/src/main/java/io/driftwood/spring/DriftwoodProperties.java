@@ -43,6 +43,9 @@ public record DriftwoodProperties(
      * @param megabytes What each embedded node's objects may take.
      */
     public record Embedded(
+            // Gains: tests that need no cluster of their own; one was up in 1.8 s (journal/embedded-cluster.md). Off,
+            // because an application that had merely lost its seeds would then write to a heap that vanishes
+            // (journal/spring-starter.md). Turn it on in tests.
             @DefaultValue("false") boolean enabled,
             @DefaultValue("3") int nodes,
             @DefaultValue("256") int megabytes) {}

@@ -239,7 +239,10 @@ public final class EventLoop implements Loop, Network, Executor, AutoCloseable {
         return link;
     }
 
-    /** The property is for tests and experiments: docs/routing.md. */
+    /**
+     * The property forces relay groups on or off (docs/routing.md). It gains nothing for a user, since by default they come
+     * on when the network calls for them (journal/routing.md). Set it only to test or time them on a quick network.
+     */
     @Override
     public Grouping grouping() {
         return Grouping.valueOf(
