@@ -776,7 +776,6 @@ and then `DistantValuesTest` showed it for maps and lists on its first run. Such
 
 Seed 342. A member had been removed without hearing of it, and two of the three voters that it remembered were up. So the command said for ever that the shard "may go on by itself", though that member lacked
 committed entries, and the real configuration had no majority. A member that is behind what another has applied no longer counts as a candidate.
-and then `DistantValuesTest` showed it for maps and lists on its first run. Such a read now looks at the key again, and becomes a transaction if that has changed. [One case remains](new-user-trial.md#a-distant-value).
 
 ## A node stayed out of disk
 
