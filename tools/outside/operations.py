@@ -43,6 +43,16 @@ class Operations(Nemesis):
         self._await(lambda: all(self._groups_on(self.rig.status(), [node]) for node in new), 60, "a new node has taken no share in a minute")
         self._retire(*new)
 
+    def power_cut_while_growing(self):
+        """Shards are being founded and members moved. One new node's disk may have stood still since it joined. No disk is lost."""
+        new = [self._add_node(), self._add_node()]
+        self._await(lambda: len(self.rig.status()["nodes"]) == len(self.nodes), 60, "a new node has not joined in a minute")
+        if self.dice.random() < 0.5: new[0].disk("h")
+        self._hold(0, 8)
+        self._cut_power()
+        self._restart(self.nodes)
+        self._retire(*new)
+
     def gone_for_good(self):
         """One node is destroyed, and another restarts before it has been replaced. An operator recovers, which must lose nothing."""
         gone, other = self.dice.sample([node for node in self._shard()[1] if node is not self.nodes[0]], 2)
