@@ -148,7 +148,7 @@ final class Applier {
         }
         String damage = reader.damage();
         if (damage != null) {
-            log.damaged(damage);
+            log.damaged(log.checkpointIndex(), damage);
         } else if (reader.isDone()) {
             reader.close();
             loading = null;

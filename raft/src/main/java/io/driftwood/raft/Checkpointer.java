@@ -107,9 +107,8 @@ final class Checkpointer {
         // since the reserve is for one at a time (S9).
         DiskBudget budget = context.storage().budget();
         boolean takesTurns = isLarge || budget.isTight();
-        if (due
+        if (((due && appliedIndex > from) || log.checkpointDamage() != null)
                 && writer == null
-                && appliedIndex > from
                 && context.nowNs() >= retryAtNs
                 && (!takesTurns || context.checkpoints().claim(this))) {
             writer = log.beginCheckpoint(log.positionAt(appliedIndex));
@@ -124,7 +123,9 @@ final class Checkpointer {
         long spare = squeezed ? from : keeping(thresholdBytes / 2, maxEntries / 2);
         long forFollowers = Math.max(wantedIndex, keeping(3 * thresholdBytes, maxEntries + entryShare));
         // A follower that is waiting for room itself would otherwise keep its leader from ever making any.
-        if (squeezed && budget.pressure() == DiskBudget.Pressure.URGENT) forFollowers = from;
+        boolean isUrgent = budget.pressure() == DiskBudget.Pressure.URGENT
+                || context.storage().logDamage() != null;
+        if (squeezed && isUrgent) forFollowers = from;
         log.release(Math.min(from, Math.min(spare, forFollowers)));
     }
 

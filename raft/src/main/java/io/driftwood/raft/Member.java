@@ -244,7 +244,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
 
     /** The part of a turn that others are waiting for. Says whether another turn is wanted at once. */
     boolean sendMessages() {
-        String damage = log.damage();
+        String damage = log.damageAfter(applier.isLoading() ? 0 : applier.appliedIndex());
         if (damage != null) {
             newIncarnation("its copy is damaged");
             log.remember(log.committed());
@@ -392,11 +392,18 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         if (trouble != null) return trouble;
         if (applier.isUnloaded() && recovery == null)
             return "it stays on the disk, since the node has too little memory";
-        String problem = recovery == null ? "" : recovery.problem();
+        if (recovery == null) return mending();
+        String problem = recovery.problem();
         String why = log.whySetAside();
         return problem.isEmpty() || why == null
                 ? problem
                 : problem + "; its own copy is kept but not used, because " + why;
+    }
+
+    private String mending() {
+        String damage = log.checkpointDamage();
+        if (damage == null) damage = context.storage().logDamage();
+        return damage == null ? "" : "a file does not read back, and is being replaced from memory: " + damage;
     }
 
     void note(String event) {

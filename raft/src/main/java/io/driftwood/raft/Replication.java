@@ -197,6 +197,7 @@ public final class Replication {
         for (int i = members.size() - 1; i >= 0; i--) if (members.get(i).isRemoved()) remove(members.get(i));
         for (int i = 0; i < members.size(); i++) more |= members.get(i).sendMessages();
         context.storage().flush(); // Followers apply while the disk works.
+        if (context.clock().isTick()) context.storage().scrub(context.settings().scrubRestNs());
         if (context.clock().isTick() || isDiskWaitedFor()) reviewLogs();
         if (restoreLimit != null && !restoreLimit.review(members)) restoreLimit = null;
         more |= work();
@@ -254,6 +255,7 @@ public final class Replication {
                     .checkpointer()
                     .thresholdBytes(member.applier().machine());
         boolean isLong = context.storage().logBytes() > 2 * expectedBytes
+                || context.storage().logDamage() != null
                 || context.storage().budget().pressure() != DiskBudget.Pressure.NONE;
         for (Member member : members) member.reviewLog(MAX_ENTRIES / members.size(), isLong);
     }

@@ -38,20 +38,26 @@ final class ChunkDecoder {
     /** The next chunk, lent until the next call; or null if it needs another page, is done or has failed. */
     @Nullable
     Reader next() {
-        if (isDone() || damage != null) return null;
+        if (!checkNext()) return null;
+        int length = Bytes.i32(header, 0);
+        return length < 0 ? packer.unpack(chunk, -length) : reader.wrap(chunk, 0, length);
+    }
+
+    /** The same, but only says whether there was one. */
+    boolean checkNext() {
+        if (isDone() || damage != null) return false;
         headerFilled += take(header, headerFilled, CHUNK_HEADER_BYTES);
-        if (headerFilled < CHUNK_HEADER_BYTES) return null;
-        boolean isPacked = Bytes.i32(header, 0) < 0;
+        if (headerFilled < CHUNK_HEADER_BYTES) return false;
         int length = Math.abs(Bytes.i32(header, 0));
         if (length < 0 || length > Math.min(file.bytes(), CheckpointFile.MAX_CHUNK_BYTES)) return fail();
         if (chunk.length < length) chunk = new byte[length + length / 4];
         chunkFilled += take(chunk, chunkFilled, length);
-        if (chunkFilled < length) return null;
+        if (chunkFilled < length) return false;
         if (Bytes.i32(header, 4) != format.checksum(chunk, 0, length, file.salt() + chunksDone)) return fail();
         headerFilled = 0;
         chunkFilled = 0;
         chunksDone++;
-        return isPacked ? packer.unpack(chunk, length) : reader.wrap(chunk, 0, length);
+        return true;
     }
 
     private int take(byte[] into, int from, int to) {
@@ -61,9 +67,9 @@ final class ChunkDecoder {
         return count;
     }
 
-    private @Nullable Reader fail() {
+    private boolean fail() {
         damage = file.name() + " is corrupt at chunk " + chunksDone;
-        return null;
+        return false;
     }
 
     boolean isDone() {

@@ -8,6 +8,7 @@ import io.driftwood.wire.Reader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class LogReader {
     private final SharedLog log;
     private final DiskHealth health;
     private final int pageBytes;
+    private final BiConsumer<Segment, String> onDamage;
     private final LogFormat format = new LogFormat();
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
     private final Reader reader = new Reader();
@@ -41,7 +43,14 @@ final class LogReader {
 
     private boolean busy;
 
-    LogReader(Disk disk, Loop loop, SharedLog log, DiskHealth health, int pageBytes) {
+    LogReader(
+            Disk disk,
+            Loop loop,
+            SharedLog log,
+            DiskHealth health,
+            int pageBytes,
+            BiConsumer<Segment, String> onDamage) {
+        this.onDamage = onDamage;
         this.health = health;
         this.disk = disk;
         this.loop = loop;
@@ -153,7 +162,9 @@ final class LogReader {
             return;
         }
         windowEnd = 0; // so that whoever asks again gets a second reading
-        requests.removeFirst().callback.damaged(segment.file() + " is corrupt at byte " + offset);
+        String why = segment.file() + " is corrupt at byte " + offset;
+        onDamage.accept(segment, why);
+        requests.removeFirst().callback.damaged(why);
     }
 
     private void deliver(ByteBuffer buffer, int at) {

@@ -50,6 +50,71 @@ final class NamedRecords {
         if (!slot.writing) slot.writeLatest();
     }
 
+    /** One for each copy of each value. */
+    List<FileCheck> checks() {
+        List<FileCheck> checks = new ArrayList<>();
+        for (Slot slot : slots.values()) {
+            byte[] value = slot.value;
+            for (int copy = 0; value != null && !slot.writing && copy < 2; copy++)
+                checks.add(new CopyCheck(slot, copy, value));
+        }
+        return checks;
+    }
+
+    /** The generation of the value that a file holds, or 0 if it holds no sound one. */
+    private long generationIn(ByteBuffer bytes, String file) {
+        int length = bytes.getInt(24);
+        if (!format.hasStamp(bytes, file) || length < 0 || length > bytes.limit() - HEADER_BYTES) return 0;
+        return bytes.getInt(12) == format.checksum(bytes, 16, 12 + length, 0) ? bytes.getLong(16) : 0;
+    }
+
+    private final class CopyCheck implements FileCheck {
+        private final Slot slot;
+        private final int copy;
+        private final byte[] value;
+        private final long generation;
+        private boolean isRead;
+
+        CopyCheck(Slot slot, int copy, byte[] value) {
+            this.slot = slot;
+            this.copy = copy;
+            this.value = value;
+            generation = slot.generation;
+        }
+
+        @Override
+        public String file() {
+            return slot.file(copy);
+        }
+
+        @Override
+        public boolean isWanted() {
+            return !isRead && slot.generation == generation;
+        }
+
+        @Override
+        public long offset() {
+            return 0;
+        }
+
+        @Override
+        public int minBytes() {
+            return HEADER_BYTES + value.length;
+        }
+
+        @Override
+        public @Nullable String take(ByteBuffer piece) {
+            isRead = true;
+            return generationIn(piece, file()) == generation ? null : file() + " is corrupt or out of date";
+        }
+
+        @Override
+        public void mend(String why) {
+            slot.worseCopy = copy;
+            put(slot.name, value, () -> {});
+        }
+    }
+
     private final class Slot {
         final String name;
         final List<Runnable> waiting = new ArrayList<>();
@@ -78,12 +143,10 @@ final class NamedRecords {
         void load(int copy) {
             size(Math.clamp(disk.size(file(copy)), HEADER_BYTES, HEADER_BYTES + MAX_VALUE_BYTES));
             disk.readNow(file(copy), 0, buffer);
-            int length = buffer.getInt(24);
-            if (!format.hasStamp(buffer, file(copy)) || length < 0 || length > buffer.limit() - HEADER_BYTES) return;
-            if (buffer.getInt(12) != format.checksum(buffer, 16, 12 + length, 0)) return;
-            if (buffer.getLong(16) <= generation) return;
-            generation = buffer.getLong(16);
-            value = new byte[length];
+            long found = generationIn(buffer, file(copy));
+            if (found <= generation) return;
+            generation = found;
+            value = new byte[buffer.getInt(24)];
             buffer.get(HEADER_BYTES, value);
             worseCopy = 1 - copy;
         }

@@ -231,6 +231,18 @@ final class SharedLog {
         return segments.get(sequence);
     }
 
+    /** Those that have not been trimmed, oldest first. */
+    List<Segment> segments() {
+        return List.copyOf(segments.values());
+    }
+
+    /** Where the segment's last durable batch ends; or 0 if it has none, or was found corrupt at start-up. */
+    int durableBytes(Segment segment) {
+        var next = segments.higherEntry(segment.sequence());
+        long end = Math.min(durable, next == null ? durable : next.getValue().previousEnd());
+        return Segment.sequenceOf(end) == segment.sequence() ? Segment.offsetOf(end) : 0;
+    }
+
     /** The batch in memory that holds a position which is not durable yet. */
     WriteBuffer pendingBatch(long at) {
         for (WriteBuffer batch : pending) if (batch.holds(at)) return batch;

@@ -29,6 +29,12 @@ public final class Storage {
     private final IntHashSet releasing = new IntHashSet();
     private final SharedLog log;
     private final LogReader reader;
+    private final Scrubber scrubber;
+
+    /** The latest segment that has not read back as it was written, or 0; and how. */
+    private long damagedSequence;
+
+    private String segmentDamage = "";
 
     /**
      * Recovers what the disk holds, and checks every entry and checkpoint that is still needed. What it finds is
@@ -68,7 +74,8 @@ public final class Storage {
         }
         unusedSegments.forEach(file -> segmentFiles.giveBack(file, FilePool.ANYONE));
         log = new SharedLog(budget, loop, segmentFiles, health, found);
-        reader = new LogReader(disk, loop, log, health, settings.pageBytes());
+        reader = new LogReader(disk, loop, log, health, settings.pageBytes(), this::giveUp);
+        scrubber = new Scrubber(disk, loop, settings.pageBytes(), this::checks);
         found.groups().forEach((id, group) -> {
             groups.computeIfAbsent(id, _ -> new GroupLog(this, id)).recover(group, checkpoints);
             CheckpointFile file = group.summary.checkpoint();
@@ -227,6 +234,42 @@ public final class Storage {
             sequence = group.oldestSequence();
         }
         return oldest;
+    }
+
+    /** S10. Reads back about a page more of the files, unless it has been through them all within this time. */
+    public void scrub(long restNs) {
+        scrubber.step(restNs);
+    }
+
+    private List<FileCheck> checks() {
+        List<FileCheck> checks = new ArrayList<>(records.checks());
+        for (GroupLog group : groups.values()) {
+            StoredCheckpoint checkpoint = group.checkpoint();
+            if (checkpoint != null) checks.add(new CheckpointCheck(group, checkpoint));
+        }
+        LogFormat format = new LogFormat();
+        for (Segment segment : log.segments().reversed())
+            checks.add(new SegmentCheck(this, format, segment, budget.disk().blockBytes()));
+        return checks;
+    }
+
+    /** S10. A segment can't be repaired, but it can be made needless, with all before it. */
+    void giveUp(Segment segment, String why) {
+        if (isGivingUp(segment)) return;
+        damagedSequence = segment.sequence();
+        segmentDamage = why;
+        if (damagedSequence != log.headSequence()) return;
+        log.endSegment();
+        openSegment();
+    }
+
+    boolean isGivingUp(Segment segment) {
+        return segment.sequence() <= damagedSequence;
+    }
+
+    /** What is wrong with a segment that is still needed, or null. Until then {@link #oldestGroup} must not wait. */
+    public @Nullable String logDamage() {
+        return damagedSequence == 0 || log.segment(damagedSequence) == null ? null : segmentDamage;
     }
 
     /** Syncs of the log since start-up. */

@@ -1,6 +1,7 @@
 package io.driftwood.storage;
 
 import io.driftwood.wire.Invariants;
+import org.jspecify.annotations.Nullable;
 
 /** A durable checkpoint. Its file is kept while its owner (its writer's caller, then its group) or a reader needs it. */
 public final class StoredCheckpoint {
@@ -9,6 +10,7 @@ public final class StoredCheckpoint {
     private final CheckpointFile file;
     private int users = 1;
     private boolean claimed;
+    private @Nullable String damage;
 
     StoredCheckpoint(CheckpointStore store, int group, CheckpointFile file) {
         this.store = store;
@@ -47,6 +49,15 @@ public final class StoredCheckpoint {
         Invariants.check(users > 0, "a checkpoint is read before it is replaced or discarded");
         users++;
         return new CheckpointReader(store, this);
+    }
+
+    /** S10. Its file has not read back as it was written, so its group must write another. */
+    public void damaged(String why) {
+        damage = why;
+    }
+
+    public @Nullable String damage() {
+        return damage;
     }
 
     /** Gives up a checkpoint that no group has taken. It does nothing to one that a group has. */

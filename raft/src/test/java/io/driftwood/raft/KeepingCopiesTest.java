@@ -105,7 +105,7 @@ class KeepingCopiesTest {
     }
 
     @Test
-    void aLeaderThatFindsDamageSetsItsCopyAside() {
+    void aLeaderThatFindsDamageInWhatItSendsWritesItAgain() {
         cluster.run(3000);
         cluster.node(3).crash();
         cluster.run(3000);
@@ -113,10 +113,20 @@ class KeepingCopiesTest {
         cluster.run(500);
         spoilCheckpoints(cluster.node(1).disk());
         cluster.node(3).start();
-        cluster.await("damage", () -> keepsOldCopy(1));
-        cluster.hasOperator = true; // Node 3 has restarted too.
+        cluster.await("damage", () -> status(1).problem().contains("is corrupt"));
         cluster.settle();
-        cluster.await("release", () -> !keepsOldCopy(1));
+        restart(1);
+        assertFalse(keepsOldCopy(1));
+    }
+
+    @Test
+    void aMemberThatFindsDamageInWhatItLoadsSetsItsCopyAside() {
+        cluster.run(3000);
+        restart(3);
+        spoilCheckpoints(cluster.node(3).disk());
+        cluster.await("damage", () -> keepsOldCopy(3));
+        cluster.settle();
+        cluster.await("release", () -> !keepsOldCopy(3));
     }
 
     @Test

@@ -85,7 +85,7 @@ public final class LogCursor {
         fetchAhead(index, limit);
         Fetch first = fetches.getFirst();
         if (first.damage != null || first.trimmed) {
-            if (first.damage != null && ++badReadings >= TRIES) log.damaged(first.damage);
+            if (first.damage != null && ++badReadings >= TRIES) log.damaged(index, first.damage);
             abandonFetches();
             fetchAhead(index, index);
         }

@@ -51,6 +51,7 @@ public final class RaftLog {
     private long commitIndex;
     private long durableIndex;
     private long writtenPosition;
+    private long damagedIndex;
     private @Nullable String damage;
 
     public RaftLog(int group, Storage storage, EntryCache cache) {
@@ -304,7 +305,7 @@ public final class RaftLog {
     private void restartAt(@Nullable StoredCheckpoint checkpoint) {
         startAt(positionOf(checkpoint));
         writtenPosition = storage.position();
-        damage = null;
+        damagedIndex = 0;
     }
 
     /** Lets go of entries that the checkpoint covers. */
@@ -331,14 +332,25 @@ public final class RaftLog {
         return storage.oldestGroup() == stored;
     }
 
-    /** Something that was read back fails its checksum. The member sets its copy aside, and starts again. */
-    public void damaged(String why) {
+    /** The entry at an index, or the checkpoint up to it, was wanted and fails its checksum. */
+    public void damaged(long index, String why) {
+        damagedIndex = Math.max(damagedIndex, index);
         damage = why;
     }
 
+    /** Damage to what a state that has come so far still needs, or null. Anything else is replaced from that state (S10). */
     @Nullable
-    public String damage() {
-        return damage;
+    public String damageAfter(long appliedIndex) {
+        if (damagedIndex > appliedIndex) return damage;
+        damagedIndex = 0;
+        return null;
+    }
+
+    /** Why the checkpoint must be written again, or null. */
+    @Nullable
+    public String checkpointDamage() {
+        StoredCheckpoint checkpoint = stored.checkpoint();
+        return checkpoint == null ? null : checkpoint.damage();
     }
 
     /** The latest place that is known here to be committed. */

@@ -29,17 +29,17 @@ public final class SnapshotSender {
     private enum State {
         READING,
         ALL_SENT,
-        /** By the receiver. */
+        /** By the receiver, or because the checkpoint is damaged and must be written again. */
         ABANDONED
     }
 
-    private final RaftLog log;
     private final MemberSender sender;
     private final TurnClock clock;
     private final Throttle throttle;
     private final Identity to;
     private final long transfer;
     private final long index;
+    private final StoredCheckpoint checkpoint;
     private final CheckpointReader reader;
     private final ArrayDeque<InstallSnapshotMessage> window = new ArrayDeque<>();
     private State state = State.READING;
@@ -50,12 +50,11 @@ public final class SnapshotSender {
 
     /** Starts sending the log's checkpoint. */
     public SnapshotSender(RaftLog log, MemberSender sender, TurnClock clock, Throttle throttle, Identity to) {
-        this.log = log;
         this.sender = sender;
         this.clock = clock;
         this.throttle = throttle;
         this.to = to;
-        StoredCheckpoint checkpoint = Objects.requireNonNull(log.checkpoint());
+        checkpoint = Objects.requireNonNull(log.checkpoint());
         transfer = clock.nowNs();
         index = checkpoint.index();
         reader = checkpoint.read();
@@ -88,7 +87,8 @@ public final class SnapshotSender {
         if (chunk != null) {
             add(chunk.rest(), false);
         } else if (damage != null) {
-            log.damaged(damage);
+            checkpoint.damaged(damage);
+            state = State.ABANDONED;
         } else if (reader.isDone()) {
             add(new byte[0], true);
             state = State.ALL_SENT;

@@ -115,6 +115,8 @@ final class OpenFiles {
         Set<OpenOption> options = new HashSet<>(write ? Set.of(WRITE, CREATE) : Set.of(READ));
         if (write && syncsEveryWrite) options.add(DSYNC);
         if (direct) options.add(directOption());
+        // If someone has deleted it, it is made anew, and its name is not durable.
+        if (write && !Files.exists(directory.resolve(file))) named.remove(file);
         channel = FileChannel.open(directory.resolve(file), options, OwnerOnly.FILE);
         name = file;
         writable = write;
