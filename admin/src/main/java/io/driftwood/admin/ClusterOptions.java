@@ -26,26 +26,45 @@ public final class ClusterOptions {
             names = "--seeds",
             paramLabel = "HOST:PORT",
             split = ",",
-            defaultValue = "${env:DRIFTWOOD_SEEDS}",
             description = "Any nodes of the cluster. Default: DRIFTWOOD_SEEDS, or the local cluster.")
     private @Nullable List<String> seeds;
 
     @Option(
             names = "--credentials",
             paramLabel = "DIR",
-            defaultValue = "${env:DRIFTWOOD_CREDENTIALS}",
             description = "The operator directory from `certs`. Default: DRIFTWOOD_CREDENTIALS.")
     private @Nullable Path credentials;
 
-    @Option(names = "--dir", paramLabel = "DIR", description = "Of a local cluster. Default: ${DEFAULT-VALUE}.")
-    private Path directory = Path.of(DEFAULT_DIRECTORY);
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "Of a local cluster, whatever the environment says. Default: " + DEFAULT_DIRECTORY + ".")
+    private @Nullable Path given;
+
+    private Path directory() {
+        return given != null ? given : Path.of(DEFAULT_DIRECTORY);
+    }
+
+    /** A cluster that the command names by its directory is not the one that the environment speaks of. */
+    private @Nullable String fromEnvironment(String variable) {
+        String value = given == null ? System.getenv(variable) : null;
+        return value == null || value.isBlank() ? null : value;
+    }
+
+    /** Null for a local cluster. */
+    private @Nullable List<String> namedSeeds() {
+        if (seeds != null && given != null) throw new CommandException("give --seeds or --dir, not both");
+        String variable = fromEnvironment("DRIFTWOOD_SEEDS");
+        return seeds != null || variable == null ? seeds : List.of(variable.split(",", -1));
+    }
 
     public List<String> seeds() {
-        if (seeds != null) return seeds;
-        Path file = directory.resolve(SEEDS_FILE);
+        List<String> named = namedSeeds();
+        if (named != null) return named;
+        Path file = directory().resolve(SEEDS_FILE);
         if (!Files.exists(file))
-            throw new CommandException(
-                    "there is no cluster in " + directory + ". Give --seeds, or start one with `driftwood cluster up`");
+            throw new CommandException("there is no cluster in " + directory()
+                    + ". Give --seeds, or start one with `driftwood cluster up`");
         try {
             return Files.readAllLines(file);
         } catch (IOException e) {
@@ -55,8 +74,11 @@ public final class ClusterOptions {
 
     /** Null if the cluster is not secured. */
     public @Nullable Path credentials() {
-        if (credentials != null || seeds != null) return credentials;
-        Path local = directory.resolve(CREDENTIALS_DIRECTORY).resolve(Certificates.OPERATOR);
+        if (credentials != null) return credentials;
+        String variable = fromEnvironment("DRIFTWOOD_CREDENTIALS");
+        if (variable != null) return Path.of(variable);
+        if (namedSeeds() != null) return null;
+        Path local = directory().resolve(CREDENTIALS_DIRECTORY).resolve(Certificates.OPERATOR);
         return Files.exists(local) ? local : null;
     }
 

@@ -35,6 +35,7 @@ import picocli.CommandLine.Option;
             BenchCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            InitCommand.class,
             CertsCommand.class,
             StatusCommand.class,
             GetCommand.class,

@@ -48,6 +48,12 @@ final class NodeCommand implements Runnable {
             description = "Lines of the form `listen = 10.0.0.1:7400`, for any option below. Flags override them.")
     private @Nullable Path config;
 
+    @Option(
+            names = "--cluster",
+            paramLabel = "NAME",
+            description = "The only cluster that it may join. Give each cluster a name of its own.")
+    private @Nullable String cluster;
+
     @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Default: ${DEFAULT-VALUE}.")
     private Address listen = new Address("127.0.0.1", ClusterPlan.DEFAULT_PORT);
 
@@ -231,7 +237,10 @@ final class NodeCommand implements Runnable {
         if (seeds.isEmpty())
             throw new CommandException(
                     "a node needs --seeds. For a cluster on this machine, try `driftwood cluster up`");
+        if (cluster == null)
+            throw new CommandException("a node needs --cluster, the name of the cluster that it is for");
         NodeSettings node = NodeSettings.of(
+                        cluster,
                         Objects.requireNonNullElse(advertise, listen).toString(),
                         host == null ? machineName() : host,
                         seeds.stream().map(Address::toString).toList(),

@@ -67,7 +67,7 @@ final class OperatorCommands {
         }
     }
 
-    private static ClusterStatus await(Operator operator, Duration patience, Predicate<ClusterStatus> done)
+    static ClusterStatus await(Operator operator, Duration patience, Predicate<ClusterStatus> done)
             throws InterruptedException {
         long deadlineNs = System.nanoTime() + patience.toNanos();
         while (true) {

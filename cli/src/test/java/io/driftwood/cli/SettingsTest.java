@@ -17,6 +17,7 @@ class SettingsTest {
     void flagsOverrideTheConfigFile(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("node.conf"), """
                 # a comment
+                cluster = freight
                 listen = 0.0.0.0:7400
                 advertise = a:7400
                 insecure = true

@@ -106,6 +106,10 @@ public final class Operator implements AutoCloseable {
         return promise;
     }
 
+    <T> T await(CompletableFuture<T> answer) {
+        return engine.await(answer);
+    }
+
     private static ClusterStatus readStatus(byte[] answer) {
         return ClusterStatus.read(Reader.of(answer));
     }

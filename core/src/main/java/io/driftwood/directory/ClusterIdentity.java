@@ -7,6 +7,7 @@ import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import java.util.random.RandomGenerator;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -16,6 +17,17 @@ import org.agrona.collections.IntHashSet;
 public record ClusterIdentity(byte[] secret, ClusterMap map) {
     public static final int SECRET_BYTES = 32;
     public static final ClusterIdentity NONE = new ClusterIdentity(new byte[0], ClusterMap.EMPTY);
+
+    /** 53 bits, so that it is still the same number after a trip through JSON. */
+    public static long drawId(RandomGenerator random) {
+        return random.nextLong(1, 1L << 53);
+    }
+
+    public static byte[] drawSecret(RandomGenerator random) {
+        byte[] secret = new byte[SECRET_BYTES];
+        random.nextBytes(secret);
+        return secret;
+    }
 
     public boolean isNone() {
         return map.cluster() == 0;

@@ -13,6 +13,7 @@ import io.driftwood.node.MembershipMessage.MapUpdate;
 import io.driftwood.node.MembershipMessage.ReportReply;
 import io.driftwood.node.MembershipMessage.ReportRequest;
 import io.driftwood.node.MembershipMessage.Unformed;
+import io.driftwood.node.MembershipMessage.Welcome;
 import io.driftwood.node.MembershipMessage.WrongCluster;
 import io.driftwood.platform.Link;
 import io.driftwood.raft.Group;
@@ -44,6 +45,7 @@ final class ClusterMembership {
     final HeartbeatSender heartbeats;
     final LeaderlessAdmin leaderlessAdmin;
     private final ForcedMapAgreement agreement;
+    final Founder founder;
     private final NodeContext self;
     private final HostProcess host;
     private final ShardObserver observer;
@@ -65,6 +67,7 @@ final class ClusterMembership {
         agreement =
                 new ForcedMapAgreement(self, () -> groups == null ? null : groups.replication.status(Refs.DIRECTORY));
         leaderlessAdmin = new LeaderlessAdmin(self, this::report, agreement);
+        founder = new Founder(self, this::directoryTerm, this::foundIfOrdered);
         startedAtNs = self.loop.nanoTime();
         nextIntroductionNs = startedAtNs;
         nextUnsolicitedNs = startedAtNs;
@@ -159,22 +162,40 @@ final class ClusterMembership {
     }
 
     private void introduce(Link to) {
-        to.send(new Introduction(self.entry(), self.incarnation, self.map().version()).frame());
+        to.send(new Introduction(self.entry(), self.incarnation, self.map().version(), self.settings.cluster())
+                .frame());
     }
 
     /** Takes a frame from a node whose cluster is not this one's. One of the two may just not know its cluster yet. */
     void receiveForeign(MessageType type, long cluster, Link from, Reader body) {
         MembershipMessage message = type == MessageType.MEMBERSHIP ? MembershipMessage.read(body) : null;
-        if (cluster == 0) {
-            if (message instanceof Introduction) receive(from, message);
+        if (message instanceof WrongCluster refuser) {
+            onWrongCluster(refuser, cluster);
         } else if (self.identity().isNone()) {
-            if (message instanceof MapUpdate || message instanceof Announcement) receive(from, message);
-            else if (mayAnswerUnsolicited()) introduce(from); // It knows this address, so this node has lost its disk.
-        } else if (message instanceof WrongCluster refuser) {
-            onWrongCluster(refuser.address(), cluster);
+            if (message instanceof Welcome welcome) onWelcome(welcome);
+            else if (mayAnswerUnsolicited())
+                introduce(from); // It knows this address, so this node may have lost its disk.
+        } else if (cluster == 0
+                && message instanceof Introduction peer
+                && peer.name().equals(self.settings.cluster())) {
+            from.send(new Welcome(peer.name(), self.identity()).frame());
+            if (peer.node().id() == 0) leaderlessAdmin.noteApplicant(peer.node(), peer.incarnation());
         } else if (message instanceof Introduction || message instanceof Heartbeat) {
             LOG.debug("Refusing a node of cluster {}", cluster);
-            from.send(new WrongCluster(self.settings.address()).frame());
+            from.send(new WrongCluster(self.settings.address(), self.settings.cluster()).frame());
+        }
+    }
+
+    private void onWelcome(Welcome welcome) {
+        if (!welcome.name().equals(self.settings.cluster())) return;
+        long cluster = welcome.identity().map().cluster();
+        if (founder.mayJoin(cluster)) {
+            refusal = null;
+            learn(welcome.identity());
+        } else {
+            refuse("This node has begun to found a cluster named '" + welcome.name()
+                    + "', and there is one already, with the id " + cluster
+                    + ". To join that, restart this node on an empty directory.");
         }
     }
 
@@ -190,11 +211,22 @@ final class ClusterMembership {
         return true;
     }
 
-    private void onWrongCluster(String by, long cluster) {
+    private void onWrongCluster(WrongCluster by, long cluster) {
+        // A neighbour that calls this address, because it once had a node here, says nothing about this node's
+        // settings.
+        if (self.identity().isNone() && !self.settings.seeds().contains(by.address())) return;
+        String own = self.identity().isNone()
+                ? "This node is set up for the cluster '" + self.settings.cluster() + "'"
+                : "This node's data belongs to the cluster '" + self.settings.cluster() + "' (id "
+                        + self.map().cluster() + ")";
+        refuse(own + ", but the node at " + by.address() + " belongs to '" + by.name() + "' (id " + cluster
+                + ") and refuses it. Check its `cluster`, its seeds and its data directory.");
+    }
+
+    private void refuse(String why) {
         if (refusal != null || heartbeats.isInTouch()) return;
-        refusal = "This node's data belongs to cluster " + self.map().cluster() + ", but the node at " + by
-                + " belongs to cluster " + cluster + " and refuses it. Check its seeds and its data directory.";
-        LOG.error("{}", refusal);
+        refusal = why;
+        LOG.error("{}", why);
     }
 
     void receive(Link from, MembershipMessage message) {
@@ -204,7 +236,7 @@ final class ClusterMembership {
                 if (unformed.askerIncarnation() == self.incarnation) onUnformed(unformed.seed());
             }
             case MapUpdate update -> learn(update.identity());
-            case WrongCluster _ -> {} // It counts only from another cluster.
+            case WrongCluster _, Welcome _ -> {} // They count only from another cluster.
             case Heartbeat heartbeat -> onHeartbeat(from, heartbeat.report());
             case HeartbeatAck ack -> onHeartbeatAck(ack.term(), ack.coordinator());
             case Announcement announcement ->
@@ -226,8 +258,7 @@ final class ClusterMembership {
 
     private void onIntroduction(Link from, Introduction peer) {
         if (self.identity().isNone()) {
-            Group directory = groups == null ? null : groups.replication.group(Refs.DIRECTORY);
-            from.send(new Unformed(peer.incarnation(), self.asSeed(directory == null ? 0 : directory.term())).frame());
+            from.send(new Unformed(peer.incarnation(), founder.report()).frame());
         } else if (peer.mapVersion() > self.map().version()) {
             introduce(from);
         } else {
@@ -236,9 +267,18 @@ final class ClusterMembership {
         }
     }
 
+    private long directoryTerm() {
+        Group directory = groups == null ? null : groups.replication.group(Refs.DIRECTORY);
+        return directory == null ? 0 : directory.term();
+    }
+
     private void onUnformed(Bootstrap.SeedReport seed) {
-        if (!self.identity().isNone()) return;
         self.bootstrap.heard(seed);
+        foundIfOrdered();
+    }
+
+    private void foundIfOrdered() {
+        if (!self.identity().isNone() || !founder.saveClusterId()) return;
         GroupPlacement directory = self.bootstrap.directory();
         if (directory == null) return;
         self.useSeedId();

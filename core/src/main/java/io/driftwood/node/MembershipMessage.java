@@ -11,12 +11,12 @@ import io.driftwood.wire.message.MessageBody;
 
 /** What nodes say to each other to find the cluster, and to stay in touch with it. Any may be lost or repeated. */
 sealed interface MembershipMessage extends MessageBody {
-    /** To a seed or a peer, from a node that is not in touch with a coordinator: who it is, and how new its map is. */
-    record Introduction(NodeEntry node, long incarnation, long mapVersion) implements MembershipMessage {
+    /** To a seed or a peer, from a node that is not in touch with a coordinator: who it is, how new its map is, and the name of its cluster. */
+    record Introduction(NodeEntry node, long incarnation, long mapVersion, String name) implements MembershipMessage {
         @Override
         public void write(Writer out) {
             node.write(out.code(MembershipMessageType.INTRODUCTION));
-            out.i64(incarnation).i64(mapVersion);
+            out.i64(incarnation).i64(mapVersion).string(name);
         }
     }
 
@@ -32,6 +32,14 @@ sealed interface MembershipMessage extends MessageBody {
         }
     }
 
+    /** Answers the introduction of a node that has no map. It takes its first from no other message (F3). */
+    record Welcome(String name, ClusterIdentity identity) implements MembershipMessage {
+        @Override
+        public void write(Writer out) {
+            identity.write(out.code(MembershipMessageType.WELCOME).string(name));
+        }
+    }
+
     /** To a node whose map is older. */
     record MapUpdate(ClusterIdentity identity) implements MembershipMessage {
         @Override
@@ -41,10 +49,10 @@ sealed interface MembershipMessage extends MessageBody {
     }
 
     /** The node at this address belongs to another cluster than the receiver. */
-    record WrongCluster(String address) implements MembershipMessage {
+    record WrongCluster(String address, String name) implements MembershipMessage {
         @Override
         public void write(Writer out) {
-            out.code(MembershipMessageType.WRONG_CLUSTER).string(address);
+            out.code(MembershipMessageType.WRONG_CLUSTER).string(address).string(name);
         }
     }
 
@@ -120,10 +128,11 @@ sealed interface MembershipMessage extends MessageBody {
 
     static MembershipMessage read(Reader in) {
         return switch (MembershipMessageType.read(in)) {
-            case INTRODUCTION -> new Introduction(NodeEntry.read(in), in.i64(), in.i64());
+            case INTRODUCTION -> new Introduction(NodeEntry.read(in), in.i64(), in.i64(), in.string());
             case UNFORMED -> new Unformed(in.i64(), Bootstrap.SeedReport.read(in));
+            case WELCOME -> new Welcome(in.string(), ClusterIdentity.read(in));
             case MAP_UPDATE -> new MapUpdate(ClusterIdentity.read(in));
-            case WRONG_CLUSTER -> new WrongCluster(in.string());
+            case WRONG_CLUSTER -> new WrongCluster(in.string(), in.string());
             case HEARTBEAT -> new Heartbeat(NodeReport.read(in));
             case HEARTBEAT_ACK -> new HeartbeatAck(in.i64(), in.i32());
             case ANNOUNCEMENT -> new Announcement(in.i64(), in.i32(), ClusterIdentity.read(in));

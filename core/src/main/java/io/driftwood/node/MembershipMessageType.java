@@ -15,6 +15,7 @@ enum MembershipMessageType implements Coded {
     ANNOUNCEMENT(6),
     REPORT_REQUEST(7),
     REPORT_REPLY(8),
+    WELCOME(9),
     FORCE_REQUEST(20),
     FORCE_REPLY(21);
 

@@ -12,7 +12,6 @@ import io.driftwood.routing.NodeRouter;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
-import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
@@ -25,7 +24,6 @@ import org.slf4j.LoggerFactory;
 /** What the parts of a node share: who it is, its platform, and the latest map, which it keeps on its disk too. */
 final class NodeContext {
     private static final Logger LOG = LoggerFactory.getLogger(NodeContext.class);
-    private static final String RECORD = "cluster";
 
     final NodeSettings settings;
     final Loop loop;
@@ -38,6 +36,10 @@ final class NodeContext {
     final Routes routes;
     final Bootstrap bootstrap;
     final long incarnation;
+
+    /** F2: the id that its disk has, or had before its first map, for a cluster that it was founding; or 0. */
+    long founding;
+
     private ClusterIdentity identity = ClusterIdentity.NONE;
     private @Nullable ProgramKeys keys;
     private @Nullable Writer mapFrame;
@@ -60,18 +62,13 @@ final class NodeContext {
                 loop, network, memory, (program, key) -> keys != null && keys.isValid(program, key), relayed);
         routes = new Routes(router);
         incarnation = loop.random().nextLong(1, 1L << 53);
-        bootstrap = new Bootstrap(asSeed(0));
-        byte[] saved = storage.record(RECORD);
-        if (saved != null) restore(Reader.of(saved));
-    }
-
-    private void restore(Reader saved) {
-        String address = saved.string();
-        if (!address.equals(settings.address())) {
-            throw new IllegalArgumentException("This data directory belongs to the node at " + address + ", not "
-                    + settings.address() + ". Advertise that address, or give this node an empty directory.");
+        SavedCluster saved = SavedCluster.load(storage);
+        if (saved != null) {
+            saved.checkOwner(settings);
+            founding = saved.founding();
         }
-        install(ClusterIdentity.read(saved));
+        bootstrap = new Bootstrap(asSeed(0, false));
+        if (saved != null && !saved.identity().isNone()) install(saved.identity());
     }
 
     /** 0 until it is listed, or the seeds have agreed to form a cluster. */
@@ -88,12 +85,13 @@ final class NodeContext {
         return new NodeEntry(id, settings.address(), settings.host(), disk.offeredBytes(), false);
     }
 
-    Bootstrap.SeedReport asSeed(long term) {
+    Bootstrap.SeedReport asSeed(long term, boolean ordered) {
         // R8. Seeds whose copies are all damaged must not form a new cluster, which would take itself for the
         // replacement.
         boolean blank = storage.groups().stream()
                 .allMatch(log -> log.lastIndex() == 0 && storage.quarantine().of(log.id()) == null);
-        return new Bootstrap.SeedReport(entry(), incarnation, blank, term, settings.seeds());
+        return new Bootstrap.SeedReport(
+                entry(), incarnation, blank, term, settings.seeds(), settings.cluster(), ordered, founding);
     }
 
     ClusterIdentity identity() {
@@ -137,9 +135,7 @@ final class NodeContext {
 
     /** Has a restart begin with this map. It does not take it now. */
     void save(ClusterIdentity next, Runnable whenDurable) {
-        Writer record = new Writer().string(settings.address());
-        next.write(record);
-        storage.putRecord(RECORD, record.toArray(), whenDurable);
+        new SavedCluster(settings.address(), settings.cluster(), 0, next).save(storage, whenDurable);
     }
 
     private void install(ClusterIdentity next) {

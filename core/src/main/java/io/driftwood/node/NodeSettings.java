@@ -8,13 +8,15 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
+ * @param cluster the name of the only cluster that this node may join or found (F3)
  * @param address where other nodes and programs reach this node. It is also its name: see journal/cluster-formation.md
  * @param host a label shared by nodes that may fail together, such as those of one machine
- * @param seeds nodes to ask for the cluster, spelt as they advertise themselves. A new cluster forms only when at least
- *     three are listed, all are up, all list the same ones, and none has ever belonged to a cluster
+ * @param seeds nodes to ask for the cluster, spelt as they advertise themselves. They can found one only if at least
+ *     three are listed, all are up, all list the same ones, and none belongs to a cluster
  * @param memoryLimitBytes how much the objects of all its members may take
  */
 public record NodeSettings(
+        String cluster,
         String address,
         String host,
         List<String> seeds,
@@ -26,6 +28,7 @@ public record NodeSettings(
     public static final long DEFAULT_ELECTION_NS = ReplicationSettings.DEFAULT.electionNs();
 
     public NodeSettings {
+        checkClusterName(cluster);
         if (address.isBlank() || host.isBlank())
             throw new IllegalArgumentException("a node needs an address and a host");
         if (seeds.isEmpty()) throw new IllegalArgumentException("a node needs the address of at least one seed");
@@ -38,8 +41,16 @@ public record NodeSettings(
                 .toList();
     }
 
-    public static NodeSettings of(String address, String host, List<String> seeds, long memoryLimitBytes) {
+    public static void checkClusterName(String name) {
+        if (!name.matches("[A-Za-z0-9._-]{1,64}"))
+            throw new IllegalArgumentException(
+                    "a cluster's name has up to 64 letters, digits, dots, dashes and underscores");
+    }
+
+    public static NodeSettings of(
+            String cluster, String address, String host, List<String> seeds, long memoryLimitBytes) {
         return new NodeSettings(
+                cluster,
                 address,
                 host,
                 seeds,
@@ -51,15 +62,15 @@ public record NodeSettings(
     }
 
     public NodeSettings with(DirectorySettings next) {
-        return new NodeSettings(address, host, seeds, memoryLimitBytes, next, collector, replication, storage);
+        return new NodeSettings(cluster, address, host, seeds, memoryLimitBytes, next, collector, replication, storage);
     }
 
     public NodeSettings with(CollectorSettings next) {
-        return new NodeSettings(address, host, seeds, memoryLimitBytes, directory, next, replication, storage);
+        return new NodeSettings(cluster, address, host, seeds, memoryLimitBytes, directory, next, replication, storage);
     }
 
     public NodeSettings with(ReplicationSettings next) {
-        return new NodeSettings(address, host, seeds, memoryLimitBytes, directory, collector, next, storage);
+        return new NodeSettings(cluster, address, host, seeds, memoryLimitBytes, directory, collector, next, storage);
     }
 
     public NodeSettings withElectionNs(long ns) {
@@ -67,6 +78,7 @@ public record NodeSettings(
     }
 
     public NodeSettings with(StorageSettings next) {
-        return new NodeSettings(address, host, seeds, memoryLimitBytes, directory, collector, replication, next);
+        return new NodeSettings(
+                cluster, address, host, seeds, memoryLimitBytes, directory, collector, replication, next);
     }
 }

@@ -57,7 +57,7 @@ public final class ServerNode implements Actor {
      * Recovers what the disk holds, which blocks. Nothing is sent or written before {@link #start}.
      *
      * @throws io.driftwood.storage.StorageException if the disk can't be read
-     * @throws IllegalArgumentException if the disk belongs to a node at another address
+     * @throws IllegalArgumentException if the disk belongs to another cluster, or to a node at another address
      */
     public ServerNode(
             NodeSettings settings, Loop loop, Network network, Disk disk, HostProcess host, ShardObserver observer) {
@@ -70,6 +70,11 @@ public final class ServerNode implements Actor {
         self.disk.warnIfSmall();
         membership.startGroups();
         self.loop.schedule(0, this::tick);
+    }
+
+    /** As {@link AdminCommand#FOUND}. Once every seed has been told, they found a cluster, unless one is in a cluster already. */
+    public void found() {
+        membership.founder.order();
     }
 
     private void tick() {
@@ -163,7 +168,8 @@ public final class ServerNode implements Actor {
         boolean needsNoCoordinator = request.command() == AdminCommand.STATUS
                 || (request.command() == AdminCommand.RECOVER
                         && (request.number() == Refs.DIRECTORY || request.namesGoneNodes()));
-        if (request.command() == AdminCommand.NODE_STATUS
+        if (request.command() == AdminCommand.FOUND) membership.founder.handle(request);
+        else if (request.command() == AdminCommand.NODE_STATUS
                 || (request.command() == AdminCommand.STATUS && self.identity().isNone()))
             request.answer(localStatus()::write);
         else if (coordinator != null) coordinator.handle(request);

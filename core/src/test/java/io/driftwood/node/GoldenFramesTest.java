@@ -66,7 +66,12 @@ class GoldenFramesTest {
         cluster.start("n2");
         cluster.ask("n2", Link.Role.OPERATOR, AdminCommand.STATUS, "");
         cluster.start("n3");
+        cluster.awaitSettled(3);
+
+        cluster.kill("n3");
         cluster.start("n4");
+        cluster.run(2000 * MS);
+        cluster.start("n3");
         cluster.awaitSettled(4);
     }
 

@@ -1,6 +1,7 @@
 package io.driftwood.embedded;
 
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.Founding;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
 import io.driftwood.client.RefusedException;
@@ -68,7 +69,7 @@ public final class EmbeddedCluster implements AutoCloseable {
         directory = Files.createTempDirectory("driftwood-");
         for (String address : seeds()) {
             String name = "node-" + (nodes.size() + 1);
-            NodeSettings node = NodeSettings.of(address, name, seeds(), memoryBytes);
+            NodeSettings node = NodeSettings.of(clusterName(), address, name, seeds(), memoryBytes);
             var settings = new ServerSettings(
                     Address.parse(address), directory.resolve(name), Credentials.NONE, false, null, node);
             nodes.add(new EmbeddedNode(nodes.size() + 1, settings));
@@ -94,12 +95,23 @@ public final class EmbeddedCluster implements AutoCloseable {
         Runtime.getRuntime().addShutdownHook(cluster.onExit);
         try {
             cluster.nodes.forEach(EmbeddedNode::start);
+            new Founding(
+                            cluster.operator,
+                            cluster.clusterName(),
+                            PATIENCE,
+                            () -> cluster.nodes.forEach(EmbeddedNode::checkSound))
+                    .found(cluster.seeds().getFirst());
             cluster.await("form", ClusterStatus::ready);
         } catch (RuntimeException e) {
             cluster.release();
             throw e;
         }
         return cluster;
+    }
+
+    /** No other cluster on this machine has it, so none takes a node of this one that has a port which it once had. */
+    private String clusterName() {
+        return directory.getFileName().toString();
     }
 
     private static int freePort() {

@@ -1,5 +1,7 @@
 package io.driftwood.torture;
 
+import io.driftwood.client.Founding;
+import io.driftwood.client.RefusedException;
 import io.driftwood.torture.check.Violation;
 import io.driftwood.torture.fault.ClusterRepair;
 import io.driftwood.torture.fault.Fault;
@@ -21,6 +23,7 @@ import io.driftwood.wire.ClusterStatus;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -100,6 +103,7 @@ public final class Torture {
         ClusterAccess access = access(testbed);
         try (StatusPoller poller = access.watch()) {
             poller.checkAdmitted();
+            if (options.ownsCluster()) found(testbed, poller);
             ClusterStatus first = poller.await(this::canBegin, START_LIMIT_MS).orElseThrow(this::noCluster);
             SplittableRandom random = new SplittableRandom(options.seed());
             Nemesis nemesis = new Nemesis(testbed, poller, access, workers, possibleFaults(testbed), random.nextLong());
@@ -114,6 +118,15 @@ public final class Torture {
             summary.put("partial_cycles", poller.last().partialCycles() - first.partialCycles());
             summary.put("faults_by_aim", nemesis.faultsByAim());
             finish(context);
+        }
+    }
+
+    private void found(Testbed testbed, StatusPoller poller) {
+        try {
+            new Founding(poller.operator(), testbed.clusterName(), Duration.ofMillis(START_LIMIT_MS), () -> {})
+                    .found(testbed.seeds().getFirst());
+        } catch (RefusedException e) {
+            throw noCluster();
         }
     }
 

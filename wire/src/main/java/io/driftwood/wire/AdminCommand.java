@@ -12,6 +12,11 @@ public enum AdminCommand {
     STATUS(false),
     /** Answers a {@link ClusterStatus} of what this node knows by itself. It is never redirected. */
     NODE_STATUS(false),
+    /**
+     * {@code NAME [force]}, asked of each seed: answers a {@link FoundingStatus}, unless the node is set up for a cluster
+     * of another name. With {@code force}, a seed that is in no cluster will help to found one, until its process ends.
+     */
+    FOUND(true),
     /** Starts a cycle soon. */
     COLLECT(false),
     /** Answers a list of {@link ClusterStatus.Program}. */

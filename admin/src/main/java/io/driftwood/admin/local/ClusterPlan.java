@@ -76,7 +76,7 @@ public final class ClusterPlan {
         throw new CommandException("there are not " + count + " free ports in a row from " + lowest + " to " + highest);
     }
 
-    private static boolean isFree(int port) {
+    static boolean isFree(int port) {
         try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
             return socket.isBound();
         } catch (IOException e) {

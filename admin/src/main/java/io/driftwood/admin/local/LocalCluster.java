@@ -3,6 +3,7 @@ package io.driftwood.admin.local;
 import io.driftwood.admin.ClusterOptions;
 import io.driftwood.admin.CommandException;
 import io.driftwood.admin.StatusText;
+import io.driftwood.client.Founding;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
 import io.driftwood.client.RefusedException;
@@ -10,18 +11,15 @@ import io.driftwood.server.Certificates;
 import io.driftwood.transport.Address;
 import io.driftwood.wire.ClusterStatus;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +32,8 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration START_PATIENCE = Duration.ofMinutes(3);
 
     private final ClusterPlan plan;
+    private final ClusterDirectory home;
+    private final String name;
     private final Operator operator;
     /** Those that should be running, so that one that dies by itself is noticed. */
     private final Set<Integer> started = ConcurrentHashMap.newKeySet();
@@ -42,17 +42,14 @@ public final class LocalCluster implements AutoCloseable {
 
     private LocalCluster(ClusterPlan plan) throws IOException {
         this.plan = plan;
-        if (nodesIn(plan.directory).stream()
-                .anyMatch(node -> node.process.handle().isPresent()))
-            throw new CommandException("a cluster is already running in " + plan.directory);
-        Path seedsFile = plan.directory.resolve(ClusterOptions.SEEDS_FILE);
-        if (Files.exists(seedsFile)
-                && (!Files.readAllLines(seedsFile).equals(seeds())
-                        || nodesIn(plan.directory).size() > plan.nodes))
-            throw new CommandException(plan.directory + " has the data of a cluster with other ports or more nodes."
-                    + " Start it as it was, or remove it with `driftwood cluster down --wipe`");
-        Files.createDirectories(plan.directory);
-        Files.write(seedsFile, seeds());
+        home = new ClusterDirectory(plan.directory);
+        home.checkUsable(seeds(), plan.nodes);
+        for (int port = plan.basePort; port < plan.basePort + 2 * plan.nodes; port++) {
+            if (!ClusterPlan.isFree(port))
+                throw new CommandException(
+                        "port " + port + " is in use, perhaps by another cluster. Choose others with --port");
+        }
+        name = home.prepare(seeds());
         if (plan.tls && !isSecured())
             Certificates.make(plan.directory.resolve(ClusterOptions.CREDENTIALS_DIRECTORY), Duration.ofDays(3650));
         operator = Operator.connect(ClusterOptions.options(seeds(), credentials(Certificates.OPERATOR)));
@@ -69,6 +66,7 @@ public final class LocalCluster implements AutoCloseable {
         if (!plan.detached) Runtime.getRuntime().addShutdownHook(new Thread(cluster::killAll));
         try {
             for (int i = 0; i < plan.nodes; i++) cluster.addNode();
+            cluster.foundIfNew();
             cluster.awaitSettled(START_PATIENCE);
         } catch (RuntimeException e) {
             cluster.close();
@@ -77,9 +75,18 @@ public final class LocalCluster implements AutoCloseable {
         return cluster;
     }
 
+    private void foundIfNew() {
+        var founding = new Founding(operator, name, START_PATIENCE, this::checkAlive);
+        // Whoever took a port after it was seen to be free would otherwise pass for a node of this cluster.
+        for (int number = 1; number <= size; number++) founding.checkName(address(number));
+        if (!home.isBeingFounded()) return;
+        founding.found(address(1));
+        home.founded();
+    }
+
     /** How many nodes have left their data in a directory, or else the fewest that make a cluster. */
     public static int earlierSize(Path directory) {
-        return Math.max(SEEDS, nodesIn(directory).size());
+        return Math.max(SEEDS, new ClusterDirectory(directory).highestNumber());
     }
 
     /** The first port of the cluster that ran in a directory, or else the default. */
@@ -95,46 +102,24 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Gracefully stops whatever runs in a cluster's directory, whoever started it. Returns how many nodes that was. */
     public static int stopAll(Path directory) {
-        List<LocalNode> running = nodesIn(directory).stream()
-                .filter(node -> node.process.handle().isPresent())
-                .toList();
+        List<LocalNode> nodes = new ClusterDirectory(directory).nodes();
+        List<LocalNode> running = nodes.stream().filter(LocalNode::isRunning).toList();
         running.forEach(node -> node.process.terminate());
-        nodesIn(directory).forEach(LocalNode::awaitEnd);
+        nodes.forEach(LocalNode::awaitEnd);
         return running.size();
     }
 
     /** Removes what a stopped cluster keeps in its directory, and the directory if nothing else is in it. */
     public static void wipe(Path directory) {
-        if (!Files.exists(directory.resolve(ClusterOptions.SEEDS_FILE))) return;
-        for (int number = nodesIn(directory).size(); number >= 1; number--) delete(nodeDirectory(directory, number));
-        delete(directory.resolve(ClusterOptions.CREDENTIALS_DIRECTORY));
-        delete(directory.resolve(ClusterOptions.SEEDS_FILE));
-        directory.toFile().delete();
+        new ClusterDirectory(directory).wipe();
     }
 
     public static void delete(Path tree) {
-        if (!Files.exists(tree)) return;
-        try (Stream<Path> paths = Files.walk(tree)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(path);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static Path nodeDirectory(Path directory, int number) {
-        return directory.resolve("node-" + number);
-    }
-
-    private static List<LocalNode> nodesIn(Path directory) {
-        return Stream.iterate(1, number -> number + 1)
-                .map(number -> nodeDirectory(directory, number))
-                .takeWhile(Files::isDirectory)
-                .map(LocalNode::new)
-                .toList();
+        ClusterDirectory.delete(tree);
     }
 
     private LocalNode node(int number) {
-        return new LocalNode(nodeDirectory(plan.directory, number));
+        return home.node(number);
     }
 
     public int size() {
@@ -227,7 +212,7 @@ public final class LocalCluster implements AutoCloseable {
         String cores = plan.cores.apply(number);
         if (!cores.isEmpty()) command.addAll(List.of("taskset", "-c", cores));
         command.addAll(LocalNode.command(List.of(plan.maxHeapOption()), plan.jvmOptions));
-        command.addAll(List.of("--listen", listen, "--advertise", address(number)));
+        command.addAll(List.of("--cluster", name, "--listen", listen, "--advertise", address(number)));
         command.addAll(List.of("--http", httpAddress(number), "--host", "local-" + number));
         command.addAll(List.of(
                 "--seeds", String.join(",", seeds()), "--data", data(number).toString()));

@@ -45,6 +45,10 @@ public final class LocalNode {
         return LocalProcess.java(options, "io.driftwood.cli.Main", "node");
     }
 
+    boolean isRunning() {
+        return process.handle().isPresent();
+    }
+
     Path data() {
         return directory.resolve("data");
     }

@@ -184,6 +184,7 @@ public final class Coordinator {
             case UNDRAIN -> commands.drain(request, false);
             case FORGET -> commands.forget(request);
             case RECOVER -> commands.recover(request);
+            case FOUND -> request.refuse("That is a command for a seed.");
             case REFERRERS, OBJECT -> request.refuse("That is a question for a shard.");
         }
     }

@@ -19,7 +19,7 @@ public interface DirectoryHost {
     /** The latest that this node has learned, from anyone. */
     ClusterIdentity identity();
 
-    /** A new cluster of the seeds, with an id and a secret drawn now. Null if it is too soon for one. */
+    /** A new cluster of the seeds, with the id that they agreed on and a secret drawn now. Null if it is too soon for one. */
     @Nullable
     ClusterIdentity draftIdentity();
 

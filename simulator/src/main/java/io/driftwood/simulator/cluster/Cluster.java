@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The machines, and the latest that any member of the directory has applied. */
 public final class Cluster implements AutoCloseable {
+    static final String NAME = "simulated";
     private static final int SEEDS = 3;
 
     final World world;
@@ -63,6 +64,11 @@ public final class Cluster implements AutoCloseable {
         byAddress.put(machine.host().address(), machine);
         world.after(random.below(10 * World.MS), machine::start);
         return machine;
+    }
+
+    /** The operator repeats the order to found the cluster until it serves, and never gives it again. */
+    boolean isBeingFounded() {
+        return map.rootShard() == 0;
     }
 
     public List<String> seeds() {

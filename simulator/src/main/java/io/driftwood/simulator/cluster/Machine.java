@@ -44,6 +44,7 @@ public final class Machine {
         cluster.world.log(this + " starts");
         Tuning tuning = cluster.tuning;
         var settings = new NodeSettings(
+                Cluster.NAME,
                 host.address(),
                 host.toString(),
                 cluster.seeds(),
@@ -97,6 +98,7 @@ public final class Machine {
             bound.afterTurn();
         });
         started.start();
+        if (cluster.isBeingFounded()) started.found();
     }
 
     /** The process exits, and its supervisor starts another. */

@@ -48,13 +48,14 @@ final class SmallCluster implements AutoCloseable {
     SmallCluster() {
         for (String address : SEEDS) {
             Party party = new Party(Link.Role.NODE);
-            var settings = NodeSettings.of(address, address, SEEDS, 64 << 20)
+            var settings = NodeSettings.of("fuzzed", address, address, SEEDS, 64 << 20)
                     .with(StorageSettings.SMALL)
                     .with(ReplicationSettings.SMALL);
             var disk = new SimulatedDisk(random.split()).mount(party);
             ServerNode node = new ServerNode(settings, party, party, disk, HostProcess.NONE, ShardObserver.NONE);
             party.actor = node;
             party.schedule(0, node::start);
+            party.schedule(0, node::found);
             listeners.put(address, party);
             nodes.add(node);
         }

@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class Testbed implements AutoCloseable {
     private final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
     private final List<ProgramProcess> programs = new CopyOnWriteArrayList<>();
     private final ServerSocket portClaim = claimPorts();
+    private final String clusterName = drawClusterName();
     private int nodesMade;
     private int firstSize;
     private boolean closed;
@@ -54,6 +56,14 @@ public final class Testbed implements AutoCloseable {
             }
         }
         throw new IllegalStateException("no port is free from " + FIRST_PORT + " to " + LAST_PORT, last);
+    }
+
+    private static String drawClusterName() {
+        return "torture-" + UUID.randomUUID();
+    }
+
+    public String clusterName() {
+        return clusterName;
     }
 
     public FaultProxy proxy() {
@@ -93,7 +103,7 @@ public final class Testbed implements AutoCloseable {
         if (closed) throw new IllegalStateException("the run is over");
         String name = "node" + ++nodesMade;
         List<String> command = new ArrayList<>(nodeCommand);
-        command.addAll(List.of("--seeds", String.join(",", seeds())));
+        command.addAll(List.of("--cluster", clusterName, "--seeds", String.join(",", seeds())));
         NodeDisk disk = new NodeDisk(directory.resolve(name), mayMount);
         NodeProcess node = new NodeProcess(name, address(nodesMade), disk, logs, proxy, command);
         nodes.add(node);

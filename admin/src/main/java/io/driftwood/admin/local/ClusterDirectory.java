@@ -1,0 +1,109 @@
+package io.driftwood.admin.local;
+
+import io.driftwood.admin.ClusterOptions;
+import io.driftwood.admin.CommandException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/** What a {@link LocalCluster} keeps on disk: its name, its seeds, and a directory for each node, of which any may be missing. */
+record ClusterDirectory(Path path) {
+    private static final String NAME_FILE = "name";
+    private static final String NODE_PREFIX = "node-";
+
+    /** It is there from before the first start until the cluster has been founded, so only a first start founds (F1). */
+    private static final String FOUNDING_FILE = "founding";
+
+    private Path seedsFile() {
+        return path.resolve(ClusterOptions.SEEDS_FILE);
+    }
+
+    LocalNode node(int number) {
+        return new LocalNode(path.resolve(NODE_PREFIX + number));
+    }
+
+    List<LocalNode> nodes() {
+        return numbers().stream().map(this::node).toList();
+    }
+
+    int highestNumber() {
+        return numbers().stream().max(Comparator.naturalOrder()).orElse(0);
+    }
+
+    private List<Integer> numbers() {
+        if (!Files.isDirectory(path)) return List.of();
+        try (Stream<Path> entries = Files.list(path)) {
+            return entries.filter(Files::isDirectory)
+                    .map(entry -> entry.getFileName().toString())
+                    .filter(entry -> entry.matches(NODE_PREFIX + "[1-9]\\d{0,4}"))
+                    .map(entry -> Integer.parseInt(entry.substring(NODE_PREFIX.length())))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void checkUsable(List<String> seeds, int size) throws IOException {
+        if (nodes().stream().anyMatch(LocalNode::isRunning))
+            throw new CommandException("a cluster is already running in " + path);
+        String remedy = ", or remove it with `driftwood cluster down --wipe`";
+        if (highestNumber() > size
+                || (Files.exists(seedsFile())
+                        && !Files.readAllLines(seedsFile()).equals(seeds)))
+            throw new CommandException(
+                    path + " has the data of a cluster with other ports or more nodes. Start it as it was" + remedy);
+        if (Files.exists(path.resolve(NAME_FILE)) && !isBeingFounded() && !hasData())
+            throw new CommandException(
+                    path + " had a cluster, and no node has any data now. Put the data back" + remedy);
+    }
+
+    private boolean hasData() {
+        return nodes().stream()
+                .map(node -> node.data().toFile().list())
+                .anyMatch(files -> files != null && files.length > 0);
+    }
+
+    /** Returns the cluster's name, which for a new one is like no other's. */
+    String prepare(List<String> seeds) throws IOException {
+        Files.createDirectories(path);
+        Files.write(seedsFile(), seeds);
+        Path nameFile = path.resolve(NAME_FILE);
+        if (!Files.exists(nameFile)) {
+            // Data that is there is another release's, or has lost its name. The nodes say which, as they refuse it.
+            if (!hasData()) Files.write(path.resolve(FOUNDING_FILE), new byte[0]);
+            Files.writeString(nameFile, "local-" + UUID.randomUUID() + "\n");
+        }
+        return Files.readString(nameFile).strip();
+    }
+
+    boolean isBeingFounded() {
+        return Files.exists(path.resolve(FOUNDING_FILE));
+    }
+
+    void founded() {
+        delete(path.resolve(FOUNDING_FILE));
+    }
+
+    void wipe() {
+        if (!Files.exists(seedsFile())) return;
+        for (int number : numbers()) delete(path.resolve(NODE_PREFIX + number));
+        for (String rest :
+                List.of(ClusterOptions.CREDENTIALS_DIRECTORY, NAME_FILE, FOUNDING_FILE, ClusterOptions.SEEDS_FILE))
+            delete(path.resolve(rest));
+        path.toFile().delete();
+    }
+
+    static void delete(Path tree) {
+        if (!Files.exists(tree)) return;
+        try (Stream<Path> paths = Files.walk(tree)) {
+            for (Path each : paths.sorted(Comparator.reverseOrder()).toList()) Files.delete(each);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package io.driftwood.node;
+
+import io.driftwood.directory.ClusterIdentity;
+import io.driftwood.storage.Storage;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whose a data directory is.
+ *
+ * @param name the cluster's
+ * @param founding the id of the cluster that the node is founding (F2), or 0 once it has a map
+ */
+public record SavedCluster(String address, String name, long founding, ClusterIdentity identity) {
+    private static final String RECORD = "cluster";
+
+    /** Null if the disk is nobody's yet. */
+    static @Nullable SavedCluster load(Storage storage) {
+        byte[] saved = storage.record(RECORD);
+        return saved == null ? null : read(Reader.of(saved));
+    }
+
+    void save(Storage storage, Runnable whenDurable) {
+        Writer out = new Writer();
+        write(out);
+        storage.putRecord(RECORD, out.toArray(), whenDurable);
+    }
+
+    void write(Writer out) {
+        identity.write(out.string(address).string(name).i64(founding));
+    }
+
+    static SavedCluster read(Reader in) {
+        return new SavedCluster(in.string(), in.string(), in.i64(), ClusterIdentity.read(in));
+    }
+
+    /** @throws IllegalArgumentException if it is another node's */
+    void checkOwner(NodeSettings node) {
+        if (!name.equals(node.cluster())) {
+            throw new IllegalArgumentException("This data directory belongs to the cluster '" + name + "', not '"
+                    + node.cluster() + "'. Correct the node's `cluster` or its `data`. If the cluster has been restored"
+                    + " since, and this directory was not, give this node an empty one.");
+        }
+        if (!address.equals(node.address())) {
+            throw new IllegalArgumentException("This data directory belongs to the node at " + address + ", not "
+                    + node.address() + ". Advertise that address, or give this node an empty directory.");
+        }
+    }
+}
