@@ -1,7 +1,7 @@
 # How a cluster forms, and how a node finds it again
 
-**Decision.** A cluster forms only when every seed says that it has no map. Forming only starts the directory's Raft group,
-whose first entry makes the cluster's id.
+**Decision.** A cluster is founded only when an operator orders it, and every seed says that it has no map. Founding only starts the
+directory's Raft group, whose first entry makes the cluster. A node joins only a cluster of the name in its settings.
 
 ## The problem
 
@@ -14,20 +14,28 @@ of one that needs an operator. And the directory has to be able to recover (R4) 
 
 - **A node is its advertised address.** Its id is whatever the map lists for that address, so it gets it back with any
   disk. A data directory remembers its address, and the node refuses to start on it under another.
-- **A cluster forms only when every seed (at least three) says that it has no map,** in answer to this very
-  incarnation, and all list the same seeds. One seed that remembers is enough to stop it.
-- **Forming decides nothing.** It only starts the directory's Raft group on the first three seeds (five, if there are
-  five). The cluster's id and secret are that group's first entry, so consensus, which we already trust, is what makes
-  them unique. Nothing about an attempt is saved: after a crash the seeds ask each other again, and whatever log there
-  is goes through the ordinary level-up.
+- **A cluster is founded only when every seed (at least three) says that it has no map,** in answer to this very
+  incarnation, and all have the same name and seeds. One seed that remembers is enough to stop it.
+- **Each of them must also have an order,** from `driftwood init`. It is kept in memory only, so no restart founds a cluster, on
+  whatever disks. `init` repeats it until every seed has the map.
+- **Founding only starts the directory's Raft group,** on the first three seeds (five, if there are five). The cluster's map and secret
+  are that group's first entry, so consensus, which we already trust, is what makes them unique. After a crash the seeds ask each
+  other again, and whatever log there is goes through the ordinary level-up.
+- **The seeds save the new id first.** The first draws it, and the others follow. A seed that has begun a log takes no map with
+  another id, even if it hears of a cluster with the right name: the two logs have the same first terms, and would be taken for one.
+- **A name in the settings says which cluster a node is for.** An id there would do that too, but founding twice with the same settings
+  would then make two clusters that could not tell each other apart.
 - **Maps pass between any two nodes.** Each node saves the latest. One that has lost touch with the coordinator asks a
-  seed and a random peer; one with no map answers any frame from a cluster by asking its sender for the map.
+  seed and a random peer; one with no map answers any frame from a cluster by asking its sender for the map, which it is given only if the names agree.
 - **Every frame between nodes ends with the cluster's id.** Addresses get reused, and a leftover node of an older
   cluster must not append to our logs or arm our shards. It is refused, and its log and health say why. The stamp is
   appended to the sender's own buffer, so it costs 8 bytes and no copy.
 
-Rejected on paper: an `init` command (one more step, and a script that repeats it after disks are lost does the harm
-anyway); a majority of seeds instead of all (two replaced disks of three would found a new cluster); and one seed
+At first there was no order and no name: blank seeds founded a cluster by themselves, and `init` was rejected as one more step. That
+cost [a second, empty cluster](bugs/operations-3.md) and [two clusters that merged](bugs/operations-4.md).
+
+Rejected on paper: a setting that allows founding (it stays in the file, and acts at the next restart); formatting each seed's disk
+(an old copy of it would found again); a majority of seeds instead of all (two replaced disks of three would found a new cluster); and one seed
 drawing the id and announcing it. That last needs saved "forming" states, tickets against late announcements, and a way
 to abandon an attempt: a second consensus protocol, in front of the first.
 
@@ -57,7 +65,8 @@ except the list of programs, which then all expire.
 
 ## Limits
 
-- If every seed loses its disk at once, and they find each other before any other node reaches one of them, they form
-  a new cluster. The old nodes are refused and keep their data. List five seeds, on different hosts, in a large cluster.
+- If every seed loses its disk, no other node reaches them, and `init` is run again, they found a new cluster. The old nodes are
+  refused and keep their data.
+- Two clusters that are given one name are kept apart only by their ids, which an empty node does not have.
 - Forming waits for all the seeds, so list only three to five.
 - A shard that was opened by a map which no surviving node ever saw is unknown [until its nodes return](forced-maps.md).

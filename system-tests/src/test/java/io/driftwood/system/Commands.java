@@ -12,14 +12,19 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Runs {@code driftwood} as a user would: in a process of its own, with arguments that are split at spaces. */
-record Commands(Path workingDirectory) {
+public record Commands(Path workingDirectory, Map<String, String> environment) {
+    public Commands(Path workingDirectory) {
+        this(workingDirectory, Map.of());
+    }
+
     private record Ended(int code, String output) {}
 
     /** Expects success, and output that has each of the pieces. */
-    String succeeds(String line, String... pieces) {
+    public String succeeds(String line, String... pieces) {
         Ended ended = run(line, pieces);
         assertEquals(0, ended.code(), ended.output());
         return ended.output();
@@ -35,7 +40,7 @@ record Commands(Path workingDirectory) {
     }
 
     /** Expects a failure that is explained without a stack trace. */
-    void fails(String line, String... pieces) {
+    public void fails(String line, String... pieces) {
         Ended ended = run(line, pieces);
         assertNotEquals(0, ended.code(), ended.output());
         assertTrue(!ended.output().contains("\tat "), ended.output());
@@ -61,6 +66,7 @@ record Commands(Path workingDirectory) {
                     .directory(workingDirectory.toFile())
                     .redirectErrorStream(true);
             builder.environment().keySet().removeAll(List.of("DRIFTWOOD_SEEDS", "DRIFTWOOD_CREDENTIALS"));
+            builder.environment().putAll(environment);
             Process process = builder.start();
             String output = new String(process.getInputStream().readAllBytes(), UTF_8);
             for (String piece : pieces)

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -24,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -42,10 +40,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     private static final int BLOCK_BYTES = 4096;
     private static final long RETRY_NS = 100_000_000;
     private static final int MAX_RETRIES = 200;
-    private static final String LOCK_FILE = "lock";
 
     private final Path directory;
-    private final FileChannel lock;
+    private final DirectoryLock lock;
     private final boolean direct;
     private final OpenFiles recovering;
     private final List<IoThread> threads;
@@ -64,18 +61,27 @@ public final class FileDisk implements Disk, AutoCloseable {
         try {
             makeDurably(directory, OwnerOnly.DIRECTORY);
             OwnerOnly.restrict(directory);
-            FileChannel lock = lock(directory);
+            DirectoryLock lock = DirectoryLock.take(directory);
             var disk = new FileDisk(directory, lock, preferDirect && allowsDirect(directory), loop);
-            // R1: a killed process leaves writes that can be read but that a power cut would still take back.
-            for (String file : disk.list()) {
-                OwnerOnly.restrict(directory.resolve(file));
-                sync(directory.resolve(file));
+            try {
+                disk.syncAll();
+            } catch (IOException | RuntimeException e) {
+                disk.close();
+                throw e;
             }
-            sync(directory);
             return disk;
         } catch (IOException e) {
             throw new StorageException("cannot use the data directory " + directory + ": " + e, e);
         }
+    }
+
+    /** R1: a killed process leaves writes that can be read but that a power cut would still take back. */
+    private void syncAll() throws IOException {
+        for (String file : list()) {
+            OwnerOnly.restrict(directory.resolve(file));
+            sync(directory.resolve(file));
+        }
+        sync(directory);
     }
 
     /** Only the opening is tried again: after a sync has failed, another would prove nothing (S1). */
@@ -85,7 +91,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    private FileDisk(Path directory, FileChannel lock, boolean direct, Executor loop) {
+    private FileDisk(Path directory, DirectoryLock lock, boolean direct, Executor loop) {
         this.directory = directory;
         this.lock = lock;
         this.direct = direct;
@@ -107,19 +113,6 @@ public final class FileDisk implements Disk, AutoCloseable {
         makeDurably(parent);
         Files.createDirectories(directory, attributes);
         OpenFiles.syncDirectory(parent);
-    }
-
-    private static FileChannel lock(Path directory) throws IOException {
-        FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE), Set.of(WRITE, CREATE), OwnerOnly.FILE);
-        OwnerOnly.restrict(directory.resolve(LOCK_FILE));
-        String holder = "another process";
-        try {
-            if (channel.tryLock() != null) return channel;
-        } catch (OverlappingFileLockException e) {
-            holder = "this process";
-        }
-        channel.close();
-        throw new StorageException("the data directory " + directory + " is in use by a node in " + holder);
     }
 
     /** Probes with a file of its own: closing any channel on the lock file would give up the lock. */
@@ -167,7 +160,10 @@ public final class FileDisk implements Disk, AutoCloseable {
         } catch (DirectoryIteratorException e) {
             throw e.getCause();
         }
-        return names.stream().filter(name -> !name.equals(LOCK_FILE)).sorted().toList();
+        return names.stream()
+                .filter(name -> !name.equals(DirectoryLock.FILE))
+                .sorted()
+                .toList();
     }
 
     @Override

@@ -114,6 +114,11 @@ abstract class ClusterCase {
         return directory;
     }
 
+    /** The first of the ports that are this test's own. */
+    int lowestPort() {
+        return lowestPort;
+    }
+
     ClusterPlan plan(int nodes) {
         return new ClusterPlan(directory.resolve("cluster"), nodes)
                 .freePorts(lowestPort, lowestPort + PORTS_EACH - 1)
