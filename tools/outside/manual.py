@@ -5,14 +5,16 @@ import power
 
 def node_options(rig, node):
     """What a node is started with, the first time and every other."""
-    settings = {"listen": node.address, "seeds": rig.seeds, "host": node.host, "data": node.data, "grace": "20s",
+    settings = {"cluster": rig.name, "listen": node.address, "seeds": rig.seeds, "host": node.host, "data": node.data, "grace": "20s",
                 "memory": f"{rig.memory_mb}m", "disk": f"{int(node.disk_factor * rig.memory_mb)}m", **rig.settings}
     return [f"--{name}={value}" for name, value in settings.items()] + ["--insecure"]
 
 
 def found(rig):
-    """A new cluster forms once all its seeds are up."""
+    """Once, for a new cluster."""
     rig.start(*rig.nodes)
+    done = rig.command("init", f"--cluster={rig.name}", "--wait=90s")
+    if done.returncode: raise RuntimeError(f"the cluster was not founded: {done.stdout}")
 
 
 def back_up(rig):
