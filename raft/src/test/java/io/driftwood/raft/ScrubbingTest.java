@@ -76,7 +76,7 @@ class ScrubbingTest {
         }
         for (TestNode node : cluster.nodes) {
             node.restartWith(node.copyOfDisk());
-            assertTrue(node.storage().lost().isEmpty(), node.storage().lost()::toString);
+            assertEquals(Map.of(), node.storage().lost());
             assertArrayEquals(VALUE, node.storage().record("name"));
         }
         cluster.writing = true;
