@@ -6,6 +6,8 @@ import io.driftwood.client.Options;
 import io.driftwood.embedded.EmbeddedCluster;
 import java.util.List;
 import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
+import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
@@ -17,13 +19,35 @@ import org.springframework.core.env.Environment;
 
 /** One {@link Driftwood} for the application. A bean of its own, of that type or of {@link Options}, takes the place of ours. */
 @AutoConfiguration
-@ConditionalOnMissingBean(Driftwood.class)
 @EnableConfigurationProperties(DriftwoodProperties.class)
 public final class DriftwoodAutoConfiguration {
+    /** A test that has asked for a cluster of its own must never reach the real one. This runs before any bean is made. */
     @Bean
-    @ConditionalOnMissingBean
+    @ConditionalOnBooleanProperty("driftwood.embedded.enabled")
+    static BeanFactoryPostProcessor driftwoodEmbeddedGuard() {
+        return beans -> {
+            for (Class<?> type : List.of(Options.class, Driftwood.class)) {
+                for (String name : beans.getBeanNamesForType(type, true, false)) {
+                    if (!isOurs(beans, name))
+                        throw new IllegalStateException(
+                                "driftwood.embedded.enabled is set, but the bean '" + name
+                                        + "' says where to connect. Leave that bean out, with a profile or a condition on that property");
+                }
+            }
+        };
+    }
+
+    private static boolean isOurs(ConfigurableListableBeanFactory beans, String name) {
+        String maker = beans.containsBeanDefinition(name)
+                ? beans.getBeanDefinition(name).getFactoryBeanName()
+                : null;
+        Class<?> type = maker == null ? null : beans.getType(maker, false);
+        return type != null && type.getNestHost() == DriftwoodAutoConfiguration.class;
+    }
+
+    @Bean
+    @ConditionalOnMissingBean({Options.class, Driftwood.class})
     Options driftwoodOptions(DriftwoodProperties properties, Environment environment) {
-        // A test that has asked for a cluster of its own must never reach the real one.
         if (properties.embedded().enabled())
             throw new IllegalStateException(
                     "driftwood.embedded.enabled needs io.driftwood:driftwood-embedded on the class path");
@@ -32,6 +56,7 @@ public final class DriftwoodAutoConfiguration {
 
     /** Spring closes it, after the web server has finished its requests. The client's own hook would not wait for that. */
     @Bean
+    @ConditionalOnMissingBean
     Driftwood driftwood(Options options, ObjectProvider<CallListener> provided) {
         List<CallListener> listeners = provided.orderedStream().toList();
         CallListener all = (kind, tookNs, failure) -> {
