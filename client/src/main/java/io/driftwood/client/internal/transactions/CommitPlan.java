@@ -86,6 +86,9 @@ final class CommitPlan implements LongUnaryOperator {
     private boolean chooseHome() {
         List<Access> writes = changes.writes();
         if (!homeAsNeededBy(writes) || !homeAsNeededBy(changes.reads())) return false;
+        // X5: anywhere else a write needs room for a before-image, even if it frees some.
+        for (int i = 0; i < writes.size() && home == ShardSelector.NONE; i++)
+            if (selector.isShortOfRoom(shardOf(writes.get(i)))) home = shardOf(writes.get(i));
         List<Access> best = writes.isEmpty() ? changes.reads() : writes;
         if (home == ShardSelector.NONE && !best.isEmpty()) home = shardOf(best.get(0));
         return true;
