@@ -1,6 +1,7 @@
 package io.driftwood.client;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -37,11 +38,20 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
     private @Nullable Reading<T> given;
     private boolean closed;
 
-    /** @param owner holds the value's handles */
-    private record Reading<T extends @Nullable Object>(T value, Transaction tx, HandleOwner owner) {
+    /**
+     * @param hash as it was read. The caller may change the value that it is given, until that equals the next
+     * @param owner holds the value's handles
+     */
+    private record Reading<T extends @Nullable Object>(T value, int hash, Transaction tx, HandleOwner owner) {
+        Reading(T value, Transaction tx, HandleOwner owner) {
+            this(value, Arrays.deepHashCode(new @Nullable Object[] {value}), tx, owner);
+        }
+
         /** After an expiry the same value is given again, since its handles are new. */
         boolean repeats(Reading<T> earlier) {
-            return owner.engine == earlier.owner.engine && Objects.deepEquals(value, earlier.value);
+            return owner.engine == earlier.owner.engine
+                    && hash == earlier.hash
+                    && Objects.deepEquals(value, earlier.value);
         }
     }
 

@@ -21,6 +21,8 @@ final class PathWalker {
     private static final int ABSENT = Integer.MIN_VALUE;
     private static final int MAX_OBJECTS = Limit.PATH_OBJECTS.max();
     private static final byte[] NO_PATH = {};
+    /** What all of a path's plain edges take if their objects are left out. */
+    private static final int BARE_EDGES_BYTES = Limit.PATH_EDGES.max() * (Long.BYTES + 1);
 
     private final ShardState state;
     private final Heap heap;
@@ -98,6 +100,7 @@ final class PathWalker {
 
     /** Writes out one object and what the edge's subtree leads to from it. Returns its place. */
     private int step(long ref, int edge) {
+        if (isLeftForLater(ref, edge)) return absent();
         int place = heap.contains(ref) ? show(ref) : showFromOutbox(ref);
         if (place == ABSENT) {
             if (passesOn && ref != Refs.NULL && !heap.isLocal(ref) && PathLayout.isImmutable(path, edge))
@@ -107,6 +110,19 @@ final class PathWalker {
         if (++objects > MAX_OBJECTS) throw new RequestFailure(Limit.PATH_OBJECTS.reached());
         followEdges(ref, place, edge + PathLayout.EDGE_BYTES, PathLayout.end(path, edge));
         return place;
+    }
+
+    /**
+     * A record and its lists may each fit in a reply, and not all together. An immutable object at the end of a path is the same
+     * whenever it is read, so the program can ask for it next, as if it were on another shard.
+     */
+    private boolean isLeftForLater(long ref, int edge) {
+        boolean isPlainEnd =
+                PathLayout.times(path, edge) == 1 && PathLayout.end(path, edge) == edge + PathLayout.EDGE_BYTES;
+        if (!isPlainEnd || frame == FrameKind.WRITE || !heap.contains(ref)) return false;
+        int slot = Refs.slot(ref);
+        return ObjectLayout.isImmutable(heap.header(slot))
+                && !results.wouldFit(heap.imageBytes(slot) + BARE_EDGES_BYTES);
     }
 
     private int show(long ref) {

@@ -70,6 +70,11 @@ final class Results {
         return wasted;
     }
 
+    /** Whether so many more would be within {@link Limit#RESULT_BYTES}. */
+    boolean wouldFit(int bytes) {
+        return (long) out.length() - requestAt + bytes <= MAX_BYTES;
+    }
+
     void checkSize() {
         if (out.length() - requestAt > MAX_BYTES)
             throw new RequestFailure(Limit.RESULT_BYTES.exceededBy(out.length() - requestAt));

@@ -37,10 +37,6 @@ final class Watches {
     /** A program that still waits asks several times in this long. */
     private static final long LIFE_NS = 4_000_000_000L;
 
-    /** M4: once a turn has looked at this much, it wakes rather than look. */
-    private static final int TURN_BUDGET_BYTES = 1 << 20;
-
-    private static final int WORK_BYTES_PER_CHECK = 256;
     private static final int MAX_FORGOTTEN_PER_TURN = 1024;
     private static final int MAX_IDLE_BYTES = 4096;
 
@@ -144,8 +140,8 @@ final class Watches {
 
     /** It pays no heed to locks. A prepare's write wakes the program, whose read then waits for the decision (X7). */
     private boolean holds(Condition condition) {
-        if (workBytes > TURN_BUDGET_BYTES || !heap.contains(condition.object())) return false;
-        workBytes += WORK_BYTES_PER_CHECK + condition.key().length;
+        if (workBytes > Condition.MAX_WORK_BYTES || !heap.contains(condition.object())) return false;
+        workBytes += Condition.WORK_BYTES_PER_CHECK + condition.key().length;
         int slot = Refs.slot(condition.object());
         // T4: among the runtime's own objects is the forwarder of one that has moved.
         boolean isUsers = heap.type(slot) <= ObjectLayout.MAX_USER_TYPE;

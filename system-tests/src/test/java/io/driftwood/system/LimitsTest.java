@@ -131,6 +131,23 @@ class LimitsTest extends SmallCluster {
         }
     }
 
+    private void putWithIndexKeys(int count, int bytesEach) {
+        Schema schema = Schema.declare(heap, Indexed.class);
+        Index<Indexed, String> index = Index.ofEach("many", String.class, _ -> IntStream.range(0, count)
+                .mapToObj(i -> i + "x".repeat(bytesEach))
+                .toList());
+        try (TypedScope scope = schema.scope();
+                HeapMap<Long, Indexed> map = HeapMap.create(schema, Long.class, Indexed.class, index)) {
+            map.put(scope, 1L, new Indexed(1));
+        }
+    }
+
+    @Test
+    void indexKeys() {
+        atLimit(Limit.INDEX_KEYS, n -> putWithIndexKeys(n, 0));
+        names(Limit.INDEX_KEY_BYTES, () -> putWithIndexKeys(600, 1000));
+    }
+
     @Test
     void typesAndCollections() {
         try (TypedScope scope = Schema.declare(heap, Item.class).scope();

@@ -10,6 +10,12 @@ import java.security.NoSuchAlgorithmException;
  * @param key for {@link Kind#ENTRY}
  */
 public record Condition(Kind kind, long object, long expected, int field, byte[] key) {
+    /** M4: once a leader has looked at this much in a turn, it wakes rather than look. */
+    public static final int MAX_WORK_BYTES = 1 << 20;
+
+    /** What a condition counts as, besides its key or its object's image. */
+    public static final int WORK_BYTES_PER_CHECK = 256;
+
     private static final int FIXED_BYTES = 25;
     private static final byte[] NO_KEY = {};
 

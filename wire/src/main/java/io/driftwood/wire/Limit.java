@@ -51,6 +51,9 @@ public enum Limit {
     OUTBOX_BYTES_FOR_ONE_SHARD(256 << 10, "undelivered bytes from one shard to another"),
     MAP_KEY_BYTES(1024, "bytes in a map's key"),
     MAP_INDEXES(64, "indexes in a map's life"),
+    /** These two leave room for the transaction that removes the value. */
+    INDEX_KEYS(2048, "index keys of a value"),
+    INDEX_KEY_BYTES(512 << 10, "bytes in the index keys of a value"),
     LIST_PAGE_ELEMENTS(1 << 14, "elements in a page of a list"),
     LIST_PAGES(1 << 20, "pages in a list"),
 

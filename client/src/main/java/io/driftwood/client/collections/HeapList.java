@@ -70,24 +70,22 @@ public final class HeapList<T> implements AutoCloseable {
         this.heap = schema.heap();
         this.type = type;
         try (TypedScope scope = schema.scope()) {
-            opened = new Reopening<>(heap, name, locate.apply(scope), this::open, ListPages::close);
+            opened = new Reopening<>(schema, name, locate.apply(scope), this::open, ListPages::close);
         }
-        pageSize = pages().pageSize;
-        knownSize = new AtomicLong(pages().initialSize);
+        pageSize = pages(null).pageSize;
+        knownSize = new AtomicLong(pages(null).initialSize);
     }
 
-    private ListPages open(Ref found) {
-        try (Scope scope = heap.scope()) {
-            View header = scope.read(found);
-            if (header.type() == Parts.LIST && header.bytesCount() > 0) ElementTypes.expect(header.getString(0), type);
-            ListPages pages = new ListPages(heap, header);
-            fullPages.accumulateAndGet((int) header.getLong(FULL_PAGES), Math::max);
-            return pages;
-        }
+    private ListPages open(TypedScope scope, Ref found) {
+        View header = scope.raw().read(found);
+        if (header.type() == Parts.LIST && header.bytesCount() > 0) ElementTypes.expect(header.getString(0), type);
+        ListPages pages = new ListPages(heap, header);
+        fullPages.accumulateAndGet((int) header.getLong(FULL_PAGES), Math::max);
+        return pages;
     }
 
-    private ListPages pages() {
-        return opened.get();
+    private ListPages pages(@Nullable Context caller) {
+        return opened.get(caller);
     }
 
     /** The list under a named root, which is made if there is none. Any number of programs may do this at once. */
@@ -120,7 +118,7 @@ public final class HeapList<T> implements AutoCloseable {
 
     /** The list itself, to store in a field. The handle lasts until {@link #close}, or an expiry. */
     public Ref ref() {
-        return pages().header();
+        return pages(null).header();
     }
 
     public int pageSize() {
@@ -128,7 +126,8 @@ public final class HeapList<T> implements AutoCloseable {
     }
 
     public long size(Context context) {
-        return indexOf(context instanceof TypedTransaction tx ? end(tx) : end(((TypedScope) context).raw()));
+        opened.enter(context);
+        return indexOf(context instanceof TypedTransaction tx ? end(tx) : end((TypedScope) context));
     }
 
     /** A copy of an element, or null if that is null. */
@@ -139,6 +138,7 @@ public final class HeapList<T> implements AutoCloseable {
 
     /** An element's object. */
     public @Nullable Handle<T> handle(Context context, long index) {
+        opened.enter(context);
         Ref page = pageOf(context, index);
         if (page == null) return null;
         if (context instanceof TypedScope scope)
@@ -149,11 +149,13 @@ public final class HeapList<T> implements AutoCloseable {
 
     /** Reads an element and what it leads to. Whatever is {@link #pageNear near its page} comes in one request. */
     public @Nullable Snapshot<T> read(Context context, long index, Fetch<T> fetch) {
+        opened.enter(context);
         return heap.await(readAsync(context, index, fetch));
     }
 
     /** Blocks if this program has yet to learn where the page is. So on the client's loop, {@link #findPages} first. */
     public CompletableFuture<@Nullable Snapshot<T>> readAsync(Context context, long index, Fetch<T> fetch) {
+        opened.enterWithoutWaiting(context);
         Ref page = pageOf(context, index);
         if (page == null) return CompletableFuture.completedFuture(null);
         if (context instanceof TypedTransaction tx) return tx.followAsync(page, offset(index), type, fetch);
@@ -169,8 +171,9 @@ public final class HeapList<T> implements AutoCloseable {
 
     /** In a scope, setting null needs no room. */
     public void set(Context context, long index, @Nullable Handle<T> element) {
+        opened.enter(context);
         if (pageOf(context, index) == null && element == null) return;
-        Ref page = pages().make(pageNumber(index));
+        Ref page = pages(context).make(context, pageNumber(index));
         if (context instanceof TypedScope scope) scope.raw().setRef(page, offset(index), Handle.refOf(element));
         else Parts.transact(context, tx -> setIn(tx, page, offset(index), element));
     }
@@ -182,20 +185,22 @@ public final class HeapList<T> implements AutoCloseable {
 
     public boolean compareAndSet(
             Context context, long index, @Nullable Handle<T> expected, @Nullable Handle<T> element) {
+        opened.enter(context);
         if (context instanceof TypedScope scope) {
             // A page that has not been made holds only nulls, and is made only to store something.
             if (pageOf(scope, index) == null && (expected != null || element == null)) return expected == null;
-            Ref page = pages().make(pageNumber(index));
+            Ref page = pages(scope).make(scope, pageNumber(index));
             return scope.raw().compareAndSetRef(page, offset(index), Handle.refOf(expected), Handle.refOf(element));
         }
         return Parts.transact(
                 context,
                 tx -> Objects.equals(handle(tx, index), expected)
-                        && setIn(tx, pages().make(pageNumber(index)), offset(index), element));
+                        && setIn(tx, pages(tx).make(tx, pageNumber(index)), offset(index), element));
     }
 
     /** Sets elements from an index on. In a scope that is one atomic batch for each page, so a failure may leave some set. */
     public void setAll(Context context, long from, List<Handle<T>> elements) {
+        opened.enter(context);
         if (elements.isEmpty()) return;
         checkIndex(context, from);
         checkIndex(context, from + elements.size() - 1);
@@ -207,7 +212,7 @@ public final class HeapList<T> implements AutoCloseable {
             return;
         }
         for (int done = 0; done < elements.size(); ) {
-            Ref page = pages().make(pageNumber(from + done));
+            Ref page = pages(scope).make(scope, pageNumber(from + done));
             Batch batch = scope.raw().batch();
             for (int at = offset(from + done); at < pageSize && done < elements.size(); at++)
                 batch.setRef(page, at, elements.get(done++).ref());
@@ -237,42 +242,46 @@ public final class HeapList<T> implements AutoCloseable {
     }
 
     private long append(Context context, MapWriter.Value<T> element) {
+        opened.enter(context);
         if (context instanceof TypedTransaction tx)
-            return tx.raw().exclusively(() -> append(tx.raw(), withRoom(end(tx)), element));
-        Scope scope = ((TypedScope) context).raw();
-        for (long deadlineNs = System.nanoTime() + scope.deadline().toNanos(); ; ) {
+            return tx.raw().exclusively(() -> append(tx, withRoom(tx, end(tx)), element));
+        TypedScope scope = (TypedScope) context;
+        for (long deadlineNs = System.nanoTime() + scope.raw().deadline().toNanos(); ; ) {
             try {
-                return append(scope, withRoom(end(scope)), element);
+                return append(scope, withRoom(scope, end(scope)), element);
             } catch (ConflictException lostTheRace) {
                 if (System.nanoTime() - deadlineNs >= 0) throw Parts.lostRace();
             }
         }
     }
 
-    private End withRoom(End end) {
+    private End withRoom(Context caller, End end) {
         if (end.page == MAX_PAGES) throw new BadArgumentException(Limit.LIST_PAGES.reached());
         if (end.used == 0 && end.page > 0) {
             // Only a hint, and true whenever it lands, so nobody waits for it.
-            try (Scope scope = heap.scope()) {
-                var unused = scope.async().setLong(pages().header(), FULL_PAGES, fullPages.get());
+            try (Scope scope = Parts.scopeFor(heap, caller)) {
+                var unused = scope.async().setLong(pages(caller).header(), FULL_PAGES, fullPages.get());
             }
         }
         return end;
     }
 
-    private long append(Scope scope, End end, MapWriter.Value<T> element) {
-        Ref page = pages().make(end.page);
-        Batch batch = scope.batch().expectLong(page, USED, end.used);
-        if (end.page == 0) batch.grow(page, pages().fieldsFor(0, end.used), 1, 0);
+    private long append(TypedScope scope, End end, MapWriter.Value<T> element) {
+        ListPages pages = pages(scope);
+        Ref page = pages.make(scope, end.page);
+        Batch batch = scope.raw().batch().expectLong(page, USED, end.used);
+        if (end.page == 0) batch.grow(page, pages.fieldsFor(0, end.used), 1, 0);
         T record = element.record();
         Ref stored = record != null ? batch.allocate(schema.encode(record)) : Handle.refOf(element.handle());
         batch.setRef(page, end.used, stored).setLong(page, USED, end.used + 1L);
         return Parts.decide(batch::commit, () -> indexOf(end));
     }
 
-    private long append(Transaction tx, End end, MapWriter.Value<T> element) {
-        Ref page = pages().make(end.page);
-        if (end.page == 0 && Integer.bitCount(end.used) == 1) tx.grow(page, pages().fieldsFor(0, end.used), 1, 0);
+    private long append(TypedTransaction caller, End end, MapWriter.Value<T> element) {
+        Transaction tx = caller.raw();
+        ListPages pages = pages(caller);
+        Ref page = pages.make(caller, end.page);
+        if (end.page == 0 && Integer.bitCount(end.used) == 1) tx.grow(page, pages.fieldsFor(0, end.used), 1, 0);
         T record = element.record();
         Ref stored =
                 record != null ? tx.create(Place.near(page), schema.encode(record)) : Handle.refOf(element.handle());
@@ -288,28 +297,28 @@ public final class HeapList<T> implements AutoCloseable {
     public Stream<HeapEntry<Long, T>> stream(Context context) {
         return Parts.exclusively(context, () -> {
             Source source = Source.forStream(context);
-            return new ListScan<>(heap, pages(), type, size(context), () -> source).stream();
+            return new ListScan<>(heap, pages(context), type, size(context), () -> source).stream();
         });
     }
 
     /** As {@link #stream}, for a list of any size, since an element's handles last only for its visit. */
     public void forEach(Consumer<HeapEntry<Long, T>> action) {
         try (TypedScope scope = schema.scope();
-                ListScan<T> scan =
-                        new ListScan<>(heap, pages(), type, size(scope), () -> Source.forOnePage(schema.scope()))) {
+                ListScan<T> scan = new ListScan<>(
+                        heap, pages(scope), type, size(scope), () -> Source.forOnePage(schema.scope()))) {
             scan.stream().forEach(action);
         }
     }
 
     /** The page that holds an index, made if need be. Allocate an element near it, and one request reads both. */
     public Ref pageNear(long index) {
-        if (!isInside(index)) Objects.checkIndex(index, knownSize.get());
-        return pages().make(pageNumber(index));
+        if (!isInside(null, index)) Objects.checkIndex(index, knownSize.get());
+        return pages(null).make(null, pageNumber(index));
     }
 
     /** Learns where every page is, so that no later call has to. Returns how many objects the list itself is made of. */
     public long findPages() {
-        return pages().findAll();
+        return pages(null).findAll();
     }
 
     @Override
@@ -317,21 +326,24 @@ public final class HeapList<T> implements AutoCloseable {
         opened.close();
     }
 
-    private End end(Scope scope) {
+    private End end(TypedScope caller) {
+        Scope scope = caller.raw();
+        ListPages pages = pages(caller);
         for (int number = fullPages.get(); number < MAX_PAGES; number = fullPages.get()) {
-            Ref page = pages().find(number);
-            int used = page == null ? pages().initiallyUsed(number) : (int) scope.getLong(page, USED);
+            Ref page = pages.find(caller, number);
+            int used = page == null ? pages.initiallyUsed(number) : (int) scope.getLong(page, USED);
             if (used < pageSize) return new End(number, used);
-            fullPages.accumulateAndGet(Math.max(number + 1, (int) scope.getLong(ref(), FULL_PAGES)), Math::max);
+            fullPages.accumulateAndGet(
+                    Math.max(number + 1, (int) scope.getLong(pages.header(), FULL_PAGES)), Math::max);
         }
         return new End(MAX_PAGES, 0);
     }
 
     /** Full pages stay full, so only those from the end on need validating, and may have this transaction's own elements. */
     private End end(TypedTransaction tx) {
-        try (Scope scope = heap.scope(new Source(tx).deadline())) {
+        try (TypedScope scope = schema.in(Parts.scopeFor(heap, tx))) {
             for (int number = end(scope).page; number < MAX_PAGES; number++) {
-                int used = (int) tx.raw().read(pages().make(number)).getLong(USED);
+                int used = (int) tx.raw().read(pages(tx).make(tx, number)).getLong(USED);
                 if (used < pageSize) return new End(number, used);
             }
             return new End(MAX_PAGES, 0);
@@ -353,17 +365,20 @@ public final class HeapList<T> implements AutoCloseable {
     /** For a transaction the page is made if there is none, since its absence could not be validated. */
     private @Nullable Ref pageOf(Context context, long index) {
         checkIndex(context, index);
-        return context instanceof TypedScope ? pages().find(pageNumber(index)) : pages().make(pageNumber(index));
+        ListPages pages = pages(context);
+        return context instanceof TypedScope
+                ? pages.find(context, pageNumber(index))
+                : pages.make(context, pageNumber(index));
     }
 
     private void checkIndex(Context context, long index) {
-        if (!isInside(index))
+        if (!isInside(context, index))
             Objects.checkIndex(index, context instanceof TypedScope ? knownSize.get() : size(context));
     }
 
-    private boolean isInside(long index) {
+    private boolean isInside(@Nullable Context caller, long index) {
         if (index >= 0 && index < knownSize.get()) return true;
-        try (Scope scope = heap.scope()) {
+        try (TypedScope scope = schema.in(Parts.scopeFor(heap, caller))) {
             return index >= 0 && index < knownSize.accumulateAndGet(indexOf(end(scope)), Math::max);
         }
     }

@@ -24,10 +24,14 @@ import io.driftwood.wire.Writer;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -66,6 +70,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     private final Reopening<Opened<V>> opened;
 
     private final int keyAt;
+    /** To be closed with it. They are held weakly, since it is not told of those that are closed first. */
+    private final Set<Watch<?>> watches = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
     /** Finds a map's header, or makes it. */
     interface Locator {
@@ -102,20 +108,33 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         valuePath = Fetch.<V>alone().path(type);
         keyAt = spread.keyAt();
         String declaration = (spread == Spread.BY_HASH ? "HeapMap by " : "HeapSortedMap by ") + codec.declaration();
+        declareEnums(keyType, declared);
         try (TypedScope scope = schema.scope()) {
             Draft empty = Draft.of(Parts.MAP, 1, 1, 1)
                     .setBytes(0, (declaration + TO + values).getBytes(StandardCharsets.UTF_8))
                     .setPart(0, BTree.empty(Parts.MAP_NODE));
             Ref header = where.locate(scope, empty);
             opened = new Reopening<>(
-                    schema.heap(), where.name(), header, found -> open(found, declaration, declared), Opened::close);
+                    schema,
+                    where.name(),
+                    header,
+                    (reader, found) -> open(reader, found, declaration, declared),
+                    Opened::close);
         }
     }
 
-    private Opened<V> open(Ref found, String declaration, List<Index<V, ?>> declared) {
+    /** Keys go by their constants' names, so one that was renamed would find nothing. */
+    private void declareEnums(Class<K> keyType, List<Index<V, ?>> indexes) {
+        Class<?>[] enums = Stream.concat(Stream.of(keyType), indexes.stream().map(index -> index.codec.type()))
+                .flatMap(KeyCodec::enumsIn)
+                .toArray(Class<?>[]::new);
+        if (enums.length > 0) Schema.declare(schema.heap(), enums);
+    }
+
+    private Opened<V> open(TypedScope scope, Ref found, String declaration, List<Index<V, ?>> declared) {
         Scope kept = schema.heap().scope();
         Runnable undo = kept::close;
-        try (TypedScope scope = schema.scope()) {
+        try {
             View view = scope.raw().read(found);
             Parts.expect(view, view.type() == Parts.MAP && view.longCount() == 1 && view.bytesCount() > 0, "a map");
             String remembered = view.getString(0);
@@ -126,11 +145,11 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
             Ref header = kept.keep(view.ref());
             BTree tree = new BTree(schema, kept.keep(Objects.requireNonNull(view.getRef(0))), Parts.MAP_NODE, spread);
             Merger merger = new Merger(tree);
-            Indexes<V> indexes = new Indexes<>(schema, kept, header, tree, type, declared);
+            Indexes<V> indexes = new Indexes<>(schema, kept, header, merger, type, declared);
             Opened<V> parts = new Opened<>(kept, header, tree, merger, indexes, new MapWriter<>(merger, indexes, type));
             undo = parts::close;
             tree.await(tree.readLevel(new Source(scope)));
-            indexes.open(view);
+            indexes.open(scope, view);
             return parts;
         } catch (RuntimeException e) {
             undo.run();
@@ -138,16 +157,9 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         }
     }
 
-    private MapWriter<V> writer() {
-        return opened.get().writer;
-    }
-
-    private Merger merger() {
-        return opened.get().merger;
-    }
-
-    private BTree tree() {
-        return opened.get().tree;
+    private @Nullable Handle<V> write(Context context, K key, MapWriter.Condition condition, MapWriter.Value<V> value) {
+        Opened<V> parts = opened.enter(context);
+        return parts.writer.write(context, encode(parts.tree, key), condition, value);
     }
 
     /**
@@ -180,7 +192,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** The map itself, to store in a field. The handle lasts until {@link #close}, or an expiry. */
     public final Ref ref() {
-        return opened.get().header;
+        return opened.get(null).header;
     }
 
     /** A copy of the key's value, or null if it has none. */
@@ -215,40 +227,41 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** Watches a key's value, which is null while it has none. A change in place counts too. */
     public final Watch<@Nullable V> watch(K key) {
-        return schema.<@Nullable V>watch(tx -> get(tx, key));
+        Watch<@Nullable V> watch = schema.<@Nullable V>watch(tx -> get(tx, key));
+        watches.add(watch);
+        return watch;
     }
 
     private Lookup lookUp(Context context, K key, @Nullable ReadPath path) {
-        byte[] bytes = encode(key);
+        Opened<V> parts = opened.enter(context);
+        byte[] bytes = encode(parts.tree, key);
         if (context instanceof TypedTransaction tx)
-            return tree().await(TreeChanges.of(merger(), tx).lookUp(bytes, path));
-        return tree().await(tree().lookUp(new Source(context), bytes, path));
+            return parts.tree.await(TreeChanges.of(parts.merger, tx).lookUp(bytes, path));
+        return parts.tree.await(parts.tree.lookUp(new Source(context), bytes, path));
     }
 
     /** Makes an object of the value, beside the key, so that one request reads both. Returns the one that it replaced. */
     public final @Nullable Handle<V> put(Context context, K key, V value) {
-        return writer().write(context, encode(key), MapWriter.ALWAYS, MapWriter.Value.of(value));
+        return write(context, key, MapWriter.ALWAYS, MapWriter.Value.of(value));
     }
 
     /** The same for an object that exists. If it is on another shard than the key, reading it takes a second request. */
     public final @Nullable Handle<V> put(Context context, K key, Handle<V> value) {
-        return writer().write(
-                        context, encode(key), MapWriter.ALWAYS, MapWriter.Value.at(Objects.requireNonNull(value)));
+        return write(context, key, MapWriter.ALWAYS, MapWriter.Value.at(Objects.requireNonNull(value)));
     }
 
     /** Returns the value that was there, or null if this one went in. */
     public final @Nullable Handle<V> putIfAbsent(Context context, K key, V value) {
-        return writer().write(context, encode(key), MapWriter.IF_ABSENT, MapWriter.Value.of(value));
+        return write(context, key, MapWriter.IF_ABSENT, MapWriter.Value.of(value));
     }
 
     public final @Nullable Handle<V> putIfAbsent(Context context, K key, Handle<V> value) {
-        return writer().write(
-                        context, encode(key), MapWriter.IF_ABSENT, MapWriter.Value.at(Objects.requireNonNull(value)));
+        return write(context, key, MapWriter.IF_ABSENT, MapWriter.Value.at(Objects.requireNonNull(value)));
     }
 
     /** Returns the value that was there. */
     public final @Nullable Handle<V> remove(Context context, K key) {
-        return writer().write(context, encode(key), MapWriter.ALWAYS, MapWriter.Value.at(null));
+        return write(context, key, MapWriter.ALWAYS, MapWriter.Value.at(null));
     }
 
     /** Null, as either value, means that the key is absent. */
@@ -256,7 +269,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
             Context context, K key, @Nullable Handle<V> expected, @Nullable Handle<V> value) {
         MapWriter.Condition condition = new MapWriter.Condition(true, Handle.refOf(expected));
         try {
-            return Objects.equals(writer().write(context, encode(key), condition, MapWriter.Value.at(value)), expected);
+            return Objects.equals(write(context, key, condition, MapWriter.Value.at(value)), expected);
         } catch (OutcomeUnknownException e) {
             throw e.map(found -> Objects.equals(found, expected));
         }
@@ -280,9 +293,10 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     /** Sets one field of a key's value, in place. Returns false if the key has none. */
     public final <F> boolean set(Context context, K key, Field<V, F> field, @Nullable F value) {
         if (context instanceof TypedScope scope) {
-            byte[] bytes = encode(key);
+            BTree tree = opened.enter(scope).tree;
+            byte[] bytes = encode(tree, key);
             Batch batch = scope.raw().batch();
-            Ref leaf = tree().await(tree().route(new Source(scope), bytes)).node();
+            Ref leaf = tree.await(tree.route(new Source(scope), bytes)).node();
             Handle<V> found = Handle.of(type, batch.lookUp(leaf, bytes));
             try {
                 return Parts.decide(() -> scope.set(batch, found, field, value), () -> true);
@@ -302,7 +316,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         Source source = new Source(context);
         Supplier<Source> sources = context instanceof TypedScope ? () -> scopeForPage(source.deadline()) : () -> source;
         Scan.Bounds all = Scan.Bounds.ALL;
-        try (Scan scan = new Scan(tree(), sources, all, null, ownChanges(merger(), context, all))) {
+        Merger merger = opened.enter(context).merger;
+        try (Scan scan = new Scan(merger.tree, sources, all, null, ownChanges(merger, context, all))) {
             return scan.stream(item -> item).count();
         }
     }
@@ -316,18 +331,24 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     }
 
     final Stream<HeapEntry<K, V>> stream(Context context, Scan.Bounds bounds) {
-        return scan(merger(), context, bounds, valuePath).stream(item -> entry(item, 0));
+        return scan(opened.enter(context).merger, context, bounds, valuePath).stream(item -> entry(item, 0));
     }
 
     /** As {@link #stream}, without reading the values. */
     public final Stream<K> keys(Context context) {
-        return scan(merger(), context, Scan.Bounds.ALL, null).stream(item -> codec.read(item.key(), keyAt));
+        return scan(opened.enter(context).merger, context, Scan.Bounds.ALL, null).stream(
+                item -> codec.read(item.key(), keyAt));
     }
 
     /** As {@link #stream}, for a map of any size, since an entry's handles last only for its visit. */
     public final void forEach(Consumer<HeapEntry<K, V>> action) {
-        try (Scan scan = new Scan(
-                tree(), () -> scopeForPage(opened.get().kept.deadline()), Scan.Bounds.ALL, valuePath, NO_CHANGES)) {
+        try (TypedScope scope = schema.scope();
+                Scan scan = new Scan(
+                        opened.enter(scope).tree,
+                        () -> scopeForPage(scope.raw().deadline()),
+                        Scan.Bounds.ALL,
+                        valuePath,
+                        NO_CHANGES)) {
             scan.stream(item -> entry(item, 0)).forEach(action);
         }
     }
@@ -339,18 +360,25 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** The same for a range of keys, in their order. An entry comes once for each of its keys that is in the range. */
     public final <I> Stream<HeapEntry<K, V>> find(Context context, Index<V, I> index, Range<I> range) {
-        return scan(opened.get().indexes.ready(index), context, range.encode(index.codec), valuePath).stream(
-                item -> entry(item, Index.inMapAt(item.key())));
+        Indexes<V> indexes = opened.enter(context).indexes;
+        Scan.Bounds bounds = range.encode(index.codec);
+        Scan scan = scan(indexes.ready(context, index), context, bounds, valuePath);
+        // Another program may have built it again, which this one finds out only by meeting the old one.
+        if (scan.beginsAtDroppedLeaf()) scan = scan(indexes.ready(context, index), context, bounds, valuePath);
+        return scan.stream(item -> entry(item, Index.inMapAt(item.key())));
     }
 
     /** Removes an index from the heap, for every program, and returns whether there was one. If it fails, call it again. */
     public final boolean dropIndex(String name) {
-        return Parts.reshape(() -> opened.get().indexes.drop(name));
+        try (TypedScope scope = schema.scope()) {
+            return Parts.reshape(() -> opened.enter(scope).indexes.drop(name));
+        }
     }
 
     @Override
     public final void close() {
         opened.close();
+        for (Watch<?> watch : new ArrayList<>(watches)) watch.close();
     }
 
     private static Scan scan(Merger of, Context context, Scan.Bounds bounds, @Nullable ReadPath valuePath) {
@@ -373,13 +401,12 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         return item.source().entry(codec.read(item.key(), treeKeyAt + keyAt), value, type);
     }
 
-    private byte[] encode(K key) {
+    private byte[] encode(BTree tree, K key) {
         Writer out = new Writer();
         out.reserve(keyAt);
         codec.write(key, out);
         byte[] bytes = out.toArray();
-        if (spread == Spread.BY_HASH)
-            ByteBuffer.wrap(bytes).putInt(1, Spread.hash(bytes, tree().root.id()));
+        if (spread == Spread.BY_HASH) ByteBuffer.wrap(bytes).putInt(1, Spread.hash(bytes, tree.root.id()));
         return bytes;
     }
 }

@@ -8,6 +8,7 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
+import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Fetch;
 import io.driftwood.client.typed.Immutable;
@@ -27,7 +28,7 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  *       the tag. So it reads no header, and one that does not know of an index cannot miss it.
  *   <li>B6. An index is built a leaf at a time, each in a transaction that sets the bit. Once all have it, it is ready.
  *   <li>B7. An index is dropped a leaf at a time too, and kept up until the last. A reader that meets such a leaf fails.
+ *       The first leaf goes first, and so says that a drop has begun.
+ *   <li>B8. A value has only so many keys that it can always be removed, if need be from {@link SmallerLeaves}.
  * </ul>
  */
 final class Indexes<V> implements AutoCloseable {
@@ -53,6 +56,7 @@ final class Indexes<V> implements AutoCloseable {
     private final Scope kept;
     private final Ref header;
     private final BTree map;
+    private final Merger mapMerger;
     private final Class<V> type;
     private final Map<String, Index<V, ?>> declared = new LinkedHashMap<>();
 
@@ -68,11 +72,12 @@ final class Indexes<V> implements AutoCloseable {
     /** An index that a write has to keep. */
     record Kept<V>(Index<V, ?> index, Merger merger) {}
 
-    Indexes(Schema schema, Scope kept, Ref header, BTree map, Class<V> type, List<Index<V, ?>> indexes) {
+    Indexes(Schema schema, Scope kept, Ref header, Merger map, Class<V> type, List<Index<V, ?>> indexes) {
         this.schema = schema;
         this.kept = kept;
         this.header = header;
-        this.map = map;
+        this.map = map.tree;
+        this.mapMerger = map;
         this.type = type;
         if (!indexes.isEmpty() && !isImmutable(type))
             throw new DeclarationException(type.getName() + " must be @Immutable for its map to have indexes,"
@@ -88,15 +93,30 @@ final class Indexes<V> implements AutoCloseable {
     }
 
     /** Builds those that are declared and not ready, or finishes what another program began. */
-    void open(View header) {
+    void open(TypedScope scope, View header) {
         learn(header);
         for (Index<V, ?> index : declared.values()) {
-            if (index.isBuiltAtOpen && !isReady(named(index.name))) Parts.reshape(() -> build(index));
+            if (!index.isBuiltAtOpen) continue;
+            Stored found = named(index.name);
+            // By its number, since another program may finish this too, and build its successor.
+            if (found != null && isBeingDropped(scope, found)) Parts.reshape(() -> drop(found));
+            if (!isReady(named(index.name))) Parts.reshape(() -> build(index));
         }
     }
 
+    private boolean isBeingDropped(TypedScope scope, Stored index) {
+        return index.merger != null
+                && map.await(index.merger.tree.read(new Source(scope), Keys.FIRST, null))
+                                .tag()
+                        == DROPPED;
+    }
+
     private void reload() {
-        try (Scope scope = schema.heap().scope()) {
+        reload(null);
+    }
+
+    private void reload(@Nullable Context caller) {
+        try (Scope scope = Parts.scopeFor(schema.heap(), caller)) {
             learn(scope.read(header));
         }
     }
@@ -145,12 +165,13 @@ final class Indexes<V> implements AutoCloseable {
     }
 
     /** The tree to search. */
-    Merger ready(Index<V, ?> index) {
+    Merger ready(Context caller, Index<V, ?> index) {
         Index<V, ?> opened = declared.get(index.name);
         if (opened == null || !declarationOf(opened).equals(declarationOf(index)))
             throw new DeclarationException("the map was not opened with the index " + declarationOf(index));
         Stored known = named(index.name);
-        if (known == null || known.merger == null || !isReady(known) || known.merger.tree.hasDroppedLeaf) reload();
+        if (known == null || known.merger == null || !isReady(known) || known.merger.tree.hasDroppedLeaf)
+            reload(caller);
         Stored found = named(index.name);
         if (found == null || found.merger == null || !isReady(found))
             throw new DeclarationException("the index " + index + " has not been built, or has been dropped");
@@ -158,11 +179,11 @@ final class Indexes<V> implements AutoCloseable {
     }
 
     /** B5: those that a write to a leaf with this tag has to keep. */
-    List<Kept<V>> of(long tag) {
+    List<Kept<V>> of(Context caller, long tag) {
         List<Kept<V>> all = new ArrayList<>();
         for (long bits = tag & ~droppedBits; bits != 0; bits &= bits - 1) {
             int number = Long.numberOfTrailingZeros(bits);
-            if (number >= stored.size() || !declared.containsKey(stored.get(number).name)) reload();
+            if (number >= stored.size() || !declared.containsKey(stored.get(number).name)) reload(caller);
             Stored each = stored.get(number);
             if (each.merger == null || isDropped(each)) continue;
             Index<V, ?> index = declared.get(each.name);
@@ -188,9 +209,37 @@ final class Indexes<V> implements AutoCloseable {
 
     /** It changes nothing if it throws. */
     void update(TypedTransaction tx, List<Kept<V>> indexes, byte[] key, Version<V> old, Version<V> next) {
+        checkSize(next.value, key);
         List<Edit> edits = new ArrayList<>();
         for (Kept<V> each : indexes) plan(tx, each, key, old, next, edits);
-        apply(edits);
+        apply(tx, edits);
+    }
+
+    /** B8. It counts every index that is declared, and returns how many keys there are. */
+    private int checkSize(@Nullable V value, byte[] inMap) {
+        List<byte[]> keys = new ArrayList<>();
+        for (Index<V, ?> index : declared.values()) keys.addAll(index.treeKeys(value, inMap));
+        long bytes = keys.stream().mapToLong(key -> key.length).sum();
+        if (keys.size() > Limit.INDEX_KEYS.max())
+            throw new BadArgumentException(Limit.INDEX_KEYS.exceededBy(keys.size()));
+        if (bytes > Limit.INDEX_KEY_BYTES.max())
+            throw new BadArgumentException(Limit.INDEX_KEY_BYTES.exceededBy(bytes));
+        return keys.size();
+    }
+
+    /** B8: for a write that was too much for a request. Returns whether it may be less now. */
+    boolean makeLighter(TypedScope scope, List<Kept<V>> indexes, byte[] inMap, @Nullable V old, @Nullable V next) {
+        Map<Merger, NavigableSet<byte[]>> keys = new LinkedHashMap<>();
+        for (Kept<V> each : indexes) {
+            NavigableSet<byte[]> both = each.index.treeKeys(old, inMap);
+            both.addAll(each.index.treeKeys(next, inMap));
+            keys.put(each.merger, both);
+        }
+        int count = keys.values().stream().mapToInt(NavigableSet::size).sum();
+        boolean hasSplit = false;
+        for (var inTree : keys.entrySet())
+            hasSplit |= SmallerLeaves.setApart(scope, inTree.getKey(), inTree.getValue(), count);
+        return hasSplit;
     }
 
     private void plan(
@@ -207,8 +256,8 @@ final class Indexes<V> implements AutoCloseable {
         }
     }
 
-    private void apply(List<Edit> edits) {
-        if (edits.removeIf(edit -> map.await(edit.found).tag() == DROPPED)) reload();
+    private void apply(TypedTransaction tx, List<Edit> edits) {
+        if (edits.removeIf(edit -> map.await(edit.found).tag() == DROPPED)) reload(tx);
         for (Edit edit : edits) {
             if (!Objects.equals(edit.found.join().value(), edit.expected))
                 throw new DeclarationException("the index " + edit.index + " does not have the keys that its function"
@@ -223,23 +272,61 @@ final class Indexes<V> implements AutoCloseable {
         Stored target = named(index.name);
         if (target == null || target.merger == null) return false;
         Kept<V> building = new Kept<>(index, target.merger);
-        ReadPath valuePath = Fetch.<V>alone().path(type);
-        forEachLeaf(map, valuePath, (tx, leaf) -> {
-            if ((leaf.tag() & target.bit) != 0) return;
-            List<Edit> edits = new ArrayList<>();
-            for (int i = 0; i < leaf.size(); i++) {
-                View value = map.await(new Source(tx).value(leaf.page(), i, valuePath));
-                Version<V> entry =
-                        new Version<>(leaf.value(i), tx.snapshot(value, type).value());
-                plan(tx, building, leaf.key(i), new Version<>(null, null), entry, edits);
-            }
-            // B5. Another program may have built this leaf since it was read, and then validation fails.
-            apply(edits);
-            tx.raw().setLong(leaf.ref(), TableLayout.TAG, leaf.tag() | target.bit);
-        });
+        forEachLeaf((scope, key) -> buildFrom(scope, building, target.bit, key));
         inTransaction(tx -> tx.setLong(header, READY, tx.read(header).getLong(READY) | target.bit));
         reload();
         return true;
+    }
+
+    /** Builds a leaf, or if that is too much, makes it less. */
+    private byte[] buildFrom(TypedScope scope, Kept<V> index, long bit, byte[] key) {
+        try {
+            return scope.transact(tx -> buildLeaf(tx, index, bit, key));
+        } catch (BadArgumentException refusal) {
+            if (!SmallerLeaves.wouldHelp(refusal)) throw refusal;
+            HeapEntry<byte[], V> only = scope.<@Nullable HeapEntry<byte[], V>>transact(tx -> {
+                TreeNode leaf = map.await(map.read(new Source(tx), key, null));
+                if (leaf.size() > 1) SmallerLeaves.halve(tx, mapMerger, leaf);
+                return leaf.size() == 1 ? entries(tx, leaf).get(0) : null;
+            });
+            if (only != null && !makeLighter(scope, List.of(index), only.key(), null, only.value())) throw refusal;
+            return key;
+        }
+    }
+
+    private byte[] buildLeaf(TypedTransaction tx, Kept<V> index, long bit, byte[] key) {
+        TreeNode leaf = map.await(map.read(new Source(tx), key, Fetch.<V>alone().path(type)));
+        if ((leaf.tag() & bit) != 0) return leaf.high();
+        List<HeapEntry<byte[], V>> entries = entries(tx, leaf);
+        int keys = 0;
+        for (HeapEntry<byte[], V> entry : entries) keys += checkSize(entry.value(), entry.key());
+        // So many look-ups might never be done by the deadline.
+        if (keys > Limit.INDEX_KEYS.max()) {
+            SmallerLeaves.halve(tx, mapMerger, leaf);
+            return key;
+        }
+        List<Edit> edits = new ArrayList<>();
+        for (HeapEntry<byte[], V> entry : entries)
+            plan(
+                    tx,
+                    index,
+                    entry.key(),
+                    new Version<>(null, null),
+                    new Version<>(entry.handle().ref(), entry.value()),
+                    edits);
+        // B5. Another program may have built this leaf since it was read, and then validation fails.
+        apply(tx, edits);
+        tx.raw().setLong(leaf.ref(), TableLayout.TAG, leaf.tag() | bit);
+        return leaf.high();
+    }
+
+    private List<HeapEntry<byte[], V>> entries(TypedTransaction tx, TreeNode leaf) {
+        Source source = new Source(tx);
+        ReadPath valuePath = Fetch.<V>alone().path(type);
+        List<HeapEntry<byte[], V>> entries = new ArrayList<>();
+        for (int i = 0; i < leaf.size(); i++)
+            entries.add(source.entry(leaf.key(i), map.await(source.value(leaf.page(), i, valuePath)), type));
+        return entries;
     }
 
     private void register(Transaction tx, Index<V, ?> index) {
@@ -256,30 +343,30 @@ final class Indexes<V> implements AutoCloseable {
     boolean drop(String name) {
         reload();
         Stored target = named(name);
-        if (target == null || target.merger == null) return false;
+        return target != null && drop(target);
+    }
+
+    private boolean drop(Stored target) {
+        if (target.merger == null) return false;
         // Emptied, since a program that has the index open would otherwise keep these values alive.
-        forEachLeaf(
-                target.merger.tree,
-                null,
-                (tx, leaf) -> tx.raw()
-                        .setFields(
-                                leaf.ref(),
-                                TreeNode.draft(Parts.INDEX_NODE, DROPPED, leaf.low(), List.of(), leaf.high())));
+        BTree tree = target.merger.tree;
+        forEachLeaf((scope, key) -> scope.transact(tx -> {
+            TreeNode leaf = tree.await(tree.read(new Source(tx), key, null));
+            tx.raw()
+                    .setFields(
+                            leaf.ref(), TreeNode.draft(Parts.INDEX_NODE, DROPPED, leaf.low(), List.of(), leaf.high()));
+            return leaf.high();
+        }));
         inTransaction(tx -> tx.setRef(header, 1 + Long.numberOfTrailingZeros(target.bit), null));
         reload();
         return true;
     }
 
-    /** Each in a transaction of its own. A split passes a leaf's tag on, so no key escapes. */
-    private void forEachLeaf(BTree tree, @Nullable ReadPath valuePath, BiConsumer<TypedTransaction, TreeNode> step) {
+    /** Each step gives the key to go on from. A split passes a leaf's tag on, so no key escapes. */
+    private void forEachLeaf(BiFunction<TypedScope, byte[], byte[]> step) {
         for (byte[] next = Keys.FIRST; Keys.isBelow(next, Keys.END); ) {
-            byte[] key = next;
             try (TypedScope scope = schema.scope()) {
-                next = scope.transact(tx -> {
-                    TreeNode leaf = tree.await(tree.read(new Source(tx), key, valuePath));
-                    step.accept(tx, leaf);
-                    return leaf.high();
-                });
+                next = step.apply(scope, next);
             }
         }
     }

@@ -122,6 +122,11 @@ record KeyCodec<K>(
                 + "an enum, a UUID, a date, a time, or a record of those");
     }
 
+    static Stream<Class<?>> enumsIn(Class<?> type) {
+        if (type.isRecord()) return Stream.of(type.getRecordComponents()).flatMap(part -> enumsIn(part.getType()));
+        return type.isEnum() ? Stream.of(type) : Stream.empty();
+    }
+
     /** The bytes with which a string's key begins, if and only if the string begins with this text. */
     static byte[] prefix(String text) {
         Writer out = new Writer();
@@ -263,7 +268,9 @@ record KeyCodec<K>(
         long point = LONG.reader.apply(in) ^ mask;
         StringBuilder digits = new StringBuilder(sign < 0 ? "-" : "+");
         for (int next = (in.u8() ^ mask) & 0xFF; next != 0; next = (in.u8() ^ mask) & 0xFF) digits.append((char) next);
-        return new BigDecimal(new BigInteger(digits.toString()), (int) (digits.length() - 1 - point));
+        BigDecimal least = new BigDecimal(new BigInteger(digits.toString()), (int) (digits.length() - 1 - point));
+        // 100, and not 1E+2, which does not equal it. One with a vast exponent is not written out.
+        return least.scale() < 0 && point <= MAX_BYTES ? least.setScale(0) : least;
     }
 
     /** By name, so that constants can be added and reordered, and renamed with {@link HeapName}. */

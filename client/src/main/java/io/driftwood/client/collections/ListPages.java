@@ -5,6 +5,7 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
+import io.driftwood.client.typed.Context;
 import io.driftwood.wire.Limit;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -74,27 +75,28 @@ final class ListPages implements AutoCloseable {
 
     /** Null if it has not been made. */
     @Nullable
-    Ref find(int page) {
-        Part found = reach(page, false);
+    Ref find(Context caller, int page) {
+        Part found = reach(caller, page, false);
         return found == null ? null : found.ref;
     }
 
-    Ref make(int page) {
-        return Objects.requireNonNull(reach(page, true)).ref;
+    Ref make(@Nullable Context caller, int page) {
+        return Objects.requireNonNull(reach(caller, page, true)).ref;
     }
 
-    private @Nullable Part reach(int page, boolean makes) {
-        if (page == 0) return child(header, 0, page, 0, makes);
-        Part branch = child(header, page < FAN_OUT ? 1 : 2, page, FAN_OUT, makes);
-        if (branch != null && page >= FAN_OUT) branch = child(branch, page / FAN_OUT, page, FAN_OUT, makes);
-        return branch == null ? null : child(branch, page % FAN_OUT, page, 0, makes);
+    private @Nullable Part reach(@Nullable Context caller, int page, boolean makes) {
+        if (page == 0) return child(caller, header, 0, page, 0, makes);
+        Part branch = child(caller, header, page < FAN_OUT ? 1 : 2, page, FAN_OUT, makes);
+        if (branch != null && page >= FAN_OUT) branch = child(caller, branch, page / FAN_OUT, page, FAN_OUT, makes);
+        return branch == null ? null : child(caller, branch, page % FAN_OUT, page, 0, makes);
     }
 
     /** @param fanOut the child's, which is 0 if it is the page itself */
-    private @Nullable Part child(Part parent, int field, int page, int fanOut, boolean makes) {
+    private @Nullable Part child(
+            @Nullable Context caller, Part parent, int field, int page, int fanOut, boolean makes) {
         Part known = parent.children.get(field);
         if (known != null) return known;
-        try (Scope scope = heap.scope()) {
+        try (Scope scope = Parts.scopeFor(heap, caller)) {
             Ref found = scope.getRef(parent.ref, field);
             if (found == null && makes) found = Parts.reshape(() -> link(scope, parent.ref, field, page, fanOut));
             return remember(parent, field, found, fanOut);

@@ -100,7 +100,9 @@ final class ListScan<T> implements AutoCloseable {
         int number = (int) (unasked / pages.pageSize);
         Source source = sources.get();
         // A transaction could not validate a page's absence.
-        Ref found = source.context() instanceof TypedScope ? pages.find(number) : pages.make(number);
+        Ref found = source.context() instanceof TypedScope
+                ? pages.find(source.context(), number)
+                : pages.make(source.context(), number);
         if (found == null) source.release();
         else reading.add(new Pending(source, unasked, source.readPage(found, valuePath)));
         unasked += pages.pageSize;

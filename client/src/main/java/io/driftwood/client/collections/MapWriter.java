@@ -1,5 +1,6 @@
 package io.driftwood.client.collections;
 
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Batch;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.HeapFullException;
@@ -100,7 +101,19 @@ final class MapWriter<V> {
                 if (!isCramped(leaf)) throw e;
             }
         }
-        return transact(scope, key, condition, value);
+        try {
+            return transact(scope, key, condition, value);
+        } catch (BadArgumentException refusal) {
+            if (!SmallerLeaves.wouldHelp(refusal) || !makeLighter(scope, key, value)) throw refusal;
+            return transact(scope, key, condition, value);
+        }
+    }
+
+    private boolean makeLighter(TypedScope scope, byte[] key, Value<V> value) {
+        Lookup found = tree.await(tree.lookUp(new Source(scope), key, valuePath));
+        V old = found.view() == null ? null : scope.snapshot(found.view(), type).value();
+        V next = value.handle != null ? scope.get(value.handle.as(type)) : value.record;
+        return indexes.makeLighter(scope, indexes.of(scope, found.tag()), key, old, next);
     }
 
     /** A write to a full leaf splits it. This program's other writers wait, since they could only get in the way. */
@@ -152,7 +165,7 @@ final class MapWriter<V> {
         Lookup found = tree.await(changes.lookUp(key, indexes.areNone() ? null : valuePath));
         Handle<V> old = Handle.ofNullable(type, found.value());
         if (!condition.holdsFor(found)) return old;
-        List<Indexes.Kept<V>> kept = indexes.of(found.tag());
+        List<Indexes.Kept<V>> kept = indexes.of(tx, found.tag());
         Ref next = value.record != null
                 ? tx.raw().create(Place.near(found.table()), tree.schema.encode(value.record))
                 : Handle.refOf(value.handle);

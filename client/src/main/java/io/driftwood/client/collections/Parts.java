@@ -8,6 +8,7 @@ import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
+import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.typed.Context;
@@ -77,6 +78,11 @@ final class Parts {
                             cause(failure) instanceof ConflictException ? lostRace() : failure));
             throw new OutcomeUnknownException(String.valueOf(e.getMessage()), outcome);
         }
+    }
+
+    /** For reads on a call's behalf that are no part of its context. They have its deadline, or for null the client's. */
+    static Scope scopeFor(Driftwood heap, @Nullable Context caller) {
+        return caller == null ? heap.scope() : heap.scope(new Source(caller).deadline());
     }
 
     static RefusedException lostRace() {

@@ -100,16 +100,26 @@ final class Scan implements AutoCloseable {
             current = pending.source;
             TreeNode leaf = tree.await(pending.leaf);
             if (leaf.covers(next)) {
-                if (tree.type == Parts.INDEX_NODE && leaf.tag() == Indexes.DROPPED) {
-                    tree.hasDroppedLeaf = true;
-                    throw new DeclarationException("the index has been dropped");
-                }
+                if (isDropped(leaf)) throw new DeclarationException("the index has been dropped");
                 passed++;
                 return items(pending.source, leaf);
             }
             close();
         }
         return null;
+    }
+
+    /** Reads the first leaf now, which the stream then starts with. */
+    boolean beginsAtDroppedLeaf() {
+        if (!bounds.contains(next)) return false;
+        ask();
+        return isDropped(tree.await(reading.element().leaf));
+    }
+
+    private boolean isDropped(TreeNode leaf) {
+        boolean isDropped = tree.type == Parts.INDEX_NODE && leaf.tag() == Indexes.DROPPED;
+        if (isDropped) tree.hasDroppedLeaf = true;
+        return isDropped;
     }
 
     /** It guesses where the leaf ends, so that it can ask for another before this one has come. */

@@ -186,6 +186,25 @@ final class TreeChanges implements Deferred {
         return create(pieces.subList(leaves ? 0 : 1, pieces.size()), node.ref(), isAppend);
     }
 
+    /** Splits a leaf at these keys, which are in order and inside its fences. The attempt must change nothing else in the tree. */
+    CompletableFuture<Void> cut(TreeNode leaf, List<byte[]> fences) {
+        List<Piece> pieces = new ArrayList<>();
+        for (int i = 0; i <= fences.size(); i++) {
+            byte[] low = i == 0 ? leaf.low() : fences.get(i - 1);
+            byte[] high = i == fences.size() ? leaf.high() : fences.get(i);
+            List<Entry> entries = leaf.entries();
+            entries.removeIf(entry -> Keys.isBelow(entry.key(), low) || !Keys.isBelow(entry.key(), high));
+            pieces.add(new Piece(low, entries, high, leaf.tag()));
+        }
+        if (leaf.ref().equals(tree.root)) {
+            growRoot(pieces);
+            return completedFuture(null);
+        }
+        tx.setFields(leaf.ref(), pieces.get(0).draft(tree.type));
+        List<Entry> links = create(pieces.subList(1, pieces.size()), leaf.ref(), false);
+        return Parts.all(links.stream().map(this::inParent)).thenCompose(this::writeLevel);
+    }
+
     /** B4. All that it had goes into new nodes. */
     private void growRoot(List<Piece> children) {
         byte[] low = Keys.raised(children.get(0).low);
@@ -197,7 +216,9 @@ final class TreeChanges implements Deferred {
     private List<Entry> create(List<Piece> pieces, Ref sibling, boolean isAppend) {
         List<Entry> links = new ArrayList<>();
         for (Piece piece : pieces) {
-            byte[] middle = piece.entries.get(piece.entries.size() / 2).key();
+            byte[] middle = piece.entries.isEmpty()
+                    ? piece.low
+                    : piece.entries.get(piece.entries.size() / 2).key();
             Place place = middle[0] > 0
                     ? Place.near(sibling)
                     : tree.spread.place(tree.schema.heap(), tree.root, sibling, middle, isAppend || tree.isSmall());

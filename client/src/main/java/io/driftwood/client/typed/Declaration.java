@@ -21,9 +21,11 @@ public record Declaration(String name, List<Component> components) {
     /** All that any program has declared, by the type number that its objects have. */
     public static Map<Integer, Declaration> inHeap(Scope scope) {
         Map<Integer, Declaration> declarations = new HashMap<>();
+        int number = TypeRegistry.FIRST_NUMBER;
         for (TypeRegistry.Entry entry : TypeRegistry.read(scope)) {
-            Declaration declaration = new Declaration(entry.name(), Component.layOut(entry.fields()));
-            declarations.put(TypeRegistry.FIRST_NUMBER + declarations.size(), declaration);
+            if (!entry.isEnum())
+                declarations.put(number, new Declaration(entry.name(), Component.layOut(entry.fields())));
+            number++;
         }
         return declarations;
     }

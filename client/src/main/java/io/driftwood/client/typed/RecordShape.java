@@ -50,6 +50,16 @@ final class RecordShape {
             }
         }
 
+        /** Null, zero or empty, as for an object that is older than its field. */
+        @Nullable
+        Object inOlderValue() {
+            return switch (type.declaration()) {
+                case "String" -> "";
+                case "byte[]" -> new byte[0];
+                default -> type.absent();
+            };
+        }
+
         RuntimeException cannotStore(RuntimeException cause) {
             return explain(new BadArgumentException(label + " cannot be stored: " + reason(cause)), cause);
         }
@@ -146,7 +156,10 @@ final class RecordShape {
         List<@Nullable Object> values = new ArrayList<>(members.size());
         for (Member member : members) {
             try {
-                values.add(member.type.restore(member.position < plain.size() ? plain.get(member.position) : null));
+                values.add(
+                        member.position < plain.size()
+                                ? member.type.restore(plain.get(member.position))
+                                : member.inOlderValue());
             } catch (RuntimeException e) {
                 throw member.cannotRead(e);
             }

@@ -61,19 +61,20 @@ public final class Schema {
         }
     }
 
-    /** Declares these records or sealed interfaces, and every type that they hold or point to. */
+    /** Declares these records, sealed interfaces or enums, and every type that they hold or point to. */
     public static Schema declare(Driftwood heap, Class<?>... types) {
         Set<Class<?>> closure = new LinkedHashSet<>();
         for (Class<?> type : types) gather(type, closure);
         List<RecordLayout> declared =
                 closure.stream().filter(Class::isRecord).map(RecordLayout::of).toList();
+        List<Class<?>> enums = closure.stream().filter(Class::isEnum).toList();
         Set<String> names = new LinkedHashSet<>();
         for (RecordLayout layout : declared) {
             String name = RecordShape.nameOf(layout.type);
             if (!names.add(name)) throw new DeclarationException("two classes are both called " + name);
         }
         try (Scope scope = heap.scope()) {
-            return new Schema(heap, declared, TypeRegistry.declare(scope, declared));
+            return new Schema(heap, declared, TypeRegistry.declare(scope, declared, enums));
         } catch (OutcomeUnknownException e) {
             // Declaring twice does no harm, and that write's outcome is no schema.
             throw new RefusedException("the types could not be declared: " + e.getMessage());
@@ -81,7 +82,7 @@ public final class Schema {
     }
 
     private static void gather(Class<?> type, Set<Class<?>> closure) {
-        if (type == Object.class || !closure.add(type)) return;
+        if (type == Object.class || !closure.add(type) || type.isEnum()) return;
         if (type.isSealed()) for (Class<?> permitted : type.getPermittedSubclasses()) gather(permitted, closure);
         else
             for (RecordShape.Member member : RecordShape.of(type).members)

@@ -55,6 +55,12 @@ record Slot(RecordShape.Member member, Kind kind, int refField, int longField, i
                 : !kind.takesList();
     }
 
+    /** Whether a program that has widened it can store other fields than this one would, for a value that reads the same here. */
+    boolean mayReadRounded() {
+        String type = member.type().declaration();
+        return type.contains("float") || type.contains("Float") || type.contains("BigInteger");
+    }
+
     void store(@Nullable Object value, Sink sink) {
         switch (kind) {
             case REFERENCE -> sink.setRef(refField, toRef(value));

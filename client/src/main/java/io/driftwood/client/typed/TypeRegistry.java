@@ -15,10 +15,12 @@ import io.driftwood.wire.Utf8;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The declarations that a heap knows, under one named root. They are one object that never changes, with a line of text
  * for each type, and a program that declares something new replaces it by compare-and-set. A type's number is its line's.
+ * An enum has a line too, with its constants for fields, though no object has its number.
  */
 final class TypeRegistry {
     static final String ROOT = Roots.TYPES;
@@ -34,6 +36,7 @@ final class TypeRegistry {
      */
     record Entry(String name, boolean isImmutable, int original, List<String> fields) {
         private static final String IMMUTABLE = "immutable ";
+        private static final String ENUM = "enum ";
 
         static Entry parse(String line) {
             List<String> parts = List.of(line.split(";", -1));
@@ -62,6 +65,24 @@ final class TypeRegistry {
             List<String> longer = new ArrayList<>(fields);
             longer.addAll(declared.subList(fields.size(), declared.size()));
             return new Entry(name, isImmutable, original, longer);
+        }
+
+        boolean isEnum() {
+            return name.startsWith(ENUM);
+        }
+
+        /** One of the two must be the other with constants added, in any order. */
+        Entry reconcileConstants(List<String> declared) {
+            List<String> all =
+                    Stream.concat(fields.stream(), declared.stream()).distinct().toList();
+            // Only an older program may lack any, and that has all the first ones, and none that is new.
+            for (String needed : all.equals(fields) ? fields.subList(0, original) : fields) {
+                if (!declared.contains(needed))
+                    throw conflict("its constant " + needed
+                            + " is missing, and objects may hold it. If it was renamed, mark it @HeapName(\"" + needed
+                            + "\")");
+            }
+            return new Entry(name, false, original, all);
         }
 
         private void checkField(int i, List<String> declared) {
@@ -96,12 +117,13 @@ final class TypeRegistry {
     private TypeRegistry() {}
 
     /** Makes sure that the heap knows these layouts, and returns all that it knows. It declares all or none. */
-    static List<Entry> declare(Scope scope, Collection<RecordLayout> layouts) {
+    static List<Entry> declare(Scope scope, Collection<RecordLayout> layouts, Collection<Class<?>> enums) {
         while (true) {
             Ref current = scope.getRoot(ROOT);
             List<Entry> known = current == null ? List.of() : parse(scope.read(current));
             List<Entry> wanted = new ArrayList<>(known);
             for (RecordLayout layout : layouts) merge(wanted, layout);
+            for (Class<?> type : enums) mergeEnum(wanted, type);
             if (wanted.equals(known)) return known;
             if (wanted.size() > Limit.DECLARED_TYPES.max())
                 throw new DeclarationException(Limit.DECLARED_TYPES.exceededBy(wanted.size()));
@@ -126,6 +148,14 @@ final class TypeRegistry {
         if (index < 0)
             entries.add(new Entry(RecordShape.nameOf(layout.type), layout.isImmutable, fields.size(), fields));
         else entries.set(index, entries.get(index).reconcile(layout.isImmutable, fields));
+    }
+
+    private static void mergeEnum(List<Entry> entries, Class<?> type) {
+        String name = Entry.ENUM + RecordShape.nameOf(type);
+        List<String> constants = List.copyOf(ValueTypes.constantsOf(type).keySet());
+        int index = entries.stream().map(Entry::name).toList().indexOf(name);
+        if (index < 0) entries.add(new Entry(name, false, constants.size(), constants));
+        else entries.set(index, entries.get(index).reconcileConstants(constants));
     }
 
     private static List<Entry> parse(View registry) {

@@ -9,6 +9,7 @@ import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -127,13 +128,30 @@ public final class TypedScope implements Context, AutoCloseable {
     /** Sets a field if it holds what is expected, and says whether it did. */
     public <T, V> boolean compareAndSet(Handle<T> object, Field<T, V> field, @Nullable V expected, @Nullable V value) {
         FieldWrite write = write(object, field);
-        return write.commit(write.compareAndSet(expected, value));
+        if (write.commit(write.compareAndSet(expected, value))) return true;
+        return field.slot.mayReadRounded() && schema.heap().await(compareAsRead(object, field, expected, value));
     }
 
     public <T, V> CompletableFuture<Boolean> compareAndSetAsync(
             Handle<T> object, Field<T, V> field, @Nullable V expected, @Nullable V value) {
         FieldWrite write = write(object, field);
-        return write.commitAsync(write.compareAndSet(expected, value));
+        CompletableFuture<Boolean> exact = write.commitAsync(write.compareAndSet(expected, value));
+        if (!field.slot.mayReadRounded()) return exact;
+        CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+        var unused = exact.thenCompose(isSet -> isSet ? exact : compareAsRead(object, field, expected, value))
+                .handle((isSet, failure) ->
+                        failure == null ? outcome.complete(isSet) : outcome.completeExceptionally(failure.getCause()));
+        return outcome;
+    }
+
+    /** A shard compares what is stored, which a rounded value never matches, so a loop that reads and compares would never end. */
+    private <T, V> CompletableFuture<Boolean> compareAsRead(
+            Handle<T> object, Field<T, V> field, @Nullable V expected, @Nullable V value) {
+        return transactAsync(tx -> tx.readAsync(object, Fetch.alone()).thenApply(found -> {
+            boolean matches = Objects.equals(field.accessor.get(found.value()), expected);
+            if (matches) tx.set(object, field, value);
+            return matches;
+        }));
     }
 
     public <T> long getAndAdd(Handle<T> object, Field<T, Long> field, long delta) {

@@ -8,13 +8,13 @@ import io.driftwood.client.WrongTypeException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -89,9 +89,7 @@ final class ValueTypes {
         }
         if (raw == Optional.class) return ofOptional(of(arguments[0], label), label);
         if (raw == List.class) return ofCollection("List", of(arguments[0], label), Collections::unmodifiableList);
-        if (raw == Set.class)
-            return ofCollection(
-                    "Set", of(arguments[0], label), list -> Collections.unmodifiableSet(new LinkedHashSet<>(list)));
+        if (raw == Set.class) return ofCollection("Set", of(arguments[0], label), Hashed::set);
         return raw == Map.class ? ofMap(of(arguments[0], label), of(arguments[1], label)) : null;
     }
 
@@ -107,7 +105,19 @@ final class ValueTypes {
     /** By name, so that constants can be added and reordered. */
     private static ValueType ofEnum(Class<?> type) {
         Map<Object, String> names = new HashMap<>();
-        Map<String, Object> constants = new HashMap<>();
+        Map<String, Object> constants = constantsOf(type);
+        constants.forEach((name, constant) -> names.put(constant, name));
+        return new ValueType(
+                "enum " + nameOf(type),
+                null,
+                List.of(type),
+                (value, depth) -> names.get(type.cast(value)),
+                plain -> named(constants, plain, type));
+    }
+
+    /** By what the heap calls them. */
+    static Map<String, Object> constantsOf(Class<?> type) {
+        Map<String, Object> constants = new LinkedHashMap<>();
         for (Object constant : type.getEnumConstants()) {
             String own = ((Enum<?>) constant).name();
             String name = Arrays.stream(type.getFields())
@@ -115,11 +125,10 @@ final class ValueTypes {
                     .map(field -> nameOf(field, own))
                     .findAny()
                     .orElse(own);
-            names.put(constant, name);
             if (constants.put(name, constant) != null)
                 throw new DeclarationException(type.getName() + " has two constants called " + name);
         }
-        return ValueType.simple("enum " + nameOf(type), type, names::get, plain -> named(constants, plain, type));
+        return constants;
     }
 
     private static <T> T named(Map<String, T> choices, @Nullable Object name, Class<?> type) {
@@ -209,10 +218,11 @@ final class ValueTypes {
                 },
                 plain -> {
                     List<?> turns = (List<?>) plain;
-                    Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
+                    List<Map.Entry<@Nullable Object, @Nullable Object>> entries = new ArrayList<>();
                     for (int i = 0; i < turns.size(); i += 2)
-                        map.put(keys.restore(turns.get(i)), values.restore(turns.get(i + 1)));
-                    return Collections.unmodifiableMap(map);
+                        entries.add(new AbstractMap.SimpleImmutableEntry<>(
+                                keys.restore(turns.get(i)), values.restore(turns.get(i + 1))));
+                    return Hashed.map(entries);
                 });
     }
 }

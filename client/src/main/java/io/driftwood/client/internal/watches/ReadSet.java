@@ -15,7 +15,11 @@ public record ReadSet(List<Condition> conditions, boolean isComplete) {
     public static ReadSet of(List<Access> reads) {
         List<Condition> conditions = new ArrayList<>();
         boolean isComplete = true;
+        long workBytes = 0;
         for (Access read : reads) {
+            // W4: a leader would wake such a wait at once, every time, rather than look at the rest of it.
+            if (workBytes > Condition.MAX_WORK_BYTES) return new ReadSet(List.of(), false);
+            workBytes += Condition.WORK_BYTES_PER_CHECK + workBytes(read);
             if (read instanceof Access.ExpectImage it)
                 conditions.add(Condition.image(it.object(), it.bytes(), it.at(), it.size()));
             else if (read instanceof Access.ExpectRef it)
@@ -27,5 +31,10 @@ public record ReadSet(List<Condition> conditions, boolean isComplete) {
         }
         long bytes = conditions.stream().mapToLong(Condition::sizeBytes).sum();
         return bytes > Limit.WATCH_BYTES.max() ? new ReadSet(List.of(), false) : new ReadSet(conditions, isComplete);
+    }
+
+    private static int workBytes(Access read) {
+        if (read instanceof Access.ExpectImage it) return it.size();
+        return read instanceof Access.ExpectEntry it ? it.key().length : 0;
     }
 }
