@@ -133,9 +133,12 @@ class LimitsTest extends SmallCluster {
 
     private void putWithIndexKeys(int count, int bytesEach) {
         Schema schema = Schema.declare(heap, Indexed.class);
-        Index<Indexed, String> index = Index.ofEach("many", String.class, _ -> IntStream.range(0, count)
-                .mapToObj(i -> i + "x".repeat(bytesEach))
-                .toList());
+        Index<Indexed, String> index = Index.ofEach(
+                "many",
+                String.class,
+                _ -> IntStream.range(0, count)
+                        .mapToObj(i -> i + "x".repeat(bytesEach))
+                        .toList());
         try (TypedScope scope = schema.scope();
                 HeapMap<Long, Indexed> map = HeapMap.create(schema, Long.class, Indexed.class, index)) {
             map.put(scope, 1L, new Indexed(1));
