@@ -8,6 +8,8 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.TableLayout;
 import io.driftwood.wire.Writer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** What a write will make of an object, so that a transaction can read its own changes. */
 final class Images {
@@ -15,43 +17,68 @@ final class Images {
 
     /** The image itself stays as it is. */
     static byte[] after(Access write, byte[] image) {
+        return apply(write, image.clone());
+    }
+
+    /** It uses up the image. This runs on the client's loop, so it may cost no more than it would at the shard. */
+    static byte[] afterAll(List<Access> writes, byte[] image) {
+        long rewrittenBytes = 0;
+        for (Access write : writes) {
+            byte[] next = apply(write, image);
+            if (next == image) continue;
+            if (rewrittenBytes > Limit.REWRITTEN_BYTES.max())
+                throw new BadArgumentException(Limit.REWRITTEN_BYTES.exceededBy(rewrittenBytes));
+            rewrittenBytes += Math.max(next.length, image.length);
+            image = next;
+        }
+        return image;
+    }
+
+    /** Changes the image in place if a shard would, and otherwise makes another. */
+    private static byte[] apply(Access write, byte[] image) {
         long header = Bytes.i64(image, 0);
         if (ObjectLayout.isImmutable(header)) throw new BadArgumentException("the object is immutable");
-        Writer out = new Writer(image.length);
         if (write instanceof Access.SetRef set) {
             int field = View.checkField(set.field(), ObjectLayout.refs(header), "reference");
-            Bytes.putI64(out.raw(image, 0, image.length).array(), ObjectLayout.refOffset(field), set.stored());
-        } else if (write instanceof Access.SetLong set) {
-            int field = View.checkField(set.field(), ObjectLayout.longs(header), "long");
-            Bytes.putI64(out.raw(image, 0, image.length).array(), ObjectLayout.longOffset(header, field), set.value());
-        } else if (write instanceof Access.SetBytes set) {
-            int field = View.checkField(set.field(), ObjectLayout.blobs(header), "byte");
-            ObjectLayout.writeWithBlob(image, field, set.value(), 0, set.value().length, out);
-        } else if (write instanceof Access.PutEntry put) {
-            writeWithEntry(image, put, out);
-        } else if (write instanceof Access.SetImage set) {
-            return set.image();
-        } else {
-            Access.Grow grow = (Access.Grow) write;
-            ObjectLayout.writeGrown(image, ObjectLayout.grown(header, grow.refs(), grow.longs(), grow.blobs()), out);
+            Bytes.putI64(image, ObjectLayout.refOffset(field), set.stored());
+            return image;
         }
+        if (write instanceof Access.SetLong set) {
+            int field = View.checkField(set.field(), ObjectLayout.longs(header), "long");
+            Bytes.putI64(image, ObjectLayout.longOffset(header, field), set.value());
+            return image;
+        }
+        if (write instanceof Access.SetBytes set) {
+            int field = View.checkField(set.field(), ObjectLayout.blobs(header), "byte");
+            return rewritten(
+                    image, out -> ObjectLayout.writeWithBlob(image, field, set.value(), 0, set.value().length, out));
+        }
+        if (write instanceof Access.PutEntry put) return withEntry(image, put);
+        if (write instanceof Access.SetImage set) return set.image().clone();
+        Access.Grow grow = (Access.Grow) write;
+        long grown = ObjectLayout.grown(header, grow.refs(), grow.longs(), grow.blobs());
+        return grown == header ? image : rewritten(image, out -> ObjectLayout.writeGrown(image, grown, out));
+    }
+
+    private static byte[] withEntry(byte[] table, Access.PutEntry put) {
+        int entry = search(table, put.key());
+        if (put.stored() == Refs.NULL)
+            return entry < 0 ? table : rewritten(table, out -> TableLayout.writeWithout(table, entry, out));
+        if (ObjectLayout.refs(Bytes.i64(table, 0)) >= put.capacity()) throw new ConflictException("the table is full");
+        if (entry < 0)
+            return rewritten(
+                    table,
+                    out -> TableLayout.writeWith(table, ~entry, put.key(), 0, put.key().length, put.stored(), out));
+        Bytes.putI64(table, ObjectLayout.refOffset(entry), put.stored());
+        return table;
+    }
+
+    private static byte[] rewritten(byte[] image, Consumer<Writer> write) {
+        Writer out = new Writer(image.length);
+        write.accept(out);
         if (out.length() > ObjectLayout.MAX_BYTES)
             throw new BadArgumentException(Limit.OBJECT_BYTES.exceededBy(out.length()));
         return out.toArray();
-    }
-
-    private static void writeWithEntry(byte[] table, Access.PutEntry put, Writer out) {
-        int entry = search(table, put.key());
-        if (put.stored() == Refs.NULL) {
-            if (entry >= 0) TableLayout.writeWithout(table, entry, out);
-            else out.raw(table, 0, table.length);
-        } else if (ObjectLayout.refs(Bytes.i64(table, 0)) >= put.capacity()) {
-            throw new ConflictException("the table is full");
-        } else if (entry >= 0) {
-            Bytes.putI64(out.raw(table, 0, table.length).array(), ObjectLayout.refOffset(entry), put.stored());
-        } else {
-            TableLayout.writeWith(table, ~entry, put.key(), 0, put.key().length, put.stored(), out);
-        }
     }
 
     /** The key's entry, or the complement of where it would go. It fails as a shard would. */

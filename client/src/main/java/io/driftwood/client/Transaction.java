@@ -224,9 +224,11 @@ public final class Transaction {
                 keepBorrowed();
                 if (Refs.isName(id)) return new View(owner, id, 0, newImage(id), 0, path);
                 if (read == null) return null;
-                byte[] image = read.image();
-                for (int at : writesTo(id)) if (at < writeCount) image = Images.after(writes.get(at), image);
-                return new View(owner, id, read.shard(), image, 0, path);
+                List<Access> own = writesTo(id).stream()
+                        .filter(at -> at < writeCount)
+                        .map(writes::get)
+                        .toList();
+                return new View(owner, id, read.shard(), Images.afterAll(own, read.image()), 0, path);
             }
         }
     }
