@@ -1,6 +1,7 @@
 """Faults of disks: lost, old, damaged, failing, tight, and without power."""
-import glob, os, signal, time
+import contextlib, glob, os, signal, time
 from nemesis import Nemesis
+from rig import Stuck
 
 
 class Disks(Nemesis):
@@ -63,6 +64,23 @@ class Disks(Nemesis):
             with open(name, "r+b") as f:
                 f.seek(int(os.path.getsize(name) * self.dice.random() ** 3))
                 f.write(self.dice.randbytes(64))
+        self.rig.start(node)
+
+    def damaged_while_running(self):
+        """Some of a running node's files are spoilt, cut short or deleted. It may mend them. Then it restarts, which must find the rest."""
+        node = self._victim()
+        self.notes["lost_disk"] = node.number
+        files = sorted(name for name in glob.glob(node.data + "/*") if os.path.basename(name) not in ("lock", "reserve"))
+        for name in self.dice.sample(files, min(self.dice.choice([2, 6, 100]), len(files))):
+            with contextlib.suppress(FileNotFoundError), open(name, "r+b") as f:
+                at, how = int(os.path.getsize(name) * self.dice.random() ** 3), self.dice.randrange(3)
+                if how == 0: os.remove(name)
+                elif how == 1: f.truncate(at)
+                else: os.pwrite(f.fileno(), self.dice.randbytes(64), at)
+        with self._expect("serving", "D7"):
+            self._hold(5, 20)
+        if node.process.poll() is not None: raise Stuck(f"node {node.number} exited by itself, with {node.process.returncode}")
+        self.rig.kill(node)
         self.rig.start(node)
 
     def hung_disk(self):
