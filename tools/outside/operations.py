@@ -139,8 +139,8 @@ class Operations(Nemesis):
         newcomer = self.rig.run("newcomer")
         time.sleep(2)
         self._restart([node for node in self.nodes if node not in new])
-        self.rig.stop(newcomer, seconds=90)
         self.rig.await_whole()
+        self.rig.stop(newcomer, seconds=90)
         self.rig.seeds = old_seeds
         self._retire(*new)
 
