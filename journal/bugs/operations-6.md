@@ -14,7 +14,7 @@ the new one.
 saves the map, and only from there does it spread (`ForcedMapAgreement`). The old epoch can't recover without that member. A forced map is
 below any that a directory of its epoch has adopted. See [forced-maps.md](../forced-maps.md).
 
-**Tests.** `ForcedDirectoryTest`: the two stories of an interrupted recovery, and `aForcedMapIsVoidOnceAnotherHasBeenAdopted`. RERUN6
+**Tests.** `ForcedDirectoryTest`: the two stories of an interrupted recovery, and `aForcedMapIsVoidOnceAnotherHasBeenAdopted`.6
 
 **Cost.** Two more round trips and a sync when the directory is forced, and the command can now be refused. Protocol: `FORCE_REQUEST` and
 `FORCE_REPLY`.

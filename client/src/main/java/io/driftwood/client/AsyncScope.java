@@ -1,7 +1,6 @@
 package io.driftwood.client;
 
 import io.driftwood.client.internal.ProgramProtocol;
-import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
@@ -234,7 +233,12 @@ public final class AsyncScope {
         CallFuture<Void> promise = new CallFuture<>();
         long deadlineNs = engine.deadline(timeoutNs);
         Where where = destination.where();
-        return start(object, promise, () -> program.migrate(object.id, where, deadlineNs, promise));
+        Ref neighbour = destination.neighbour == null ? object : destination.neighbour;
+        engine.checkOwns(neighbour);
+        return start(object, promise, () -> {
+            if (neighbour.owner.rootSet.isReleased()) promise.failed(HandleOwner.CLOSED);
+            else program.migrate(object.id, where, deadlineNs, promise);
+        });
     }
 
     public CompletableFuture<Ref> openChannel(Place place, int capacity) {
@@ -256,11 +260,14 @@ public final class AsyncScope {
     }
 
     public CompletableFuture<Optional<Message>> receive(Ref channel, Duration timeout) {
-        HandleOwner to = owner.forNext();
-        CallFuture<Optional<Message>> promise = new CallFuture<>();
-        Caller<byte[]> caller = promise.after(image -> message(to, image));
+        return startReceive(channel, timeout, CompletableFuture::completedFuture).promise;
+    }
+
+    <T> ReceiveCall<T> startReceive(Ref channel, Duration timeout, Function<Message, CompletableFuture<T>> readRest) {
+        ReceiveCall<T> call = new ReceiveCall<>(owner.forNext(), channel, readRest);
         long untilNs = engine.deadline(Options.nanos(timeout));
-        return start(channel, promise, () -> program.receive(channel.id, to.rootSet, untilNs, timeoutNs, caller));
+        var unused = start(channel, call.promise, () -> call.start(untilNs, timeoutNs));
+        return call;
     }
 
     public CompletableFuture<byte[]> issueTicket(Ref object, Duration life) {
@@ -319,10 +326,5 @@ public final class AsyncScope {
 
     private Location location(long ref) {
         return new Location(Refs.shard(ref), engine.nodeOf(Refs.shard(ref)));
-    }
-
-    private static Optional<Message> message(HandleOwner owner, byte[] image) {
-        if (image.length == 0) return Optional.empty();
-        return Optional.of(new Message(new View(owner, Refs.NULL, 0, image, 0, ReadPath.NONE)));
     }
 }

@@ -23,11 +23,17 @@ final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> 
         waiting.completeExceptionally(exception(failure));
     }
 
+    /** False if the caller had given up. */
+    boolean fail(DriftwoodException failure) {
+        return waiting.completeExceptionally(failure);
+    }
+
     @Override
     public void overdue(String why) {
         if (waiting != this || isDone()) return;
-        waiting = new CompletableFuture<>();
-        completeExceptionally(new OutcomeUnknownException(why, waiting));
+        CompletableFuture<T> outcome = new CompletableFuture<>();
+        // Another thread may cancel at this very moment, and then nobody would have the second future.
+        if (completeExceptionally(new OutcomeUnknownException(why, outcome))) waiting = outcome;
     }
 
     @Override

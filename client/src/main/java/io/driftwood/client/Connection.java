@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
 final class Connection {
     private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
 
-    /** A little longer than the lease tries to leave. The loop may be the very thread that is waiting to exit. */
-    private static final long EXIT_MS = 3500;
+    /** A little longer than it tries to put messages back, and then to leave. The loop may be the very thread that is waiting to exit. */
+    private static final long EXIT_MS = 6500;
 
     final Engine engine;
     private final @Nullable EventLoop ownLoop;
@@ -88,7 +88,7 @@ final class Connection {
     }
 
     CompletableFuture<Void> closeAsync() {
-        engine.post(() -> engine.program.close(Engine.STOPPED, this::left));
+        engine.post(() -> engine.program.closeInOrder(Engine.STOPPED, this::left));
         return closed.copy();
     }
 
@@ -100,6 +100,6 @@ final class Connection {
 
     void close() {
         CompletableFuture<Void> done = closeAsync();
-        if (ownLoop != null && !engine.isOnLoop()) done.join();
+        if (ownLoop != null && !engine.isOnLoop()) Waiter.awaitAlone(done, () -> {});
     }
 }

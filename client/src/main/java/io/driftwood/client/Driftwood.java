@@ -177,7 +177,8 @@ public final class Driftwood implements AutoCloseable {
     }
 
     /**
-     * Lets go of every handle and leaves the cluster. Calls in flight fail with {@link ClosedException}. This also
+     * Lets go of every handle and leaves the cluster, after up to three seconds for putting back messages that it has
+     * taken for nobody. Calls in flight fail with {@link ClosedException}. This also
      * happens when the JVM exits, unless it is killed or {@link Options#stayOpenAtExit} was asked for.
      */
     @Override

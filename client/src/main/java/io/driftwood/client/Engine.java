@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -182,19 +181,6 @@ final class Engine implements Actor {
             return future.join();
         } catch (CompletionException e) {
             throw inThisThread(e);
-        }
-    }
-
-    <T> T awaitInterruptibly(CompletableFuture<T> future) throws InterruptedException {
-        try {
-            return future.get();
-        } catch (ExecutionException e) {
-            throw inThisThread(e);
-        } catch (InterruptedException e) {
-            if (future.cancel(false)) throw e;
-            // Too late to cancel: the result must not be lost.
-            Thread.currentThread().interrupt();
-            return await(future);
         }
     }
 

@@ -64,9 +64,7 @@ final class Membership {
     Joined usable(long timeoutNs) {
         CompletableFuture<Void> pending = rejoined;
         if (!pending.isDone() && !isOnAnyLoop())
-            pending.copy()
-                    .completeOnTimeout(null, timeoutNs, TimeUnit.NANOSECONDS)
-                    .join();
+            Waiter.awaitAlone(pending.copy().completeOnTimeout(null, timeoutNs, TimeUnit.NANOSECONDS), () -> {});
         return current;
     }
 

@@ -37,6 +37,15 @@ public final class Message {
         return Collections.unmodifiableList(refs);
     }
 
+    /** The same message, to be sent again. */
+    public Draft asDraft() {
+        Draft draft = Draft.of(body.type(), body.refCount(), body.longCount(), body.bytesCount());
+        for (int field = 0; field < body.refCount(); field++) draft.setRef(field, body.getRef(field));
+        for (int field = 0; field < body.longCount(); field++) draft.setLong(field, body.getLong(field));
+        for (int field = 0; field < body.bytesCount(); field++) draft.setBytes(field, body.getBytes(field));
+        return body.isImmutable() ? draft.immutable() : draft;
+    }
+
     @Override
     public String toString() {
         return "a message with " + refCount() + " references";

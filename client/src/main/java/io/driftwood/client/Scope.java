@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -238,13 +239,28 @@ public final class Scope implements AutoCloseable {
     }
 
     /**
-     * Takes the next message, or gives nothing if none comes in time. Each message is taken exactly once. One that
-     * arrives for a receive that was interrupted or cancelled, or whose scope has closed, has been taken by this program
-     * all the same, and is kept for its next receive. After an {@link OutcomeUnknownException}, the message, if any, is
-     * in the exception's outcome.
+     * Takes the next message, or gives nothing if none comes in time. Each message is taken exactly once. After an {@link
+     * OutcomeUnknownException}, the message, if any, is in the exception's outcome.
+     *
+     * <p>An interrupt waits up to a second for a take that has left already. If that brings a message, it is returned, and
+     * the thread stays interrupted. One that arrives later, or for a receive that was cancelled or whose scope has closed, is
+     * kept for this program's next receive. It goes back to the head of the channel when the client closes, or the scope of
+     * the handle on the channel does.
      */
     public Optional<Message> receive(Ref channel, Duration timeout) throws InterruptedException {
-        return engine.awaitInterruptibly(blocking().receive(channel, timeout));
+        return receive(channel, timeout, CompletableFuture::completedFuture);
+    }
+
+    /**
+     * The same, for a message that is of no use until more has been read, as a record's lists must be. It counts as received
+     * only once the function's future has completed. That runs on the client's loop, and again after a refusal.
+     *
+     * @throws UnreadableMessageException if the future fails in any other way
+     */
+    public <T> Optional<T> receive(Ref channel, Duration timeout, Function<Message, CompletableFuture<T>> readRest)
+            throws InterruptedException {
+        if (Thread.interrupted()) throw new InterruptedException();
+        return blocking().startReceive(channel, timeout, readRest).await();
     }
 
     /**

@@ -105,9 +105,12 @@ final class TransactionRunner<T extends @Nullable Object> {
             Function<Transaction, ? extends CompletionStage<T>> body,
             CompletableFuture<T> last) {
         wait.whenDone((none, tooLate) -> {
+            if (tooLate != null) {
+                last.completeExceptionally(tooLate);
+                return;
+            }
             CompletableFuture<T> next = new CompletableFuture<>();
-            if (tooLate != null) next.completeExceptionally(tooLate);
-            else attempt(body, next);
+            attempt(body, next);
             retry(body, next, last);
         });
     }

@@ -1,6 +1,8 @@
 package io.driftwood.client;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -14,6 +16,7 @@ final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boolean>, Fo
     final boolean isVirtual = thread.getClass().getName().equals("java.lang.VirtualThread");
 
     private final Consumer<Waiter<?>> answered;
+    private Runnable onInterrupt = () -> {};
     private @Nullable Throwable failure;
     private @Nullable Waiter<?> firstChild;
     private @Nullable Waiter<?> lastChild;
@@ -24,6 +27,14 @@ final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boolean>, Fo
 
     Waiter(Consumer<Waiter<?>> answered) {
         this.answered = answered;
+    }
+
+    /** Blocks until the future is done, outside any tree: the wait may be long. An interrupt runs the task, and is kept for later. */
+    static <T> void awaitAlone(CompletableFuture<T> future, Runnable onInterrupt) {
+        Waiter<T> waiter = new Waiter<>(Waiter::wake);
+        waiter.onInterrupt = onInterrupt;
+        var unused = future.handle(waiter);
+        waiter.await();
     }
 
     @Override
@@ -53,8 +64,9 @@ final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boolean>, Fo
         try {
             // A pool whose threads all waited here would otherwise stand still.
             ForkJoinPool.managedBlock(this);
-        } catch (InterruptedException e) {
-            throw new AssertionError(e);
+        } catch (RejectedExecutionException | OutOfMemoryError | InterruptedException noSpareThread) {
+            // R6: the pool is full or stopping, but the call has been made, and only its outcome may end it.
+            block();
         }
         for (Waiter<?> child = firstChild; child != null; child = child.nextSibling) child.wake();
         return failure;
@@ -70,7 +82,9 @@ final class Waiter<T> implements BiFunction<T, @Nullable Throwable, Boolean>, Fo
         boolean interrupted = false;
         while (!woken) {
             LockSupport.park(this);
-            interrupted |= Thread.interrupted();
+            if (!Thread.interrupted() || interrupted) continue;
+            interrupted = true;
+            onInterrupt.run();
         }
         if (interrupted) thread.interrupt();
         return true;

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -95,6 +96,8 @@ public final class Watch<T extends @Nullable Object> implements AutoCloseable {
         } catch (ExecutionException | CancellationException e) {
             // If the program has ended, the read will say why.
             var unused = whileOpen();
+        } catch (RejectedExecutionException poolHasNoSpareThread) {
+            Thread.sleep(RETRY_MS);
         }
     }
 

@@ -10,6 +10,7 @@ import static io.driftwood.client.Stage.ok;
 import static io.driftwood.client.Stage.outcome;
 import static io.driftwood.client.Stage.result;
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -18,7 +19,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.client.Stage.Sent;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -143,6 +146,153 @@ class ChannelsTest {
             stage.none(MessageType.WRITE);
             assertTrue(result(next).isPresent());
         }
+    }
+
+    @Test
+    void aClosingClientWaitsForItsTakesAndPutsTheirMessagesBackInOrder() {
+        var cancelled = scope.async().receive(channel, Duration.ofMinutes(1));
+        var waiting = scope.async().receive(channel, Duration.ofMinutes(1));
+        Sent takes = stage.one(MessageType.WRITE);
+        cancelled.cancel(false);
+        var unused = stage.heap.closeAsync();
+        stage.turn();
+        stage.reply(takes, MESSAGE, ok(found(id(1, 3), image(id(2, 10)))));
+        stage.none(MessageType.LEAVE);
+
+        Sent putBack = stage.one(MessageType.WRITE);
+        assertArrayEquals(putBack(id(2, 10), id(2, 9)), putBack.requests().get(0));
+        stage.reply(putBack, ok(new Writer().i64(id(1, 4)).i64(id(1, 5))));
+        stage.pass(1);
+        stage.last(MessageType.LEAVE);
+        assertFalse(failure(ClosedException.class, waiting).mayHaveTakenEffect());
+    }
+
+    @Test
+    void aCloseThatCannotPutAMessageBackSaysSo() {
+        var waiting = scope.async().receive(channel, Duration.ofMinutes(1));
+        Sent take = stage.one(MessageType.WRITE);
+        var unused = stage.heap.closeAsync();
+        stage.turn();
+        stage.reply(take, MESSAGE);
+        stage.pass(3000);
+        stage.last(MessageType.LEAVE);
+        assertTrue(failure(ClosedException.class, waiting).mayHaveTakenEffect());
+    }
+
+    @Test
+    void aMessageGoesBackOnceItsProgramHasLetGoOfTheChannel() {
+        var cancelled = scope.async().receive(channel, Duration.ofMinutes(1));
+        Sent take = stage.one(MessageType.WRITE);
+        cancelled.cancel(false);
+        stage.reply(take, MESSAGE);
+        stage.pass(2000);
+        stage.none(MessageType.WRITE);
+
+        Ref again = stage.heap.scope().keep(channel);
+        scope.close();
+        stage.pass(250);
+        Sent putBack = stage.last(MessageType.WRITE);
+        assertArrayEquals(putBack(id(2, 9)), putBack.requests().get(0));
+        var next = stage.heap.scope().async().receive(again, Duration.ofMinutes(1));
+        stage.none(MessageType.WRITE);
+        stage.reply(putBack, outcome(Outcome.HEAP_FULL));
+        for (int i = 0; i < 100 && !next.isDone(); i++, stage.pass(100))
+            for (Sent retry : stage.take(MessageType.WRITE)) stage.reply(retry, outcome(Outcome.HEAP_FULL));
+        assertTrue(result(next).isPresent(), "one that cannot go back is still kept");
+    }
+
+    @Test
+    void aTakeThatHasNotLeftIsRecalledWhenItsReceiveEnds() {
+        stage.down.add(1);
+        var unused = scope.async().read(channel);
+        stage.pass(1000);
+        scope.async().receive(channel, Duration.ofMinutes(1)).cancel(false);
+        var cancelled = scope.async().receive(channel, Duration.ofMinutes(1));
+        stage.turn();
+        cancelled.cancel(false);
+        stage.pass(300);
+        stage.down.clear();
+        stage.pass(1000);
+        stage.none(MessageType.WRITE);
+    }
+
+    @Test
+    void aMessageWhoseScopeClosesBeforeTheRestOfItIsReadGoesToTheNextReceive() {
+        Scope brief = stage.heap.scope();
+        var call = brief.async()
+                .startReceive(channel, Duration.ZERO, message -> brief.async().read(requireNonNull(message.ref(0))));
+        stage.reply(stage.one(MessageType.WRITE), MESSAGE);
+        stage.pass(5400);
+        var outcome = failure(OutcomeUnknownException.class, call.promise).outcome();
+        brief.close();
+        stage.pass(5400);
+        failure(ClosedException.class, outcome);
+
+        var next = scope.async().receive(channel, Duration.ZERO);
+        stage.none(MessageType.WRITE);
+        assertTrue(result(next).isPresent());
+    }
+
+    @Test
+    void anInterruptedReceiveIsGivenTheMessageOfATakeThatHasLeft() {
+        var call = scope.async().startReceive(channel, Duration.ofMinutes(1), CompletableFuture::completedFuture);
+        Sent take = stage.one(MessageType.WRITE);
+        call.callOff();
+        stage.pass(500);
+        stage.reply(take, MESSAGE);
+        assertTrue(result(call.promise).isPresent());
+
+        var unanswered = scope.async().startReceive(channel, Duration.ofMinutes(1), CompletableFuture::completedFuture);
+        stage.turn();
+        unanswered.callOff();
+        stage.pass(1000);
+        assertTrue(result(unanswered.promise).isEmpty());
+    }
+
+    @Test
+    void aTransactionThatSendsWaitsForEarlierSendsAndNoLongerThanItsDeadline() {
+        var first = stage.heap.scope(Duration.ofMinutes(1)).async().send(channel, Draft.of());
+        Sent unanswered = stage.one(MessageType.WRITE);
+        var hasty = sendInTransaction();
+        stage.pass(4000);
+        var patient = sendInTransaction();
+        stage.pass(1000);
+        failure(RefusedException.class, hasty);
+        assertTrue(stage.take(MessageType.WRITE).stream().allMatch(frame -> frame.number() == unanswered.number()));
+
+        stage.reply(unanswered, ok());
+        stage.reply(stage.one(MessageType.WRITE), ok(new Writer().i64(id(1, 4))));
+        assertTrue(first.isDone() && result(patient));
+    }
+
+    @Test
+    void aLaterSendDoesNotPassATransactionThatIsWaitingSo() {
+        var first = send(0);
+        Sent earlier = stage.one(MessageType.WRITE);
+        var second = sendInTransaction();
+        var third = send(2);
+        stage.none(MessageType.WRITE);
+        stage.reply(earlier, ok());
+        stage.reply(stage.one(MessageType.WRITE), ok(new Writer().i64(id(1, 4))), outcome(Outcome.BAD_ARGUMENT, 0));
+        assertTrue(first.isDone() && result(second) && third.isCompletedExceptionally());
+    }
+
+    private CompletableFuture<Boolean> sendInTransaction() {
+        return scope.async().transact(tx -> {
+            tx.send(channel, Draft.of());
+            return CompletableFuture.completedFuture(true);
+        });
+    }
+
+    /** The request that puts back messages with these references. */
+    private byte[] putBack(long... refs) {
+        Writer request = new Writer();
+        for (int name = 0; name < refs.length; name++) {
+            Writer image = image(refs[name]);
+            request.code(Op.ALLOCATE).raw(image.array(), 0, image.length());
+            request.code(Op.PUT_BACK).i64(channel.id()).i64(Refs.name(name));
+        }
+        return request.toArray();
     }
 
     @Test

@@ -40,20 +40,42 @@ final class ChannelQueues {
 
     void send(long ref, long message) {
         int channel = channel(ref);
-        int body = mutator.writable(message);
-        if (heap.type(body) > ObjectLayout.MAX_USER_TYPE)
-            throw new RequestFailure(Refs.format(message) + " cannot be a message");
+        int body = body(message);
         long length = heap.getLong(channel, LENGTH);
-        if (length == heap.getLong(channel, CAPACITY)) throw new RequestFailure(Outcome.CHANNEL_FULL, length);
-        long newLast = mutator.create();
-        int cell = mutator.fill(newLast, ObjectLayout.CELL, 2, 1);
-        mutator.setRef(cell, MESSAGE, message);
-        mutator.setLong(cell, MESSAGE_TYPE, heap.type(body));
-        mutator.setType(body, ObjectLayout.MESSAGE);
+        long capacity = heap.getLong(channel, CAPACITY);
+        if (length >= capacity) throw new RequestFailure(Outcome.CHANNEL_FULL, capacity);
+        long newLast = cellFor(body);
         if (length == 0) mutator.setRef(channel, FIRST, newLast);
         else mutator.setRef(part(channel, LAST), NEXT, newLast);
         mutator.setRef(channel, LAST, newLast);
         mutator.setLong(channel, LENGTH, length + 1);
+    }
+
+    /** Undoes a take. Senders may have used its room since, so this alone can pass the capacity. */
+    void putBack(long ref, long message) {
+        int channel = channel(ref);
+        long newFirst = cellFor(body(message));
+        long length = heap.getLong(channel, LENGTH);
+        if (length == 0) mutator.setRef(channel, LAST, newFirst);
+        else mutator.setRef(Refs.slot(newFirst), NEXT, heap.refAt(part(channel, FIRST)));
+        mutator.setRef(channel, FIRST, newFirst);
+        mutator.setLong(channel, LENGTH, length + 1);
+    }
+
+    private int body(long message) {
+        int body = mutator.writable(message);
+        if (heap.type(body) > ObjectLayout.MAX_USER_TYPE)
+            throw new RequestFailure(Refs.format(message) + " cannot be a message");
+        return body;
+    }
+
+    private long cellFor(int body) {
+        long ref = mutator.create();
+        int cell = mutator.fill(ref, ObjectLayout.CELL, 2, 1);
+        mutator.setRef(cell, MESSAGE, heap.refAt(body));
+        mutator.setLong(cell, MESSAGE_TYPE, heap.type(body));
+        mutator.setType(body, ObjectLayout.MESSAGE);
+        return ref;
     }
 
     /** Null if there is no message. */

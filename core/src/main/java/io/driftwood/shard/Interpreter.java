@@ -240,6 +240,7 @@ final class Interpreter {
                 results.ref(ref);
             }
             case SEND -> state.channels.send(operands.target(in), operands.own(in));
+            case PUT_BACK -> state.channels.putBack(operands.target(in), operands.own(in));
             case TAKE -> take(operands.target(in));
             case ISSUE_TICKET -> issueTicket(operands.target(in));
             case REDEEM_TICKET -> redeemTicket(in.i64());

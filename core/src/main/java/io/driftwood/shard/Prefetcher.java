@@ -79,6 +79,7 @@ final class Prefetcher {
                         CAS_BYTES,
                         GROW,
                         SEND,
+                        PUT_BACK,
                         TAKE,
                         GET_ENTRY,
                         EXPECT_ENTRY,

@@ -82,12 +82,12 @@ final class HostileRequests {
     }
 
     private void prepareFor(Op op) {
-        boolean needsChannel = op == Op.SEND || op == Op.TAKE;
+        boolean needsChannel = op == Op.SEND || op == Op.PUT_BACK || op == Op.TAKE;
         if (needsChannel && Refs.isName(existing(type -> type == ObjectLayout.CHANNEL))) {
             add(Op.OPEN_CHANNEL);
             out.code(Op.SWAP_ROOT).string("channel").i64(Refs.name(allocated - 1));
         }
-        if (op == Op.SEND) add(Op.ALLOCATE);
+        if (op == Op.SEND || op == Op.PUT_BACK) add(Op.ALLOCATE);
     }
 
     private void add(Op op) {
@@ -116,7 +116,7 @@ final class HostileRequests {
             case FILL -> this::fill;
             case GROW -> () -> userObject().i32(number(6)).i32(number(6)).i32(number(4));
             case OPEN_CHANNEL -> this::openChannel;
-            case SEND -> () -> channel().i64(isWild() ? anyRef() : Refs.name(Math.max(0, allocated - 1)));
+            case SEND, PUT_BACK -> () -> channel().i64(isWild() ? anyRef() : Refs.name(Math.max(0, allocated - 1)));
             case TAKE -> this::channel;
             case ISSUE_TICKET -> () -> target(_ -> true).i64(number(6)).i64(number(3000));
             case REDEEM_TICKET -> () -> out.i64(number(6));

@@ -113,7 +113,7 @@ final class ShardModel {
             case SET_BYTES, SWAP_BYTES, CAS_BYTES -> writeBytes(op, writable());
             case SWAP_ROOT, CAS_ROOT -> writeRoot(op, rootName());
             case OPEN_CHANNEL -> openChannel(make(allocated++), in.i32());
-            case SEND -> send(target(), in.i64());
+            case SEND, PUT_BACK -> send(target(), in.i64(), op == Op.PUT_BACK);
             case TAKE -> take(channel(target()));
             case ISSUE_TICKET -> issueTicket(target(), in.i64(), in.i64());
             case REDEEM_TICKET -> redeemTicket(in.i64());
@@ -437,7 +437,7 @@ final class ShardModel {
         return ref;
     }
 
-    private long send(long target, long name) {
+    private long send(long target, long name, boolean first) {
         require(Refs.isName(name) && name != Refs.FOUND);
         long message = target(name);
         long channel = channel(target);
@@ -445,12 +445,12 @@ final class ShardModel {
         checkSettled(message);
         require(body.type() <= ObjectLayout.MAX_USER_TYPE);
         var queue = new ArrayList<>(state.queue(channel));
-        if (queue.size() == state.get(channel).longs().get(1))
-            throw new RequestFailure(Outcome.CHANNEL_FULL, queue.size());
+        long capacity = state.get(channel).longs().get(1);
+        if (!first && queue.size() >= capacity) throw new RequestFailure(Outcome.CHANNEL_FULL, capacity);
         long cell = state.put(state.create(), ModelObject.empty(ObjectLayout.CELL, 2, 1));
-        if (!queue.isEmpty()) existing(queue.getLast().cell());
+        if (!queue.isEmpty()) existing((first ? queue.getFirst() : queue.getLast()).cell());
         state.put(message, body.withType(ObjectLayout.MESSAGE));
-        queue.add(new ModelState.Queued(cell, message, body));
+        queue.add(first ? 0 : queue.size(), new ModelState.Queued(cell, message, body));
         return state.setQueue(channel, queue);
     }
 

@@ -100,6 +100,8 @@ public enum Op implements Coded {
      * can read it, change it or move it.
      */
     SEND(28, Access.WRITES),
+    /** As SEND, for a message that was taken and that nobody wants. It goes ahead of the others, even if the channel is full. */
+    PUT_BACK(47, Access.WRITES),
     /** {@code target -> ref present:bool [image]}. The ref is null if the channel is empty. */
     TAKE(29, Access.WRITES),
     /** {@code ref ticket:i64 lifeMs:i64 ->}. Pins an object of this shard under a number that the program made up. */

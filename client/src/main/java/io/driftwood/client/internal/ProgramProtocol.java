@@ -1,6 +1,7 @@
 package io.driftwood.client.internal;
 
 import io.driftwood.client.internal.channels.ChannelTable;
+import io.driftwood.client.internal.channels.TakenMessage;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.MessageEncoder;
@@ -142,6 +143,11 @@ public final class ProgramProtocol implements Actor {
         lease.leave(why, boundary, then);
     }
 
+    /** The same, once it has put back the messages that it has taken for nobody (T2). */
+    public void closeInOrder(CallFailure why, Runnable then) {
+        channels.close(why, () -> close(why, then));
+    }
+
     /** The time when the current piece of the turn began. */
     public long now() {
         return loop.now();
@@ -188,9 +194,15 @@ public final class ProgramProtocol implements Actor {
         channels.keepInOrder(request, channel);
     }
 
-    /** Gives the next message's image, with its references in the set, or no bytes if none came in time. */
-    public void receive(long channel, RootSet rootSet, long untilNs, long timeoutNs, Caller<byte[]> caller) {
-        if (isRunning(caller)) channels.receive(channel, rootSet, untilNs, timeoutNs, caller);
+    /** Gives the next message, with its references in the second set, or null if none came in time. The first holds the channel. */
+    public void receive(
+            long channel, RootSet holder, RootSet rootSet, long untilNs, long timeoutNs, Caller<TakenMessage> caller) {
+        if (isRunning(caller)) channels.receive(channel, holder, rootSet, untilNs, timeoutNs, caller);
+    }
+
+    /** See {@link ChannelTable#callOff}. */
+    public void callOff(long channel, Caller<TakenMessage> caller) {
+        if (isRunning()) channels.callOff(channel, caller);
     }
 
     /** See {@link WatchTable#await}. */
@@ -221,7 +233,10 @@ public final class ProgramProtocol implements Actor {
             long deadlineNs,
             @Nullable SpanRecorder trace,
             Caller<long[]> caller) {
-        if (isRunning(caller)) committer.commit(changes, rootSet, contender, deadlineNs, trace, caller);
+        if (!isRunning(caller)) return;
+        Runnable commit = () -> committer.commit(changes, rootSet, contender, deadlineNs, trace, caller);
+        if (changes.sends()) channels.afterEarlierSends(changes.channels(), deadlineNs, caller, commit);
+        else commit.run();
     }
 
     /** For a transaction that has lost its first conflict. Any thread may call this. */

@@ -5,25 +5,20 @@ import io.driftwood.client.Message;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
-import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
+import io.driftwood.client.UnreadableMessageException;
 import io.driftwood.client.View;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Scope} over records. See there for how long handles last, and for the ways in which a call can end. */
 public final class TypedScope implements Context, AutoCloseable {
-    /** A refusal may come at once, if the client is overloaded. */
-    private static final Executor RETRIES = CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS);
-
     private final Schema schema;
     private final Scope scope;
 
@@ -190,46 +185,34 @@ public final class TypedScope implements Context, AutoCloseable {
         return scope.async().send(channel, schema.encode(message));
     }
 
-    /** Takes the next message, or gives nothing if none comes in time. A sealed interface makes a good type. */
+    /**
+     * Takes the next message, or gives nothing if none comes in time. A sealed interface makes a good type. See {@link
+     * Scope#receive(Ref, Duration)}.
+     *
+     * @throws UnreadableMessageException with the message, if that cannot be made into the type
+     */
     public <T> Optional<T> receive(Ref channel, Class<T> type, Duration timeout) throws InterruptedException {
-        Optional<Message> taken;
         try {
-            taken = scope.receive(channel, timeout);
+            return scope.receive(channel, timeout, this::withLists).map(whole -> decode(whole, type));
         } catch (OutcomeUnknownException e) {
             throw new OutcomeUnknownException(
                     String.valueOf(e.getMessage()),
-                    e.outcome().thenCompose(late -> decodeAtLast((Optional<?>) late, type)));
+                    new LateMessage<>(e.outcome(), whole -> decode((WholeMessage) whole, type)));
         }
-        if (taken.isEmpty()) return Optional.empty();
-        View message = taken.get().view();
+    }
+
+    private record WholeMessage(Message message, Lists lists) {}
+
+    private CompletableFuture<WholeMessage> withLists(Message message) {
+        return listsOf(message.view()).thenApply(lists -> new WholeMessage(message, lists));
+    }
+
+    private <T> T decode(WholeMessage whole, Class<T> type) {
         try {
-            return Optional.of(schema.decode(message, await(listsOf(message)), type));
-        } catch (RefusedException e) {
-            // A refusal would say that the message was still in the channel.
-            throw new OutcomeUnknownException(
-                    "a message was taken, but its lists have yet to be read: " + e.getMessage(),
-                    decodeAtLast(taken, type));
+            return schema.decode(whole.message.view(), whole.lists, type);
+        } catch (RuntimeException | Error e) {
+            throw new UnreadableMessageException(whole.message, e);
         }
-    }
-
-    /** The message has left its channel, so this tries to read its lists for as long as the scope is open. */
-    private <T> CompletableFuture<Optional<T>> decodeAtLast(Optional<?> taken, Class<T> type) {
-        CompletableFuture<Optional<T>> decoded = new CompletableFuture<>();
-        if (taken.isEmpty()) decoded.complete(Optional.empty());
-        else keepReading(((Message) taken.get()).view(), type, decoded);
-        return decoded;
-    }
-
-    private <T> void keepReading(View message, Class<T> type, CompletableFuture<Optional<T>> decoded) {
-        var unused = CompletableFuture.completedFuture(message)
-                .thenCompose(this::listsOf)
-                .thenApply(lists -> Optional.of(schema.decode(message, lists, type)))
-                .whenComplete((value, failure) -> {
-                    if (failure == null) decoded.complete(value);
-                    else if (failure.getCause() instanceof RefusedException)
-                        RETRIES.execute(() -> keepReading(message, type, decoded));
-                    else decoded.completeExceptionally(failure);
-                });
     }
 
     @Override

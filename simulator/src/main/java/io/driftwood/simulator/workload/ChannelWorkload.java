@@ -47,7 +47,7 @@ final class ChannelWorkload {
         /** UNKNOWN for an object that the sending transaction makes. */
         final long enclosed;
 
-        /** A transaction's send has no place in the order of its program's plain sends. */
+        /** Not so of a transaction's send, which later ones may pass before it commits. It passes no earlier one. */
         boolean isOrdered = true;
 
         boolean acknowledged;
@@ -186,7 +186,6 @@ final class ChannelWorkload {
         return channel.messages.subList(number, channel.messages.size()).stream()
                 .anyMatch(later -> later.sender == sent.sender
                         && sent.isOrdered
-                        && later.isOrdered
                         && later.wasTaken()
                         && later.receiveEnded < sent.receiveBegan);
     }

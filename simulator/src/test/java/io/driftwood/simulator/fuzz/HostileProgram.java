@@ -170,7 +170,7 @@ final class HostileProgram implements Actor {
             case SWAP_ROOT -> "sr";
             case CAS_ROOT -> "srr";
             case OPEN_CHANNEL -> "i";
-            case SEND -> "rr";
+            case SEND, PUT_BACK -> "rr";
             case ISSUE_TICKET -> "rnn";
             case REDEEM_TICKET, ABORT -> "n";
             case MIGRATE -> "mh";

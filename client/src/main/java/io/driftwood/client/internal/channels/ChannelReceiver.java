@@ -18,17 +18,25 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.WatchMessage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The program's receives from one channel (T2). It takes while there are messages, and otherwise asks to be woken.
  *
- * <p>A take cannot be called back, so a receive never times out while one is in flight for it, and a message that
- * nobody is left to take is kept here, with its references held, for the next receive.
+ * <p>A take that has left cannot be called back, so a receive never times out while one is in flight for it, and none is
+ * made for a receive that has ended. A message that finds nobody left is kept for the next receive. It goes back to the
+ * head of the channel if the program closes first, or lets go of the handle that it last received by.
  */
 final class ChannelReceiver {
+    private static final Logger LOG = LoggerFactory.getLogger(ChannelReceiver.class);
     private static final byte[] NOTHING = {};
+    private static final long PUT_BACK_NS = 5000 * MS;
     private static final long WATCH_NS = 250 * MS;
     /** Lets a take that shares a receive's deadline be refused first. */
     private static final long GRACE_NS = 50 * MS;
@@ -46,11 +54,15 @@ final class ChannelReceiver {
 
     private final long channel;
     private final RootSet holdsChannel = new RootSet();
-    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-    private final ArrayDeque<Unclaimed> unclaimed = new ArrayDeque<>();
+    private final KeptMessages kept;
+    private final Predicate<TakenMessage> deliver = this::deliver;
+    private List<Waiter> waiters = new ArrayList<>();
 
-    /** Takes in flight, which serve that many waiters at the head of the queue. */
-    private int taking;
+    /** Those in flight, which serve as many waiters at the head of the queue. */
+    private final ArrayDeque<Take> takes = new ArrayDeque<>();
+
+    /** What holds the latest receive's handle on the channel. */
+    private RootSet lastHolder = holdsChannel;
 
     private int overdueTakes;
 
@@ -66,11 +78,9 @@ final class ChannelReceiver {
     private long alarmNs;
     private boolean alarmSet;
 
-    private record Unclaimed(RootSet rootSet, byte[] image) {}
-
     private static final class Waiter {
         final RootSet rootSet;
-        final Caller<byte[]> caller;
+        final Caller<TakenMessage> caller;
         final long untilNs;
         final long timeoutNs;
 
@@ -78,8 +88,9 @@ final class ChannelReceiver {
         final long afterTake;
 
         boolean overdue;
+        boolean isCalledOff;
 
-        Waiter(RootSet rootSet, Caller<byte[]> caller, long untilNs, long timeoutNs, long afterTake) {
+        Waiter(RootSet rootSet, Caller<TakenMessage> caller, long untilNs, long timeoutNs, long afterTake) {
             this.rootSet = rootSet;
             this.caller = caller;
             this.untilNs = untilNs;
@@ -102,19 +113,36 @@ final class ChannelReceiver {
         this.session = session;
 
         this.channel = channel;
+        kept = new KeptMessages(dispatcher, roots, channel, this::woken);
         roots.hold(holdsChannel, channel);
     }
 
-    void receive(RootSet rootSet, long untilNs, long timeoutNs, Caller<byte[]> caller) {
+    void receive(RootSet holder, RootSet rootSet, long untilNs, long timeoutNs, Caller<TakenMessage> caller) {
         if (waiters.size() >= MAX_WAITERS) {
             caller.failed(CallFailure.refused(Limit.WAITING_RECEIVES.reached()));
             return;
         }
-        Waiter waiter = new Waiter(rootSet, caller, untilNs, timeoutNs, lastTake);
-        waiters.add(waiter);
-        while (!unclaimed.isEmpty() && deliver(unclaimed.element().image)) roots.release(unclaimed.remove().rootSet);
-        setAlarm(waiter.untilNs);
+        lastHolder = holder;
+        waiters.add(new Waiter(rootSet, caller, untilNs, timeoutNs, lastTake));
+        setAlarm(untilNs);
         advance();
+    }
+
+    /** The receive ends with nothing, unless a take that has left already brings it a message. */
+    void callOff(Caller<TakenMessage> caller) {
+        for (Waiter waiter : waiters) if (waiter.caller == caller) waiter.isCalledOff = true;
+        setAlarm(loop.now());
+    }
+
+    /** The table has begun to close. */
+    void close() {
+        recallTakes(0);
+        advance();
+    }
+
+    /** Whether it has no message, and none can come. */
+    boolean isSettled() {
+        return takes.isEmpty() && kept.count() == 0;
     }
 
     void woken() {
@@ -129,16 +157,17 @@ final class ChannelReceiver {
     boolean takeAlong() {
         lively = loop.now() - lastMessageNs < LIVELY_NS;
         if (!lively || !session.hasQueuedWrites()) return lively;
-        for (int left = Math.min(width / 2, waiters.size() - taking); left > 0; left--) take();
+        for (int left = width / 2; left > 0 && mayTake(); left--) take();
         return true;
     }
 
-    private boolean deliver(byte[] image) {
-        while (!waiters.isEmpty()) {
-            Waiter waiter = waiters.remove();
+    private boolean deliver(TakenMessage message) {
+        // What a closing program is given, it can no longer act on.
+        while (!waiters.isEmpty() && !table.isClosing()) {
+            Waiter waiter = waiters.remove(0);
             if (isGone(waiter)) continue;
-            roots.holdEdges(waiter.rootSet, image, 0);
-            if (waiter.caller.done(image)) return true;
+            roots.holdEdges(waiter.rootSet, message.image(), 0);
+            if (waiter.caller.done(message)) return true;
         }
         return false;
     }
@@ -150,23 +179,52 @@ final class ChannelReceiver {
         return waiter.caller.hasGivenUp();
     }
 
+    /** For a waiter that no take is serving. */
+    private boolean isOver(Waiter waiter) {
+        if (waiter.isCalledOff) waiter.caller.done(null);
+        return isGone(waiter);
+    }
+
     private void advance() {
-        if (loop.ended() != null) return;
-        for (int left = Math.min(width, waiters.size()) - taking; left > 0 && !seemsEmpty; left--) take();
-        if (waiters.isEmpty()) {
-            if (taking > 0 || !unclaimed.isEmpty()) return;
+        if (loop.ended() != null || holdsChannel.isReleased()) return;
+        kept.offer(deliver);
+        while (!waiters.isEmpty() && isGone(waiters.get(0))) waiters.remove(0);
+        for (int left = width - takes.size(); left > 0 && !seemsEmpty && mayTake(); left--) take();
+        if (kept.count() > 0) lookAfterKept();
+        if (table.isClosing()) {
+            table.checkSettled();
+        } else if (waiters.isEmpty()) {
+            if (!isSettled()) return;
             roots.release(holdsChannel);
             table.forget(channel);
-        } else if (seemsEmpty && taking == 0) {
+        } else if (seemsEmpty && takes.isEmpty()) {
             if (loop.now() - nextWatchNs >= 0) watch();
             setAlarm(nextWatchNs);
         }
     }
 
+    private void lookAfterKept() {
+        // A take in flight may bring a later message, which must go back first.
+        if (takes.isEmpty() && (table.isClosing() || lastHolder.isReleased())) kept.putBack(loop.now() + PUT_BACK_NS);
+        setAlarm(loop.now() + WATCH_NS);
+    }
+
+    /** Whether some receive that still waits has no take in flight for it. */
+    private boolean mayTake() {
+        if (table.isClosing() || kept.isPuttingBack()) return false;
+        while (waiters.size() > takes.size() && isOver(waiters.get(takes.size()))) waiters.remove(takes.size());
+        return waiters.size() > takes.size();
+    }
+
     private void take() {
-        if (waiters.isEmpty()) return;
-        taking++;
-        dispatcher.submit(new Take(), takeDeadlineNs());
+        Take take = new Take();
+        takes.add(take);
+        dispatcher.submit(take, takeDeadlineNs());
+    }
+
+    /** Takes back those that have yet to leave, until so many are left. */
+    private void recallTakes(int wanted) {
+        while (takes.size() > wanted && dispatcher.recall(takes.getLast(), session)) takes.removeLast();
     }
 
     /** Any take may serve the oldest receive, so none may outlast that one's deadline. */
@@ -174,7 +232,7 @@ final class ChannelReceiver {
         long nowNs = loop.now();
         for (Waiter waiter : waiters)
             if (!waiter.overdue) return nowNs + Math.min(0, waiter.untilNs - nowNs) + waiter.timeoutNs;
-        return nowNs + waiters.element().timeoutNs;
+        return nowNs + waiters.get(0).timeoutNs;
     }
 
     private void watch() {
@@ -200,12 +258,15 @@ final class ChannelReceiver {
 
     /** Ends the receives whose time is up: with the refusal if there is one, or else with nothing. */
     private void timeOut(@Nullable CallFailure refusal) {
+        waiters.removeIf(this::isGone);
+        recallTakes((int) waiters.stream().filter(waiter -> !waiter.isCalledOff).count());
         boolean unproven = false;
-        int covered = taking;
+        int covered = takes.size();
         int overdue = overdueTakes;
-        for (int left = waiters.size(); left > 0; left--) {
-            Waiter waiter = waiters.remove();
-            if (isGone(waiter)) continue;
+        List<Waiter> all = waiters;
+        waiters = new ArrayList<>();
+        for (Waiter waiter : all) {
+            if (covered <= 0 && isOver(waiter)) continue;
             boolean timeIsUp = loop.now() - waiter.untilNs >= 0;
             // It has waited on a take that was made for a receive with a longer deadline.
             long lateNs = waiter.untilNs + waiter.timeoutNs + GRACE_NS;
@@ -216,7 +277,7 @@ final class ChannelReceiver {
                     waiter.caller.overdue("a take from the channel has not been answered; it may bring a message");
                 }
             } else if (lastEmptyTake > waiter.afterTake) {
-                waiter.caller.done(NOTHING);
+                waiter.caller.done(null);
                 continue;
             } else if (refusal != null || overdueTakes > 0 || late) {
                 waiter.caller.failed(refusal != null ? refusal : CallFailure.refused("the channel is out of reach"));
@@ -228,18 +289,26 @@ final class ChannelReceiver {
             setAlarm(!timeIsUp ? waiter.untilNs : late ? loop.now() + WATCH_NS : lateNs);
         }
         // "Nothing came" is said only on the word of a take that began after the receive did.
-        if (unproven && taking == 0) take();
+        if (unproven && takes.isEmpty() && mayTake()) take();
         advance();
     }
 
     void failAll(CallFailure failure) {
-        for (int position = 0; !waiters.isEmpty(); position++)
-            waiters.remove().caller.failed(position < taking ? failure.afterSending() : failure);
+        int inDoubt = takes.size() + kept.count();
+        if (inDoubt > 0)
+            LOG.warn(
+                    "Up to {} messages from channel {} reach nobody: {}",
+                    inDoubt,
+                    Refs.format(channel),
+                    failure.message());
+        kept.failBorrowers(failure.afterSending());
+        waiters.removeIf(this::isGone);
+        for (Waiter waiter : waiters) waiter.caller.failed(inDoubt-- > 0 ? failure.afterSending() : failure);
+        waiters.clear();
     }
 
     private final class Take extends Request {
         private final long number = ++lastTake;
-        private boolean counted = true;
 
         Take() {
             super(9);
@@ -260,7 +329,7 @@ final class ChannelReceiver {
                 width = width > NARROW ? width - 1 : Math.max(2, width / 2);
                 seemsEmpty = true;
                 nextWatchNs = loop.now();
-                if (taking == 0) timeOut(null);
+                if (takes.isEmpty()) timeOut(null);
                 return;
             }
             width = Math.min(MAX_WIDTH, width + 1);
@@ -268,11 +337,7 @@ final class ChannelReceiver {
             if (!lively) table.becameLively(ChannelReceiver.this);
             lively = true;
             seemsEmpty = false;
-            if (!deliver(image)) {
-                RootSet rootSet = new RootSet();
-                roots.holdEdges(rootSet, image, 0);
-                unclaimed.add(new Unclaimed(rootSet, image));
-            }
+            kept.add(image, deliver);
             advance();
         }
 
@@ -291,15 +356,13 @@ final class ChannelReceiver {
                 timeOut(failure);
                 return;
             }
-            while (waiters.size() > taking) waiters.removeLast().caller.failed(failure);
+            while (waiters.size() > takes.size())
+                waiters.remove(waiters.size() - 1).caller.failed(failure);
             advance();
         }
 
         private void end() {
-            if (!counted) return;
-            counted = false;
-            taking--;
-            if (isOverdue()) overdueTakes--;
+            if (takes.remove(this) && isOverdue()) overdueTakes--;
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.driftwood.client.internal.channels;
 
+import static io.driftwood.client.internal.common.ProgramLoop.MS;
+
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.ProgramLoop;
@@ -9,13 +11,19 @@ import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.rpc.ShardSessions;
 import io.driftwood.wire.Refs;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The channels that the program is sending to or waiting on at the moment (T2). */
 public final class ChannelTable {
+    // Each is long enough for a failover.
+    private static final long CALL_OFF_NS = 1000 * MS;
+    private static final long CLOSE_NS = 3000 * MS;
+
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
     private final ShardSessions sessions;
@@ -25,6 +33,9 @@ public final class ChannelTable {
     private final Map<Long, ChannelReceiver> receivers = new LinkedHashMap<>();
     /** Those that have had a message in the last moments. */
     private final List<ChannelReceiver> lively = new ArrayList<>();
+
+    private final ArrayDeque<Runnable> afterClose = new ArrayDeque<>();
+    private @Nullable CallFailure closing;
 
     public ChannelTable(ProgramLoop loop, Dispatcher dispatcher, ShardSessions sessions, ProgramRoots roots) {
         this.loop = loop;
@@ -55,13 +66,66 @@ public final class ChannelTable {
         if (sender.isIdle()) senders.remove(send.channel, sender);
     }
 
-    public void receive(long channel, RootSet rootSet, long untilNs, long timeoutNs, Caller<byte[]> caller) {
+    /** Runs the task once the sends that have been made so far to these channels have ended, so that it overtakes none. */
+    public void afterEarlierSends(long[] channels, long deadlineNs, Caller<?> caller, Runnable task) {
+        LaterSend later = new LaterSend(caller, task);
+        for (long channel : channels) {
+            ChannelSender sender = senders.get(channel);
+            if (sender != null) sender.holdUp(later);
+        }
+        if (later.start())
+            loop.after(
+                    deadlineNs - loop.now(),
+                    () -> later.fail(CallFailure.refused("earlier messages to the channel are held up")));
+    }
+
+    /** @param holder holds the handle on the channel */
+    public void receive(
+            long channel, RootSet holder, RootSet rootSet, long untilNs, long timeoutNs, Caller<TakenMessage> caller) {
+        if (closing != null) {
+            caller.failed(closing);
+            return;
+        }
         receivers
                 .computeIfAbsent(
                         channel,
                         key -> new ChannelReceiver(
                                 loop, dispatcher, roots, this, sessions.get(Refs.shard(channel)), channel))
-                .receive(rootSet, untilNs, timeoutNs, caller);
+                .receive(holder, rootSet, untilNs, timeoutNs, caller);
+    }
+
+    /** The receive ends soon: with a message if one is on its way to it and comes in time, or else with nothing. */
+    public void callOff(long channel, Caller<TakenMessage> caller) {
+        ChannelReceiver receiver = receivers.get(channel);
+        if (receiver == null) return;
+        receiver.callOff(caller);
+        loop.after(CALL_OFF_NS, () -> caller.done(null));
+    }
+
+    /** Takes no more messages. Runs the task when all that were taken are back, or that has taken too long, or the program has ended. */
+    public void close(CallFailure why, Runnable then) {
+        afterClose.add(then);
+        if (closing == null) loop.afterEvenIfEnded(CLOSE_NS, this::closed);
+        closing = why;
+        for (ChannelReceiver receiver : List.copyOf(receivers.values())) receiver.close();
+        if (loop.ended() != null || isSettled()) closed();
+    }
+
+    boolean isClosing() {
+        return closing != null;
+    }
+
+    private boolean isSettled() {
+        return receivers.values().stream().allMatch(ChannelReceiver::isSettled);
+    }
+
+    /** Not at once, since a reply may be half read. */
+    void checkSettled() {
+        if (isSettled()) loop.afterEvenIfEnded(0, this::closed);
+    }
+
+    private void closed() {
+        while (!afterClose.isEmpty()) afterClose.remove().run();
     }
 
     public void woken(long channel) {
@@ -83,7 +147,9 @@ public final class ChannelTable {
 
     /** The sends fail with all the other requests. */
     public void end(CallFailure why) {
+        for (ChannelSender sender : senders.values()) sender.failLaterSends(why);
         senders.clear();
         for (ChannelReceiver receiver : List.copyOf(receivers.values())) receiver.failAll(why);
+        if (closing != null) loop.afterEvenIfEnded(0, this::closed);
     }
 }

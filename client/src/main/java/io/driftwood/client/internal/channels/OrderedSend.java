@@ -16,6 +16,7 @@ final class OrderedSend implements Request.Sequencer {
     long sequence;
 
     boolean launched;
+    boolean isOver;
 
     OrderedSend(ChannelTable table, long channel, Request request) {
         this.table = table;

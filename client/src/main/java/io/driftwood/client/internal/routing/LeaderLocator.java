@@ -197,6 +197,12 @@ public final class LeaderLocator {
     public void tick(boolean hasWork) {
         long nowNs = loop.now();
         if (expecting && nowNs - quietSinceNs > patienceNs()) doubt();
+        if (silent && !hasWork && leader() == null) {
+            // The map has no such shard, as when a ticket's bytes were altered. New work would begin the search again.
+            all.silent--;
+            silent = false;
+            expecting = false;
+        }
         if (!silent || nowNs - nextSearchNs < 0) return;
         // A failover takes a few hundred milliseconds. After that, look less often, and less still for nobody.
         long silentNs = silentNs();

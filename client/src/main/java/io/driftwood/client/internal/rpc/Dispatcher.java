@@ -16,7 +16,9 @@ import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.PassedReplyMessage;
+import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -119,6 +121,13 @@ public final class Dispatcher implements OutcomeHandler {
         return request.sent;
     }
 
+    /** Takes back a write that is still in the session's queue, and says whether it was. It then has no outcome. */
+    public boolean recall(Request write, ShardSession session) {
+        if (write.sent || !session.withdraw(write)) return false;
+        end(write, false);
+        return true;
+    }
+
     @Override
     public void dispatch(Request request) {
         if (request.withdrawn) {
@@ -178,12 +187,19 @@ public final class Dispatcher implements OutcomeHandler {
         request.located = true;
         Set<Long> targets = new LinkedHashSet<>();
         for (int i = 0; i < request.refCount(); i++) if (request.use(i) == Use.TARGET) targets.add(request.heldRef(i));
-        Caller<Long> all = new Caller<>() {
-            private int missing = targets.size();
+        locateFor(request, targets, () -> dispatch(request));
+    }
 
+    /** Takes a request on, and runs the task, which is to dispatch it, once it has found where an object is now. */
+    void submitOnceLocated(Request request, long object, long deadlineNs, Runnable then) {
+        if (admit(request, deadlineNs)) locateFor(request, List.of(object), then);
+    }
+
+    private void locateFor(Request request, Collection<Long> objects, Runnable then) {
+        locateAll(objects, request.deadlineNs, new Caller<>() {
             @Override
-            public boolean done(@Nullable Long location) {
-                if (--missing == 0 && !request.ended) dispatch(request);
+            public boolean done(@Nullable Void nothing) {
+                if (!request.ended) then.run();
                 return true;
             }
 
@@ -199,8 +215,12 @@ public final class Dispatcher implements OutcomeHandler {
             public boolean hasGivenUp() {
                 return request.ended;
             }
-        };
-        for (long target : targets) locate(target, request.deadlineNs, all);
+        });
+    }
+
+    /** As {@link #locate}, for many objects. The caller must hold them until it gives up. */
+    public void locateAll(Collection<Long> objects, long deadlineNs, Caller<Void> caller) {
+        new ObjectSearch(this, objects, deadlineNs, caller).start();
     }
 
     /** If one has migrated, they may well have been together when the caller looked. */

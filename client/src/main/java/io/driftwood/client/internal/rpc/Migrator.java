@@ -32,28 +32,40 @@ public final class Migrator {
     }
 
     public void migrate(long home, Where where, long deadlineNs, Caller<Void> caller) {
-        int destination = selector.choose(where);
-        if (destination == ShardSelector.NONE) caller.failed(selector.explain(where));
-        else dispatcher.submit(new Move(home, destination, caller), deadlineNs);
+        Move move = new Move(home, caller);
+        // The hint of a neighbour may be missing or stale, and unlike other requests a move would not find that out.
+        if (where.kind() == Where.Kind.NEAR) {
+            dispatcher.submitOnceLocated(move, where.value(), deadlineNs, () -> {
+                move.goTo(selector.choose(where));
+                dispatcher.dispatch(move);
+            });
+            return;
+        }
+        move.goTo(selector.choose(where));
+        if (move.destination == ShardSelector.NONE) caller.failed(selector.explain(where));
+        else dispatcher.submit(move, deadlineNs);
     }
 
     private final class Move extends Request {
 
         private final long home;
-        private final int destination;
         private final Caller<Void> caller;
+        private int destination;
         private long lookedNs;
 
-        Move(long home, int destination, Caller<Void> caller) {
+        Move(long home, Caller<Void> caller) {
             super(19);
 
             this.home = home;
-            this.destination = destination;
             this.caller = caller;
             op(Op.MIGRATE);
             ref(home, Use.TARGET);
             ref(home, Use.VALUE);
-            ops.u16(destination);
+        }
+
+        void goTo(int shard) {
+            destination = shard;
+            ops.u16(shard);
         }
 
         @Override

@@ -1,7 +1,10 @@
 package io.driftwood.client.internal.transactions;
 
 import io.driftwood.client.internal.routing.Where;
+import io.driftwood.wire.Refs;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +21,30 @@ public record ChangeSet(List<Access> reads, List<Access> writes, List<NewObject>
      */
     public record NewObject(@Nullable Where place, byte[] image) {}
 
-    boolean sends() {
+    /** Then its commit leaves nothing in doubt, however it ends. */
+    boolean onlyReads() {
+        return writes.isEmpty() && created.isEmpty();
+    }
+
+    /** The objects that it checks or changes. */
+    Set<Long> objects() {
+        Set<Long> objects = new LinkedHashSet<>();
+        for (Access read : reads) objects.add(read.object());
+        for (Access write : writes) objects.add(write.object());
+        objects.remove(Refs.NULL);
+        return objects;
+    }
+
+    /** The channels that it sends to. */
+    public long[] channels() {
+        return writes.stream()
+                .filter(Access.Send.class::isInstance)
+                .mapToLong(Access::object)
+                .distinct()
+                .toArray();
+    }
+
+    public boolean sends() {
         for (int i = 0; i < writes.size(); i++) if (writes.get(i) instanceof Access.Send) return true;
         return false;
     }

@@ -122,6 +122,9 @@ public final class Committer {
         private @Nullable Request decision;
         private int unanswered;
         private boolean mayPost;
+
+        /** Whether an earlier plan has met an object that had migrated. */
+        private boolean hasMetMove;
         /** When the first plan was made. */
         private long firstNs = startNs;
         /** It is certain never to commit. */
@@ -231,7 +234,7 @@ public final class Committer {
 
         private void declined(Outcome outcome) {
             switch (outcome) {
-                case MOVED -> planAgain(mayPost, "an object of the transaction keeps moving");
+                case MOVED -> moved();
                 case OUTBOX_FULL -> planAgain(false, "shard " + plan.home + " has too much to deliver");
                 case ABORTED -> {
                     patienceMs = Math.max(patienceMs, Math.min(MAX_PATIENCE_MS, 2 * patienceGivenMs));
@@ -249,9 +252,49 @@ public final class Committer {
             if (loop.now() - deadlineNs >= 0) {
                 failed(CallFailure.refused(ifTooLate));
             } else if (abandon()) {
-                Commit next = new Commit(changes, rootSet, contender, deadlineNs, trace, caller);
-                next.firstNs = firstNs;
-                next.start(posting);
+                next().start(posting);
+            }
+        }
+
+        private Commit next() {
+            Commit next = new Commit(changes, rootSet, contender, deadlineNs, trace, caller);
+            next.firstNs = firstNs;
+            next.hasMetMove = hasMetMove;
+            return next;
+        }
+
+        /** A shard names only the first forwarder that it meets. Where there are two there may be thousands, so all are looked up. */
+        private void moved() {
+            if (abandoned) return;
+            if (!hasMetMove || rootSet.isReleased() || loop.now() - deadlineNs >= 0) {
+                hasMetMove = true;
+                planAgain(mayPost, "an object of the transaction keeps moving");
+            } else if (abandon()) {
+                dispatcher.locateAll(changes.objects(), deadlineNs, new Located());
+            }
+        }
+
+        private final class Located implements Caller<Void> {
+            @Override
+            public boolean done(@Nullable Void nothing) {
+                if (loop.now() - deadlineNs < 0) next().start(mayPost);
+                else failed(CallFailure.refused("the transaction's objects were not found in time"));
+                return true;
+            }
+
+            @Override
+            public void failed(CallFailure failure) {
+                caller.failed(failure);
+            }
+
+            @Override
+            public void overdue(String why) {}
+
+            /** T1: its objects are held no longer. */
+            @Override
+            public boolean hasGivenUp() {
+                if (rootSet.isReleased()) failed(CLOSED);
+                return rootSet.isReleased();
             }
         }
 
@@ -364,7 +407,7 @@ public final class Committer {
             /** X6: if it may have run, only the home shard can say what the participants are to do. */
             @Override
             protected void onFailure(CallFailure failure) {
-                if (failure.mayHaveRun()) caller.failed(failure);
+                if (failure.mayHaveRun() && !changes.onlyReads()) caller.failed(failure);
                 else failed(failure);
             }
 

@@ -1,0 +1,38 @@
+package io.driftwood.client.internal.channels;
+
+import io.driftwood.client.internal.common.Caller;
+import io.driftwood.client.internal.roots.RootSet;
+import org.jspecify.annotations.Nullable;
+
+/** A message that has left its channel. Until a caller has it, the program must keep it or put it back (T2). */
+public final class TakenMessage {
+    private final KeptMessages keeper;
+    private final byte[] image;
+
+    /** What holds its references while it is kept. Most messages never are. */
+    @Nullable
+    RootSet rootSet;
+
+    /** Whoever has {@link #borrow borrowed} it. */
+    @Nullable
+    Caller<?> borrower;
+
+    TakenMessage(KeptMessages keeper, byte[] image) {
+        this.keeper = keeper;
+        this.image = image;
+    }
+
+    public byte[] image() {
+        return image;
+    }
+
+    /** For a caller that is being given it, and cannot end just yet. It must then {@link #settle}, or be failed when the program ends. */
+    public void borrow(Caller<?> caller) {
+        keeper.lend(this, caller);
+    }
+
+    /** @param hasArrived if not, it goes to the next receive */
+    public void settle(boolean hasArrived) {
+        keeper.settle(this, hasArrived);
+    }
+}

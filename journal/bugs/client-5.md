@@ -1,0 +1,15 @@
+# client-5: a transaction's message overtook an earlier send
+
+**Status.** Fixed.
+
+**Found by** review.
+
+**How it showed.** One thread sent 1, then 2, which waited for room, and then 3 by a transaction. They arrived as 1, 3, 2.
+
+**Cause.** Only plain sends went through `ChannelSender`. The simulator excused every message of a transaction from the order.
+
+**Fix.** A commit that sends begins only when the program's earlier sends to its channels have ended, and later ones leave after it has begun. The simulator now checks that it passes none.
+
+**Tests.** `LostMessagesTest.aTransactionsMessage...`, `ChannelsTest.aTransactionThatSends...` and `aLaterSend...`.
+
+**Cost.** Where one program mixes both kinds of send on a channel, each kind can wait a round trip for the other. Not measured.
