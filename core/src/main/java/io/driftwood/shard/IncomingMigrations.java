@@ -54,6 +54,11 @@ final class IncomingMigrations {
                 shorten(heap, collector, shortcut.home(), shortcut.from(), shortcut.to());
             }
             case UNPIN -> unpin(source, id);
+            case DROP -> {
+                unpin(source, id);
+                // Its SAVE may still be on its way.
+                if (id >= source.oldest) source.arrivals.putIfAbsent(id, new Arrival(Refs.NULL, false));
+            }
         }
     }
 

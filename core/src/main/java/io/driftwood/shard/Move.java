@@ -15,7 +15,9 @@ final class Move {
         /** The object's home is to point straight at the copy. Only after a second move. */
         SHORTEN(1),
         /** The destination is to unpin the copy. */
-        UNPIN(2);
+        UNPIN(2),
+        /** The move is off. The destination is to unpin any copy that it has, and to save none. */
+        DROP(3);
 
         private static final Codes<Stage> CODES = Codes.of(Stage.class);
 
@@ -40,6 +42,8 @@ final class Move {
     final long home;
     final int destination;
     Stage stage = Stage.SAVE;
+
+    /** At DROP it is no copy, but an object of this shard that has the references of the body that was sent. Or null, if that had none. */
     long copy;
 
     /** Not replicated: whether this leader has asked, when first, and when and whom last. */
@@ -54,6 +58,11 @@ final class Move {
         this.object = object;
         this.home = home;
         this.destination = destination;
+    }
+
+    /** What must live until the move ends, or null. */
+    long pin() {
+        return stage == Stage.DROP ? copy : object;
     }
 
     /** The shard that the current stage is addressed to. */

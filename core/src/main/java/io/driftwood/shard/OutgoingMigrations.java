@@ -24,13 +24,15 @@ final class OutgoingMigrations {
 
     private final Heap heap;
     private final ShardCollector collector;
+    private final Mutator mutator;
     private final TreeMap<Long, Move> moves = new TreeMap<>();
     private long started;
 
     /** Whether some move has reached a stage that the leader has not asked for yet. */
     boolean hasNews;
 
-    OutgoingMigrations(Heap heap, ShardCollector collector) {
+    OutgoingMigrations(Heap heap, ShardCollector collector, Mutator mutator) {
+        this.mutator = mutator;
         this.heap = heap;
         this.collector = collector;
     }
@@ -72,7 +74,7 @@ final class OutgoingMigrations {
         switch (move.stage) {
             case SAVE -> heap.copyImage(Refs.slot(move.object), out);
             case SHORTEN -> new MoveMessage.Shortcut(move.home, move.object, move.copy).write(out);
-            case UNPIN -> {}
+            case UNPIN, DROP -> {}
         }
     }
 
@@ -98,7 +100,7 @@ final class OutgoingMigrations {
         switch (move.stage) {
             case SAVE -> saved(move, ack.copy());
             case SHORTEN -> move.stage = Move.Stage.UNPIN;
-            case UNPIN -> finish(move);
+            case UNPIN, DROP -> finish(move);
         }
     }
 
@@ -122,10 +124,43 @@ final class OutgoingMigrations {
         move.stage = heap.isLocal(move.home) ? Move.Stage.UNPIN : Move.Stage.SHORTEN;
     }
 
+    /**
+     * Thaws an object whose copy has not been acknowledged. The destination may have saved one, or may yet, so what the body
+     * pointed to stays pinned until it has answered. A shard that has no room for that leaves the object frozen.
+     */
+    void callOff(long id) {
+        Move move = moves.get(id);
+        if (move == null || move.stage != Move.Stage.SAVE) return;
+        int slot = Refs.slot(move.object);
+        try {
+            move.copy = copyReferences(slot);
+        } catch (RequestFailure full) {
+            mutator.rollBack();
+            return;
+        } finally {
+            mutator.finish();
+        }
+        heap.setFrozen(slot, false);
+        collector.barrier().onUnpin(move.object);
+        move.stage = Move.Stage.DROP;
+        move.asked = false;
+        hasNews = true;
+    }
+
+    private long copyReferences(int slot) {
+        int refs = ObjectLayout.refs(heap.header(slot));
+        if (refs == 0) return Refs.NULL;
+        Writer image = new Writer().i64(ObjectLayout.header(ObjectLayout.BEFORE_IMAGE, refs, 0, 0));
+        for (int field = 0; field < refs; field++) image.i64(heap.getRef(slot, field));
+        long copy = mutator.create();
+        mutator.fill(Refs.slot(copy), image.array(), 0, image.length());
+        return copy;
+    }
+
     /** The end of step 4. */
     private void finish(Move move) {
         moves.remove(move.id);
-        collector.barrier().onUnpin(move.object);
+        collector.barrier().onUnpin(move.pin());
     }
 
     /**
@@ -133,7 +168,7 @@ final class OutgoingMigrations {
      * would bring references to freed objects back to life.
      */
     void forEachPin(LongConsumer pin) {
-        for (Move move : moves.values()) pin.accept(move.object);
+        for (Move move : moves.values()) if (move.pin() != Refs.NULL) pin.accept(move.pin());
     }
 
     void write(Writer out) {

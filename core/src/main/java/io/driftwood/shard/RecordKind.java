@@ -25,7 +25,9 @@ enum RecordKind implements Coded {
     /** {@code destination:u16 position:i64}: it has acknowledged the outbox up to there. */
     DELIVERED(7),
     /** The body of an INQUIRE frame, at the transactions' home. */
-    INQUIRE(8);
+    INQUIRE(8),
+    /** {@code move:i64}: its destination has not saved a copy in time, and the object stays here. */
+    CALL_OFF(12);
 
     private static final Codes<RecordKind> CODES = Codes.of(RecordKind.class);
 

@@ -44,6 +44,7 @@ final class ShardLeader {
     private final Account clientRoots;
     private final DeliverySender deliveries;
     private final LockMonitor lockMonitor;
+    private final StuckMoves stuckMoves;
     private final long startNs;
     private final long startClockMs;
     private final Reader peek = new Reader();
@@ -73,6 +74,7 @@ final class ShardLeader {
         this.handler = new RequestHandler(group, state, interpreter, log, collector, context);
         this.deliveries = new DeliverySender(group.id(), state.outbox, log, context);
         this.lockMonitor = new LockMonitor(group.id(), group.term(), state.locks, context);
+        this.stuckMoves = new StuckMoves(state, log, startNs);
         state.outbox.listen(deliveries);
         for (Move move : state.outgoing.all()) move.asked = false;
     }
@@ -105,7 +107,9 @@ final class ShardLeader {
                 if (log.add(RecordKind.MOVE, body)) log.afterApply(() -> acknowledge(from, move));
             }
             case MOVE_ACK -> {
-                if (state.outgoing.awaits(MoveAckMessage.read(peek))) log.add(RecordKind.MOVE_ACK, body);
+                var ack = MoveAckMessage.read(peek);
+                stuckMoves.answered(ack.sender(), loop.nanoTime());
+                if (state.outgoing.awaits(ack)) log.add(RecordKind.MOVE_ACK, body);
             }
             case PASSED_READ -> handler.passed(PassedReadMessage.read(peek), peek);
             case DELIVER -> deliver(from, DeliverMessage.read(peek), body);
@@ -169,6 +173,7 @@ final class ShardLeader {
                 if (!move.asked || isStale) ask(move, nowNs);
             }
             if (nowNs - nextSearchNs >= 0) searchForLeaders(nowNs, checkNs);
+            stuckMoves.look(nowNs);
         }
         alarm.ringWithin(nextMoveCheckNs - nowNs, nowNs);
     }

@@ -53,7 +53,7 @@ final class ShardState implements RootProvider {
         sessions = new ClientSessions(heap);
         prefetcher = new Prefetcher(heap);
         channels = new ChannelQueues(heap, mutator);
-        outgoing = new OutgoingMigrations(heap, collector);
+        outgoing = new OutgoingMigrations(heap, collector, mutator);
         incoming = new IncomingMigrations(heap, collector, mutator);
         outbox = new Outbox(collector);
         home = new TransactionHome(collector, mutator, outbox);

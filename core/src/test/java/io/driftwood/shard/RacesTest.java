@@ -172,6 +172,48 @@ class RacesTest {
     }
 
     @Test
+    void t4AMoveToASilentShardIsCalledOffAndWhatItsBodyPointedToWaitsForThatShard() {
+        long child = rig.allocate();
+        long parent = rig.allocate(child);
+        rig.setRoot(parent);
+        rig.results(new Writer().code(Op.MIGRATE).i64(parent).i64(parent).u16(Rig.OTHER_SHARD));
+        rig.nowNs += 4_000_000_000L;
+        rig.settle();
+        rig.settle();
+        rig.failOver();
+        rig.setRef(parent, 0, Refs.NULL);
+        collectTwice(1);
+        assertTrue(rig.follower.contains(child), "the other shard may have a copy that points to it");
+
+        rig.acknowledgeMoves(); // the late SAVE first, and then the DROP
+        collectTwice(3);
+        assertArrayEquals(new long[] {parent}, rig.follower.objects());
+        rig.setRef(parent, 0, parent);
+    }
+
+    @Test
+    void t4AMoveThatWasCalledOffLeavesNoCopyWhicheverFrameComesFirst() {
+        for (var stages :
+                List.of(List.of(Move.Stage.SAVE, Move.Stage.DROP), List.of(Move.Stage.DROP, Move.Stage.SAVE))) {
+            for (Move.Stage stage : stages) {
+                Writer move = new Writer();
+                new MoveMessage(Rig.OTHER_SHARD, 1 + stages.indexOf(Move.Stage.SAVE), stage, 1).write(move);
+                if (stage == Move.Stage.SAVE) move.i64(ObjectLayout.header(0, 0, 0, 0));
+                rig.fromOtherShard(MessageType.MOVE, move);
+            }
+            assertArrayEquals(NOTHING, rig.follower.pins());
+        }
+    }
+
+    private void collectTwice(long firstCycle) {
+        for (long cycle = firstCycle; cycle < firstCycle + 2; cycle++) {
+            rig.barrierOn(cycle);
+            rig.trace(cycle);
+            sweep(cycle);
+        }
+    }
+
+    @Test
     void t4AProgramThatMovesGarbageStopsNoMember() {
         long garbage = rig.allocate();
         rig.barrierOn(1);

@@ -17,6 +17,7 @@ import io.driftwood.wire.Refs;
 public final class Migrator {
     private static final long MAX_POLL_NS = 50 * MS;
 
+    private static final long MIN_CALL_OFF_NS = 2500 * MS;
     private static final long FOR_EVER_NS = Long.MAX_VALUE / 4;
 
     private final ProgramLoop loop;
@@ -82,6 +83,13 @@ public final class Migrator {
             watch(source, MS);
         }
 
+        /** The source does not say why, but it waits longer than this for a destination that is silent. */
+        private CallFailure whyItStayed() {
+            return loop.now() - startNs < MIN_CALL_OFF_NS
+                    ? dispatcher.heapFull(destination, " had no room")
+                    : CallFailure.refused("the move is off: shard " + destination + " did not answer, or had no room");
+        }
+
         private void watch(long source, long gapNs) {
             // From one look to the next, so that a slow answer is not followed by a pause as well.
             long delayNs = Math.max(0, lookedNs + gapNs - loop.now());
@@ -92,7 +100,7 @@ public final class Migrator {
                     switch (presence) {
                         case MOVING ->
                             watch(source, Math.min(2 * gapNs, Dispatcher.pauseNs(loop.now() - startNs, MAX_POLL_NS)));
-                        case HERE -> caller.failed(dispatcher.heapFull(destination, " had no room"));
+                        case HERE -> caller.failed(whyItStayed());
                         case FORWARDED, GONE -> {
                             if (presence == Presence.FORWARDED) forwarding.put(home, next);
                             caller.done(null);
