@@ -234,6 +234,15 @@ class ChannelsTest {
     }
 
     @Test
+    void anExpiryBeforeTheRestOfAMessageIsReadLeavesItInDoubt() {
+        var call = scope.async()
+                .startReceive(channel, Duration.ZERO, message -> scope.async().read(requireNonNull(message.ref(0))));
+        stage.reply(stage.one(MessageType.WRITE), MESSAGE);
+        stage.deliver(1, frame(MessageType.EXPIRED, 0).i32(Stage.PROGRAM));
+        assertTrue(failure(ExpiredException.class, call.promise).mayHaveTakenEffect());
+    }
+
+    @Test
     void anInterruptedReceiveIsGivenTheMessageOfATakeThatHasLeft() {
         var call = scope.async().startReceive(channel, Duration.ofMinutes(1), CompletableFuture::completedFuture);
         Sent take = stage.one(MessageType.WRITE);

@@ -100,6 +100,23 @@ class AdmissionTest {
     }
 
     @Test
+    void aRunningProgramThatIsTurnedAwayReadsItsTokenAgain() throws IOException {
+        Path file = ours.resolve("program/token");
+        String current = Files.readString(file);
+        Files.writeString(file, "withdrawn");
+        var admitted = new CompletableFuture<Link.Role>();
+        try (var node = EventLoop.forNode(
+                        new Address("127.0.0.1", 0), "node:1", Credentials.ofNode(ours.resolve("node")));
+                var caller = EventLoop.forClient("caller", PROGRAM, token("program"))) {
+            Files.writeString(file, current);
+            node.start(() -> new Peer((from, _) -> admitted.complete(from.role())));
+            caller.start(() -> new Peer((_, _) -> {}));
+            caller.execute(() -> keepSending(caller, "127.0.0.1:" + node.port()));
+            assertEquals(PROGRAM, admitted.orTimeout(20, TimeUnit.SECONDS).join());
+        }
+    }
+
+    @Test
     void aProgramCannotBeANodeOrAnOperator() {
         assertEquals("a node must show a certificate of this cluster", attempt(NODE, token("program")));
         assertEquals("a node must show a certificate of this cluster", attempt(NODE, token("operator")));

@@ -16,6 +16,8 @@ import java.util.HexFormat;
 import java.util.List;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What one party shows, and what it asks of others. A cluster has its own authority, which signs only nodes: so its
@@ -33,12 +35,18 @@ public final class Credentials {
     public static final String OPERATOR_DIGESTS_FILE = "operator-tokens.sha256";
     public static final String TOKEN_FILE = "token";
 
+    private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
+
     /** The JDK would keep 20,480, and any stranger can make one. */
     private static final int MAX_CACHED_SESSIONS = 256;
 
     final @Nullable SslContext dialing;
     final @Nullable SslContext accepting;
-    final String token;
+    private volatile String token;
+
+    /** Where the token came from, if that was a directory. */
+    private @Nullable Path tokenDirectory;
+
     private final List<String> programDigests;
     private final List<String> operatorDigests;
 
@@ -66,7 +74,24 @@ public final class Credentials {
 
     /** From the {@code program} or {@code operator} directory that {@code driftwood certs} makes. */
     public static Credentials ofToken(Path directory) {
-        return ofToken(read(directory, AUTHORITY_FILE), read(directory, TOKEN_FILE));
+        Credentials credentials = ofToken(read(directory, AUTHORITY_FILE), read(directory, TOKEN_FILE));
+        credentials.tokenDirectory = directory;
+        return credentials;
+    }
+
+    String token() {
+        return token;
+    }
+
+    /** An operator may have changed the file. It blocks. One that is missing or empty, as while it is copied, changes nothing. */
+    void readTokenAgain() {
+        if (tokenDirectory == null) return;
+        try {
+            String latest = read(tokenDirectory, TOKEN_FILE).strip();
+            if (!latest.isEmpty()) token = latest;
+        } catch (IllegalArgumentException e) {
+            LOG.debug("the token cannot be read again, so the last one stays", e);
+        }
     }
 
     /** From the {@code node} directory that {@code driftwood certs} makes. */

@@ -148,7 +148,10 @@ final class DialedLink extends SocketLink {
     void refused(String reason) {
         if (!reason.equals(lastRefusal)) LOG.warn("cannot connect to {}: {}", address, reason);
         lastRefusal = reason;
-        if (!reason.startsWith(Hello.BUSY)) context.loop.refused(address, reason);
+        if (reason.startsWith(Hello.BUSY)) return;
+        if (!context.credentials.token().isEmpty() && !context.helpers.isShutdown())
+            context.helpers.execute(context.credentials::readTokenAgain);
+        context.loop.refused(address, reason);
     }
 
     @Override

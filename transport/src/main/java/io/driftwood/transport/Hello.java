@@ -54,6 +54,10 @@ record Hello(Role role, String advertised, String token, long process) {
         return in.u16();
     }
 
+    Hello showing(String token) {
+        return new Hello(role, advertised, token, process);
+    }
+
     @Override
     public String toString() {
         return role + " " + advertised; // never the token

@@ -88,7 +88,8 @@ final class TcpConnection extends ChannelInboundHandlerAdapter implements FrameD
 
     @Override
     public void channelActive(ChannelHandlerContext handler) {
-        if (dialer != null) greet(context.hello.write());
+        if (dialer != null)
+            greet(context.hello.showing(context.credentials.token()).write());
     }
 
     @Override
