@@ -4,6 +4,7 @@ import io.driftwood.client.internal.channels.TakenMessage;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.wire.Refs;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -63,8 +64,8 @@ final class ReceiveCall<T> implements Caller<TakenMessage> {
 
     private CompletableFuture<T> read(Message message) {
         try {
-            return readRest.apply(message);
-        } catch (RuntimeException e) {
+            return readRest.apply(message).thenApply(Objects::requireNonNull);
+        } catch (RuntimeException | Error e) {
             return CompletableFuture.failedFuture(e);
         }
     }

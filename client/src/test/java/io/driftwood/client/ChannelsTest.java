@@ -149,11 +149,10 @@ class ChannelsTest {
     }
 
     @Test
-    void aClosingClientWaitsForItsTakesAndPutsTheirMessagesBackInOrder() {
-        var cancelled = scope.async().receive(channel, Duration.ofMinutes(1));
-        var waiting = scope.async().receive(channel, Duration.ofMinutes(1));
+    void aClosingClientWaitsForItsTakesAndPutsBackWhatNobodyWantsInOrder() {
+        var cancelled = List.of(receive(), receive());
         Sent takes = stage.one(MessageType.WRITE);
-        cancelled.cancel(false);
+        cancelled.forEach(receive -> receive.cancel(false));
         var unused = stage.heap.closeAsync();
         stage.turn();
         stage.reply(takes, MESSAGE, ok(found(id(1, 3), image(id(2, 10)))));
@@ -164,19 +163,28 @@ class ChannelsTest {
         stage.reply(putBack, ok(new Writer().i64(id(1, 4)).i64(id(1, 5))));
         stage.pass(1);
         stage.last(MessageType.LEAVE);
-        assertFalse(failure(ClosedException.class, waiting).mayHaveTakenEffect());
     }
 
     @Test
-    void aCloseThatCannotPutAMessageBackSaysSo() {
-        var waiting = scope.async().receive(channel, Duration.ofMinutes(1));
-        Sent take = stage.one(MessageType.WRITE);
+    void aReceiveThatIsUnderWayAtACloseEndsAsItsTakeDoes() {
+        var served = receive();
+        Sent first = stage.one(MessageType.WRITE);
+        var unanswered = receive();
+        var waiting = receive();
+        stage.turn();
         var unused = stage.heap.closeAsync();
         stage.turn();
-        stage.reply(take, MESSAGE);
+        stage.reply(first, MESSAGE);
+        assertTrue(result(served).isPresent());
+        stage.none(MessageType.LEAVE);
         stage.pass(3000);
         stage.last(MessageType.LEAVE);
-        assertTrue(failure(ClosedException.class, waiting).mayHaveTakenEffect());
+        assertTrue(failure(ClosedException.class, unanswered).mayHaveTakenEffect());
+        assertFalse(failure(ClosedException.class, waiting).mayHaveTakenEffect());
+    }
+
+    private CompletableFuture<Optional<Message>> receive() {
+        return scope.async().receive(channel, Duration.ofMinutes(1));
     }
 
     @Test

@@ -147,6 +147,7 @@ final class ShardLeader {
         handler.endTurn();
         deliveries.endTurn();
         lockMonitor.endTurn();
+        if (!state.outgoing.all().isEmpty()) stuckMoves.look(loop.nanoTime());
         log.flush();
         if (!state.outgoing.all().isEmpty()) driveMoves(loop.nanoTime());
         keepTime();
@@ -173,7 +174,6 @@ final class ShardLeader {
                 if (!move.asked || isStale) ask(move, nowNs);
             }
             if (nowNs - nextSearchNs >= 0) searchForLeaders(nowNs, checkNs);
-            stuckMoves.look(nowNs);
         }
         alarm.ringWithin(nextMoveCheckNs - nowNs, nowNs);
     }

@@ -43,6 +43,7 @@ final class FuzzRun implements ShardObserver {
     enum Event {
         FREED_LOCALLY,
         SWEPT,
+        CALLED_OFF,
         MOVED_OUT,
         MOVED_IN,
         DECIDED,
@@ -51,6 +52,7 @@ final class FuzzRun implements ShardObserver {
         FAILED_OVER
     }
 
+    private static final int ENTRY_HEADER_BYTES = 17;
     private static final Set<Outcome> IN_WORDS = Set.of(Outcome.BAD_ARGUMENT, Outcome.WRONG_TYPE, Outcome.BUSY);
 
     private final SplittableRandom random;
@@ -62,6 +64,9 @@ final class FuzzRun implements ShardObserver {
 
     /** The frame that the model has yet to run. It does so when the shard has, to keep its place among the frees. */
     private List<byte[]> unanswered = List.of();
+
+    /** The moves that the latest entry ends by calling off. The leader chooses when. */
+    private final List<Long> calledOff = new ArrayList<>();
 
     private FrameKind kind = FrameKind.READ;
     private long cycle;
@@ -98,6 +103,7 @@ final class FuzzRun implements ShardObserver {
             }
             rig.settle();
             checkReply();
+            callOffMoves();
             compare();
         }
         while (restore != null) advanceCheckpoint();
@@ -154,6 +160,21 @@ final class FuzzRun implements ShardObserver {
         unanswered = List.of();
     }
 
+    private void callOffMoves() {
+        for (long id : calledOff) {
+            ModelState before = model.state;
+            model.state = before.copy();
+            try {
+                model.state.callOff(id);
+                count(Event.CALLED_OFF);
+            } catch (RequestFailure full) {
+                model.state = before;
+            }
+            noteGarbage();
+        }
+        calledOff.clear();
+    }
+
     private void noteGarbage() {
         hasBeenGarbage.addAll(model.state.unreachable());
     }
@@ -161,6 +182,13 @@ final class FuzzRun implements ShardObserver {
     @Override
     public void applying(int shard, long count, byte[] entry, int offset, int length) {
         checkReply();
+        callOffMoves();
+        Reader records = new Reader().wrap(entry, offset + ENTRY_HEADER_BYTES, length - ENTRY_HEADER_BYTES);
+        while (records.hasMore()) {
+            boolean callsOff = RecordKind.read(records) == RecordKind.CALL_OFF;
+            byte[] record = records.bytes();
+            if (callsOff) calledOff.add(Reader.of(record).i64());
+        }
         if (restore != null) restore.entries.add(Arrays.copyOfRange(entry, offset, offset + length));
         long clockMs = Math.max(model.state.clockMs, Bytes.i64(entry, offset + 1));
         model.state.clockMs = clockMs;

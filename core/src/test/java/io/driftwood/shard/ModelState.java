@@ -150,6 +150,17 @@ final class ModelState {
                 : Math.max(16, Math.ceilDiv(size, step) * step);
     }
 
+    /** What is pinned from now on is an object with the references of the one that was to move. */
+    void callOff(long id) {
+        Departure move = departing.get(id);
+        if (move == null || move.stage != Move.Stage.SAVE) return;
+        List<Long> refs = get(move.object).refs();
+        ModelObject pinned = ModelObject.empty(ObjectLayout.BEFORE_IMAGE, refs.size(), 0);
+        for (int field = 0; field < refs.size(); field++) pinned = pinned.withRef(field, refs.get(field));
+        departing.put(
+                id, new Departure(refs.isEmpty() ? Refs.NULL : put(create(), pinned), move.home, Move.Stage.DROP));
+    }
+
     boolean isFrozen(long ref) {
         return departing.values().stream().anyMatch(move -> move.object == ref && move.stage == Move.Stage.SAVE);
     }
@@ -187,7 +198,7 @@ final class ModelState {
     List<Long> pins() {
         List<Long> pins = new ArrayList<>(roots.values());
         tickets.values().forEach(ticket -> pins.add(ticket.ref()));
-        departing.values().forEach(move -> pins.add(move.object));
+        for (Departure move : departing.values()) if (move.object != Refs.NULL) pins.add(move.object);
         pins.addAll(arriving.values());
         pins.addAll(posted);
         locks().filter(LockTable.Lock::isExclusive).forEach(lock -> pins.add(lock.beforeImage()));

@@ -162,8 +162,8 @@ final class ChannelReceiver {
     }
 
     private boolean deliver(TakenMessage message) {
-        // What a closing program is given, it can no longer act on.
-        while (!waiters.isEmpty() && !table.isClosing()) {
+        // Even while the program closes: to put the message back could let another consumer take a later one first.
+        while (!waiters.isEmpty()) {
             Waiter waiter = waiters.remove(0);
             if (isGone(waiter)) continue;
             roots.holdEdges(waiter.rootSet, message.image(), 0);

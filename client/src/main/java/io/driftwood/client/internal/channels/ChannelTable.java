@@ -102,7 +102,7 @@ public final class ChannelTable {
         loop.after(CALL_OFF_NS, () -> caller.done(null));
     }
 
-    /** Takes no more messages. Runs the task when all that were taken are back, or that has taken too long, or the program has ended. */
+    /** Takes no more messages. Runs the task when all that were taken have reached a caller or are back, or that has taken too long, or the program has ended. */
     public void close(CallFailure why, Runnable then) {
         afterClose.add(then);
         if (closing == null) loop.afterEvenIfEnded(CLOSE_NS, this::closed);
