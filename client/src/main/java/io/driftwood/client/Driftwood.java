@@ -144,6 +144,11 @@ public final class Driftwood implements AutoCloseable {
         return engine().topology().isRoomOnlyElsewhere(shard);
     }
 
+    /** Whether any shard has room for new objects, as last heard. */
+    public boolean hasRoom() {
+        return engine().topology().hasRoom;
+    }
+
     /** The node that should lead a shard, as last heard, or 0. */
     public int nodeOf(int shard) {
         return engine().nodeOf(shard);

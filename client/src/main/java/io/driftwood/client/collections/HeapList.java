@@ -127,7 +127,7 @@ public final class HeapList<T> implements AutoCloseable {
 
     public long size(Context context) {
         opened.enter(context);
-        return indexOf(context instanceof TypedTransaction tx ? end(tx) : end((TypedScope) context));
+        return context instanceof TypedTransaction tx ? indexOf(end(tx)) : learnSize((TypedScope) context);
     }
 
     /** A copy of an element, or null if that is null. */
@@ -153,7 +153,7 @@ public final class HeapList<T> implements AutoCloseable {
         return heap.await(readAsync(context, index, fetch));
     }
 
-    /** Blocks if this program has yet to learn where the page is. So on the client's loop, {@link #findPages} first. */
+    /** Blocks if this program has yet to learn of the element, or where its page is. So on the client's loop, {@link #findPages} first. */
     public CompletableFuture<@Nullable Snapshot<T>> readAsync(Context context, long index, Fetch<T> fetch) {
         opened.enterWithoutWaiting(context);
         Ref page = pageOf(context, index);
@@ -274,7 +274,10 @@ public final class HeapList<T> implements AutoCloseable {
         T record = element.record();
         Ref stored = record != null ? batch.allocate(schema.encode(record)) : Handle.refOf(element.handle());
         batch.setRef(page, end.used, stored).setLong(page, USED, end.used + 1L);
-        return Parts.decide(batch::commit, () -> indexOf(end));
+        return Parts.decide(batch::commit, () -> {
+            knownSize.accumulateAndGet(indexOf(end) + 1, Math::max);
+            return indexOf(end);
+        });
     }
 
     private long append(TypedTransaction caller, End end, MapWriter.Value<T> element) {
@@ -316,8 +319,12 @@ public final class HeapList<T> implements AutoCloseable {
         return pages(null).make(null, pageNumber(index));
     }
 
-    /** Learns where every page is, so that no later call has to. Returns how many objects the list itself is made of. */
+    /** Learns the size, and where every page is, so that no later call has to. Returns how many objects the list itself is made of. */
     public long findPages() {
+        try (TypedScope scope = schema.scope()) {
+            // First, so that every page below that size is found.
+            learnSize(scope);
+        }
         return pages(null).findAll();
     }
 
@@ -343,7 +350,10 @@ public final class HeapList<T> implements AutoCloseable {
     private End end(TypedTransaction tx) {
         try (TypedScope scope = schema.in(Parts.scopeFor(heap, tx))) {
             for (int number = end(scope).page; number < MAX_PAGES; number++) {
-                int used = (int) tx.raw().read(pages(tx).make(tx, number)).getLong(USED);
+                Ref page = pages(tx).find(tx, number);
+                int used = page == null
+                        ? pages(tx).initiallyUsed(number)
+                        : (int) tx.raw().read(page).getLong(USED);
                 if (used < pageSize) return new End(number, used);
             }
             return new End(MAX_PAGES, 0);
@@ -362,13 +372,10 @@ public final class HeapList<T> implements AutoCloseable {
         return (int) (index % pageSize);
     }
 
-    /** For a transaction the page is made if there is none, since its absence could not be validated. */
+    /** Null if it has not been made, and so holds only nulls. */
     private @Nullable Ref pageOf(Context context, long index) {
         checkIndex(context, index);
-        ListPages pages = pages(context);
-        return context instanceof TypedScope
-                ? pages.find(context, pageNumber(index))
-                : pages.make(context, pageNumber(index));
+        return pages(context).find(context, pageNumber(index));
     }
 
     private void checkIndex(Context context, long index) {
@@ -379,7 +386,13 @@ public final class HeapList<T> implements AutoCloseable {
     private boolean isInside(@Nullable Context caller, long index) {
         if (index >= 0 && index < knownSize.get()) return true;
         try (TypedScope scope = schema.in(Parts.scopeFor(heap, caller))) {
-            return index >= 0 && index < knownSize.accumulateAndGet(indexOf(end(scope)), Math::max);
+            return index >= 0 && index < learnSize(scope);
         }
+    }
+
+    private long learnSize(TypedScope scope) {
+        long size = indexOf(end(scope));
+        knownSize.accumulateAndGet(size, Math::max);
+        return size;
     }
 }

@@ -2,11 +2,17 @@ package io.driftwood.client.collections;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Context;
+import io.driftwood.client.typed.TypedTransaction;
 import io.driftwood.wire.Limit;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +39,7 @@ final class ListPages implements AutoCloseable {
     private static final int HEADER_FIELDS = 3;
     private static final int FAN_OUT = 1024;
     private static final int MIN_FIRST_PAGE = 4;
+    private static final Duration MAX_WAIT_FOR_ROOM = Duration.ofSeconds(2);
 
     final int pageSize;
     final long initialSize;
@@ -73,19 +80,24 @@ final class ListPages implements AutoCloseable {
         return page > 0 ? pageSize : Math.min(pageSize, Math.max(MIN_FIRST_PAGE, 2 * Integer.highestOneBit(used)));
     }
 
-    /** Null if it has not been made. */
+    /** For a call that reads. Null if it has not been made, which a transaction then validates. */
     @Nullable
     Ref find(Context caller, int page) {
-        Part found = reach(caller, page, false);
-        return found == null ? null : found.ref;
+        return reach(caller, page, false);
     }
 
     Ref make(@Nullable Context caller, int page) {
-        return Objects.requireNonNull(reach(caller, page, true)).ref;
+        return Objects.requireNonNull(reach(caller, page, true));
     }
 
-    private @Nullable Part reach(@Nullable Context caller, int page, boolean makes) {
-        if (page == 0) return child(caller, header, 0, page, 0, makes);
+    private @Nullable Ref reach(@Nullable Context caller, int page, boolean makes) {
+        Part found = page == 0 ? child(caller, header, 0, page, 0, makes) : belowBranch(caller, page, makes);
+        if (found == null) return null;
+        // A body may close the list before its commit.
+        return caller instanceof TypedTransaction tx ? tx.raw().keep(found.ref) : found.ref;
+    }
+
+    private @Nullable Part belowBranch(@Nullable Context caller, int page, boolean makes) {
         Part branch = child(caller, header, page < FAN_OUT ? 1 : 2, page, FAN_OUT, makes);
         if (branch != null && page >= FAN_OUT) branch = child(caller, branch, page / FAN_OUT, page, FAN_OUT, makes);
         return branch == null ? null : child(caller, branch, page % FAN_OUT, page, 0, makes);
@@ -99,8 +111,29 @@ final class ListPages implements AutoCloseable {
         try (Scope scope = Parts.scopeFor(heap, caller)) {
             Ref found = scope.getRef(parent.ref, field);
             if (found == null && makes) found = Parts.reshape(() -> link(scope, parent.ref, field, page, fanOut));
+            if (found == null && caller instanceof TypedTransaction tx) {
+                found = linkIfThereIsRoom(tx, parent.ref, field, page, fanOut);
+                if (found == null) found = follow(tx, parent.ref, field);
+            }
             return remember(parent, field, found, fanOut);
         }
+    }
+
+    /** Were the transaction to see that it is missing, and then to write there, its own link would fail its validation. */
+    private @Nullable Ref linkIfThereIsRoom(TypedTransaction tx, Ref parent, int field, int page, int fanOut) {
+        if (!heap.hasRoom()) return null;
+        // A full shard is slow to refuse, and the transaction needs the rest of its time.
+        Duration patience = Collections.min(List.of(new Source(tx).deadline().dividedBy(4), MAX_WAIT_FOR_ROOM));
+        try (Scope hasty = heap.scope(patience)) {
+            return tx.raw().keep(Parts.reshape(() -> link(hasty, parent, field, page, fanOut)));
+        } catch (RefusedException notNeededToRead) {
+            return null;
+        }
+    }
+
+    private @Nullable Ref follow(TypedTransaction tx, Ref parent, int field) {
+        View child = heap.await(tx.raw().followAsync(tx.raw().keep(parent), field, ReadPath.NONE));
+        return child == null ? null : child.ref();
     }
 
     /** Whoever loses the race takes the winner's, and leaves its own to the collector. */

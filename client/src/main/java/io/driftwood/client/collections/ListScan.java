@@ -5,7 +5,6 @@ import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.View;
 import io.driftwood.client.typed.Fetch;
-import io.driftwood.client.typed.TypedScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -99,10 +98,7 @@ final class ListScan<T> implements AutoCloseable {
     private void ask() {
         int number = (int) (unasked / pages.pageSize);
         Source source = sources.get();
-        // A transaction could not validate a page's absence.
-        Ref found = source.context() instanceof TypedScope
-                ? pages.find(source.context(), number)
-                : pages.make(source.context(), number);
+        Ref found = pages.find(source.context(), number);
         if (found == null) source.release();
         else reading.add(new Pending(source, unasked, source.readPage(found, valuePath)));
         unasked += pages.pageSize;

@@ -41,7 +41,10 @@ final class TreeChanges implements Deferred {
 
     private static final int APPEND_FILL = CAPACITY * 7 / 8;
 
-    private final BTree tree;
+    /** If the body has closed the map, the flush goes on with one of its own. */
+    private volatile BTree tree;
+
+    private final Ref keptRoot;
     private final Merger merger;
     private final Transaction tx;
     private final Source source;
@@ -65,11 +68,15 @@ final class TreeChanges implements Deferred {
         this.tree = merger.tree;
         this.merger = merger;
         this.tx = tx.raw();
+        this.keptRoot = this.tx.keep(merger.tree.root);
         this.source = new Source(tx);
     }
 
     static TreeChanges of(Merger merger, TypedTransaction tx) {
-        return tx.raw().deferred(merger.tree.root, TreeChanges.class, () -> new TreeChanges(merger, tx));
+        TreeChanges changes = tx.raw().deferred(merger.tree.root, TreeChanges.class, () -> new TreeChanges(merger, tx));
+        // The body may have closed the map, and opened it again.
+        if (!changes.tree.root.isHeld()) changes.tree = merger.tree;
+        return changes;
     }
 
     /** As {@link BTree#lookUp}, with this attempt's changes. */
@@ -108,7 +115,11 @@ final class TreeChanges implements Deferred {
 
     @Override
     public CompletableFuture<?> flush() {
-        return writeLevel(known.values().stream().filter(Change::isChange).toList());
+        List<Change> changes = known.values().stream().filter(Change::isChange).toList();
+        if (tree.root.isHeld()) return writeLevel(changes);
+        BTree own = new BTree(tree.schema, keptRoot, tree.type, tree.spread);
+        tree = own;
+        return completedFuture(changes).thenCompose(this::writeLevel).whenComplete((done, failure) -> own.close());
     }
 
     @Override
