@@ -46,7 +46,7 @@ public record ReplicationSettings(
     /** The usual timeouts with tiny sizes, so that a short run meets checkpoints, copies and reads from the disk. */
     public static final ReplicationSettings SMALL = DEFAULT.withSizes(2 << 10, 16 << 10, 1 << 10, 8 << 10);
 
-    /** How long the reading back of the files rests between passes. In a pass it reads a page at each tick. */
+    /** How long the reading back of the files rests between passes. In a pass it reads a little at each tick. */
     long scrubRestNs() {
         return 3 * steadyNs;
     }

@@ -53,7 +53,10 @@ public interface Disk {
      */
     void readNow(String file, long offset, ByteBuffer into);
 
-    /** Fills the buffer, in the queue for reads. Past the end of the file there are zeros; to stop short of it is a failure. */
+    /**
+     * Fills the buffer, in the queue for reads. Past the end of the file there are zeros, as there are in one that has been
+     * deleted. To stop short of the end is a failure.
+     */
     void read(String file, long offset, ByteBuffer into, Completion completion);
 
     /**

@@ -19,6 +19,9 @@ final class Scrubber {
     /** A file that can't be read so many times running is replaced too. It may be sound (S6), but that loses nothing. */
     private static final int MAX_FAILURES = 10;
 
+    /** At a step every 80 ms, that is 3 MB/s. */
+    private static final int STEP_BYTES = 256 << 10;
+
     private final Disk disk;
     private final Loop loop;
     private final int pageBytes;
@@ -27,6 +30,7 @@ final class Scrubber {
     private final Disk.Completion onRead = this::read;
     private ByteBuffer piece;
     private long busyNs;
+    private int allowedBytes;
     private int failures;
     private boolean isReading;
 
@@ -39,17 +43,23 @@ final class Scrubber {
         busyNs = loop.nanoTime();
     }
 
-    /** Starts to read one more piece, unless one is on its way or it is resting between two passes. */
+    /** Reads a little further, unless it is still at that, or resting between two passes. */
     void step(long restNs) {
         if (isReading) return;
         if (left.isEmpty() && loop.nanoTime() - busyNs < restNs) return;
         if (left.isEmpty()) left.addAll(allFiles.get());
+        allowedBytes = STEP_BYTES;
+        readNext();
+    }
+
+    private void readNext() {
         busyNs = loop.nanoTime();
         while (!left.isEmpty() && !left.getFirst().isWanted()) finishFile();
-        if (left.isEmpty()) return;
+        if (left.isEmpty() || allowedBytes <= 0) return;
         FileCheck check = left.getFirst();
         int bytes = FileFormat.roundUp(Math.max(pageBytes, check.minBytes()), disk.blockBytes());
         if (piece.capacity() < bytes) piece = disk.allocate(Math.max(bytes, 2 * piece.capacity()));
+        allowedBytes -= bytes;
         isReading = true;
         disk.read(check.file(), check.offset(), piece.limit(bytes), onRead);
     }
@@ -58,11 +68,15 @@ final class Scrubber {
         isReading = false;
         FileCheck check = left.getFirst();
         // The file may have been given up, and written over, during the read.
-        if (!check.isWanted()) return;
+        if (check.isWanted()) judge(check, failure);
+        if (failure == null) readNext();
+    }
+
+    private void judge(FileCheck check, @Nullable String failure) {
         failures = failure == null ? 0 : failures + 1;
         String fault = failure == null ? check.take(piece) : failures == MAX_FAILURES ? failure : null;
         if (fault == null) return;
-        LOG.error("A file does not read back as it was written, and is being replaced: {}", fault);
+        LOG.error("A file is damaged, gone or unreadable, and is being replaced: {}", fault);
         finishFile();
         check.mend(fault);
     }

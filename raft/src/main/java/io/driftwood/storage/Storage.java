@@ -236,7 +236,7 @@ public final class Storage {
         return oldest;
     }
 
-    /** S10. Reads back about a page more of the files, unless it has been through them all within this time. */
+    /** S10. Reads back a little more of the files, unless it has been through them all within this time. */
     public void scrub(long restNs) {
         scrubber.step(restNs);
     }

@@ -12,7 +12,7 @@
  *   <li><b>S4.</b> A checkpoint becomes current through a record in the log, written after its file is durable.
  *   <li><b>S5.</b> A file is given up only when the records that made it needless are durable.
  *   <li><b>S6.</b> A read or write that fails is reported and tried again. It says nothing of what is on the disk: only
- *       bytes that were read and fail their checksum, or a file that a whole listing lacks, are damage.
+ *       bytes that were read and fail their checksum, or a file that the directory is known to lack, are damage.
  *   <li><b>S7.</b> The files of a copy that is damaged or set aside stay as they are, across restarts too, until the
  *       caller says that it has been replaced.
  *   <li><b>S8.</b> No write takes the files beyond the {@code disk} setting, not counting those that S7 keeps.

@@ -200,7 +200,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void read(String file, long offset, ByteBuffer into, Completion completion) {
         ByteBuffer view = into.duplicate();
-        threads.get(IoQueue.READ.ordinal()).submit(file, files -> files.read(file, offset, view), completion);
+        threads.get(IoQueue.READ.ordinal()).submit(file, files -> files.readIfThere(file, offset, view), completion);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.driftwood.server.disk;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
@@ -10,6 +11,7 @@ import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +47,16 @@ final class OpenFiles {
         } catch (IOException e) {
             close(); // The descriptor may be what is wrong.
             throw e;
+        }
+    }
+
+    /** S6. A file that the directory is known to lack is damage, and no reason to try again for ever. */
+    void readIfThere(String file, long offset, ByteBuffer into) throws IOException {
+        try {
+            read(file, offset, into);
+        } catch (NoSuchFileException e) {
+            if (!Files.isDirectory(directory) || !Files.notExists(directory.resolve(file), NOFOLLOW_LINKS)) throw e;
+            for (into.position(0); into.hasRemaining(); ) into.put((byte) 0);
         }
     }
 

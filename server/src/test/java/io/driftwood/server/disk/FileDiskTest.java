@@ -147,6 +147,20 @@ class FileDiskTest implements Loop {
     }
 
     @Test
+    void aDeletedFileReadsAsZerosAndOneThatIsOutOfReachFails(@TempDir Path directory) throws Exception {
+        try (FileDisk disk = FileDisk.open(directory, tasks::add)) {
+            Files.createSymbolicLink(directory.resolve("log-2"), directory.resolve("unmounted/log-2"));
+            ByteBuffer page = disk.allocate(4096).putLong(0, 1);
+            List<Boolean> failed = new ArrayList<>();
+            disk.read("log-1", 0, page, failure -> failed.add(failure != null));
+            disk.read("log-2", 0, disk.allocate(4096), failure -> failed.add(failure != null));
+            runUntil(() -> failed.size() == 2, () -> {});
+            assertEquals(List.of(false, true), failed);
+            assertEquals(0, page.getLong(0));
+        }
+    }
+
+    @Test
     void saysWhyAWriteFailed(@TempDir Path directory) throws Exception {
         Files.createDirectory(directory.resolve("taken"));
         try (FileDisk disk = FileDisk.open(directory, tasks::add)) {

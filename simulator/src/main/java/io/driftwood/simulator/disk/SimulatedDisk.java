@@ -2,7 +2,9 @@ package io.driftwood.simulator.disk;
 
 import io.driftwood.platform.Loop;
 import io.driftwood.storage.Disk;
+import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageException;
+import io.driftwood.storage.StorageSettings;
 import io.driftwood.wire.Invariants;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -76,6 +78,32 @@ public final class SimulatedDisk {
         hasRotted = true;
         file.flipBit(random.nextInt(file.size()), random.nextInt(8));
         return true;
+    }
+
+    /** Deletes one file, which may or may not still matter. */
+    public void loseAFile() {
+        if (files.isEmpty()) return;
+        hasRotted = true;
+        files.remove(List.copyOf(files.keySet()).get(random.nextInt(files.size())));
+    }
+
+    /** What a node would find if the power failed now. It is for looking at: nothing that it writes is done. */
+    public Storage inspect(StorageSettings settings) {
+        Loop stopped = new Loop() {
+            @Override
+            public long nanoTime() {
+                return 0;
+            }
+
+            @Override
+            public void schedule(long delayNs, Runnable task) {}
+
+            @Override
+            public RandomGenerator random() {
+                return random;
+            }
+        };
+        return Storage.open(copy().mount(stopped), stopped, settings);
     }
 
     /** Whether anything on it could rightly be called damaged. */
@@ -198,9 +226,8 @@ public final class SimulatedDisk {
         @Override
         public void read(String name, long offset, ByteBuffer into, Completion completion) {
             Supplier<@Nullable String> end = () -> {
-                if (!files.containsKey(name)) return name + ": no such file";
                 checkAligned(offset, into.limit());
-                existing(name).read(Math.toIntExact(offset), into);
+                files.getOrDefault(name, new SimulatedFile()).read(Math.toIntExact(offset), into);
                 if (!readFails()) return null;
                 into.putLong(random.nextInt(into.limit() - 7), random.nextLong());
                 return name + ": Too many open files";
