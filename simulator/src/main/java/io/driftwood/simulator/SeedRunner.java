@@ -40,6 +40,7 @@ public final class SeedRunner {
             "failed: ChannelFullException",
             "failed: ExpiredException",
             "failed: HeapFullException",
+            "forced on: for a copy that is not whole",
             "frames: answered through a relay",
             "frames: answered provisionally",
             "freed: by a local collection",

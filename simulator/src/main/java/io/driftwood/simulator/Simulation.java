@@ -99,6 +99,7 @@ public final class Simulation {
         storm();
         heal();
         if (plan.faults().contains(FaultKind.CLEAN_OUTAGE)) cleanOutage();
+        playADiskScene();
         if (plan.faults().contains(FaultKind.LOST_MAJORITY)) loseMajority();
         if (plan.faults().contains(FaultKind.PROGRAM_HALF_CUT)) halfCut(FaultKind.PROGRAM_HALF_CUT, "a shard");
         if (plan.faults().contains(FaultKind.PROGRAM_COORDINATOR_CUT))
@@ -157,6 +158,15 @@ public final class Simulation {
         cluster.onCycle(_ -> {});
         heal();
         workload.shardIsAbsent(false);
+    }
+
+    private void playADiskScene() {
+        List<FaultKind> scenes =
+                plan.faults().stream().filter(FaultKind::isDiskScene).toList();
+        if (scenes.isEmpty()) return;
+        await("the cluster does not repair itself", injector::isRepaired);
+        if (world.violation() == null) injector.diskScenes().playOneOf(scenes);
+        heal();
     }
 
     private void loseMajority() {

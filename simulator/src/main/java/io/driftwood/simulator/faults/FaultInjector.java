@@ -272,6 +272,7 @@ public final class FaultInjector {
                     PROGRAM_HALF_CUT,
                     PROGRAM_COORDINATOR_CUT -> strikeProgram(fault, durationNs);
             case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY, DEPOSED_LEADER, LINK_CUT -> false;
+            case SECOND_EMPTY_DISK, FORMER_MEMBERS, UNSEEN_DAMAGE -> false;
         };
     }
 
@@ -324,6 +325,10 @@ public final class FaultInjector {
     /** As an operator does for a dead program with a long lease. */
     public void evict(int program) {
         operator.ask(AdminCommand.EVICT, Integer.toString(program));
+    }
+
+    public DiskScenes diskScenes() {
+        return new DiskScenes(world, random, cluster);
     }
 
     public LostMajority lostMajority() {

@@ -57,7 +57,13 @@ public enum FaultKind {
     /** Files can't be opened or read on several nodes at once, often while one of them or all are starting. */
     READ_ERRORS,
     /** After the storm: one link between two nodes is cut, one way or both, and full cycles must go on in spite of it. */
-    LINK_CUT;
+    LINK_CUT,
+    /** After the storm: while one disk is being refilled, a second is away for a while. */
+    SECOND_EMPTY_DISK,
+    /** After the storm: a node stays down across two replacements, and returns after a power cut with an old disk. */
+    FORMER_MEMBERS,
+    /** After the storm: each of a shard's disks in turn is damaged under its running node, and then the power fails. */
+    UNSEEN_DAMAGE;
 
     /** As on the command line, such as {@code power-cut}. */
     public String word() {
@@ -73,7 +79,12 @@ public enum FaultKind {
     public boolean isStrike() {
         return switch (this) {
             case DELAY, LOSS, DUPLICATION, REORDERING, CLEAN_OUTAGE, LOST_MAJORITY, DEPOSED_LEADER, LINK_CUT -> false;
-            default -> true;
+            default -> !isDiskScene();
         };
+    }
+
+    /** See {@link DiskScenes}. */
+    public boolean isDiskScene() {
+        return this == SECOND_EMPTY_DISK || this == FORMER_MEMBERS || this == UNSEEN_DAMAGE;
     }
 }

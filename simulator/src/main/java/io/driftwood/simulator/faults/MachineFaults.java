@@ -14,6 +14,7 @@ import io.driftwood.wire.AdminCommand;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -94,11 +95,12 @@ final class MachineFaults {
     boolean emptyDisk(Machine victim, long durationNs) {
         if (!mayLoseDisk(victim)) return false;
         takeDown(victim, "crashes and loses its disk", durationNs);
+        if (random.chance(50)) oldDisks.put(victim, victim.disk().copy());
         victim.disk().wipe();
         return true;
     }
 
-    /** The first one only takes the copy that a later one goes back to. */
+    /** The first one only takes the copy that a later one goes back to. That may be the very disk that it went without. */
     boolean oldDisk(Machine victim, long durationNs) {
         if (!oldDisks.containsKey(victim) || !mayLoseDisk(victim)) {
             for (Machine machine : cluster.machines())
@@ -106,7 +108,9 @@ final class MachineFaults {
             return false;
         }
         takeDown(victim, "crashes and goes back to an old disk", durationNs);
-        victim.replaceDisk(oldDisks.remove(victim));
+        SimulatedDisk takenOut = victim.disk().copy();
+        victim.replaceDisk(Objects.requireNonNull(oldDisks.remove(victim)));
+        if (random.chance(50)) oldDisks.put(victim, takenOut);
         return true;
     }
 

@@ -1,0 +1,123 @@
+package io.driftwood.simulator.faults;
+
+import static io.driftwood.simulator.world.World.MS;
+import static io.driftwood.simulator.world.World.SECOND;
+
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.cluster.Machine;
+import io.driftwood.simulator.disk.SimulatedDisk;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.World;
+import io.driftwood.storage.Storage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Runs of faults that a storm is too short or too polite to make. Each begins in a cluster that is whole, strikes the
+ * members of one shard, and ends with every node running. A good copy always survives, so no check is relaxed.
+ */
+public final class DiskScenes {
+    private static final long PATIENCE_NS = 40 * SECOND;
+    private static final long REPLACEMENT_NS = 10 * SECOND;
+
+    private final World world;
+    private final SeededRandom random;
+    private final Cluster cluster;
+
+    DiskScenes(World world, SeededRandom random, Cluster cluster) {
+        this.world = world;
+        this.random = random;
+        this.cluster = cluster;
+    }
+
+    public void playOneOf(List<FaultKind> scenes) {
+        FaultKind scene = random.pick(scenes);
+        List<Machine> members = new ArrayList<>(cluster.membersOf(random.oneOf(cluster.openShards())));
+        if (members.size() < 3) return;
+        Machine first = members.remove(random.nextInt(members.size()));
+        Machine second = members.remove(random.nextInt(members.size()));
+        Machine third = members.getFirst();
+        world.log("FAULT: " + scene.word() + " on " + List.of(first, second, third));
+        boolean wasPlayed = switch (scene) {
+            case SECOND_EMPTY_DISK -> emptyTwoDisks(first, second, third);
+            case FORMER_MEMBERS -> bringBackFormerMembers(first, second, third);
+            case UNSEEN_DAMAGE -> damageInTurn(List.of(first, second, third));
+            default -> throw new IllegalArgumentException(scene + " is no scene of disks");
+        };
+        if (wasPlayed) world.count("fault: " + scene.word());
+        cluster.machines().forEach(Machine::start);
+    }
+
+    /** While one disk is refilled, another node starts without its volume. Until it has that back, the shard must refuse. */
+    private boolean emptyTwoDisks(Machine lost, Machine unmounted, Machine third) {
+        lost.crash(random.chance(50));
+        lost.disk().wipe();
+        lost.start();
+        world.runFor(random.spread(10 * MS, SECOND));
+        unmounted.crash(random.chance(50));
+        SimulatedDisk volume = unmounted.disk().copy();
+        unmounted.disk().wipe();
+        if (random.chance(50)) third.crash(random.chance(50));
+        cluster.machines().forEach(Machine::start);
+        world.runFor(random.spread(200 * MS, 3 * SECOND));
+        unmounted.crash(random.chance(50));
+        unmounted.replaceDisk(volume);
+        return true;
+    }
+
+    /** Two members are replaced in turn, one for losing its disk. After a power cut they are up first, with an old disk. */
+    private boolean bringBackFormerMembers(Machine restored, Machine down, Machine lost) {
+        if (cluster.tuning().directory().graceNs() > 5 * SECOND) return false;
+        SimulatedDisk backup = restored.disk().copy();
+        if (!replace(down) || !replace(lost)) return false;
+        lost.disk().wipe();
+        cluster.machines().forEach(machine -> machine.crash(true));
+        restored.replaceDisk(backup);
+        List.of(restored, down, lost).forEach(Machine::start);
+        world.runFor(2 * SECOND);
+        return true;
+    }
+
+    private boolean replace(Machine machine) {
+        machine.crash(true);
+        if (cluster.machines().stream().filter(each -> each.node() != null).count() < 3) cluster.addMachine();
+        return runUntil(cluster::isRepaired, REPLACEMENT_NS);
+    }
+
+    /** S10. No node restarts until all have been damaged, and then all do at once. */
+    private boolean damageInTurn(List<Machine> machines) {
+        for (Machine machine : machines) {
+            List<MemberStatus> before = Objects.requireNonNull(machine.node()).members();
+            for (int files = random.oneOf(1, 4, 40); files > 0; files--) {
+                if (random.chance(50)) machine.disk().rot();
+                else machine.disk().loseAFile();
+            }
+            if (!runUntil(() -> cluster.isRepaired() && couldRestart(machine, before), PATIENCE_NS))
+                world.fail("damage under a running node is not mended", machine + cluster.describe());
+        }
+        cluster.machines().forEach(machine -> machine.crash(true));
+        return true;
+    }
+
+    /** Whether a restart would find every copy, with all that had been applied. */
+    private boolean couldRestart(Machine machine, List<MemberStatus> before) {
+        Storage found = machine.disk().inspect(cluster.tuning().storage());
+        if (!found.quarantine().isEmpty() || found.record("cluster") == null) return false;
+        for (MemberStatus member : before) {
+            if (machine.member(member.group()) != null
+                    && found.group(member.group()).lastIndex() < member.appliedIndex()) return false;
+        }
+        return true;
+    }
+
+    private boolean runUntil(BooleanSupplier goal, long limitNs) {
+        for (long endNs = world.nowNs() + limitNs; world.nowNs() < endNs && world.violation() == null; ) {
+            world.runFor(100 * MS);
+            if (goal.getAsBoolean()) return true;
+        }
+        return false;
+    }
+}
