@@ -93,10 +93,12 @@ class Operations(Nemesis):
         whole, self.notes["also"] = self.rig.whole, "D10"
         directory = self._members(whole, whole["directory"])
         down = self.dice.sample(directory, len(directory) // 2 + 1)
-        self.rig.kill(*down)
-        with self._expect("serving", "D9", shards=[s["id"] for s in whole["shards"] if len(set(down) & set(self._members(whole, s))) < 2]):
-            time.sleep(5)
-        self._force_directory(down)
+        with self._beside("writers"):
+            self.rig.kill(*down)
+            with self._expect("serving", "D9", shards=[s["id"] for s in whole["shards"] if len(set(down) & set(self._members(whole, s))) < 2]):
+                time.sleep(5)
+            self._force_directory(down)
+            self.rig.await_whole()
 
     def forced_directory_that_missed_growth(self):
         """Two nodes are away while three join. The power fails, those two are up first, and the directory is forced on from what they know."""
