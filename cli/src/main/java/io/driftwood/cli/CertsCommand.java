@@ -15,8 +15,12 @@ final class CertsCommand implements Runnable {
     @Parameters(arity = "0..1", paramLabel = "DIR", description = "Default: ${DEFAULT-VALUE}.")
     private Path directory = Path.of("credentials");
 
-    @Option(names = "--life", paramLabel = "TIME", description = "How long the certificates are good. Default: 3650d.")
-    private Duration life = Duration.ofDays(3650);
+    @Option(
+            names = "--life",
+            paramLabel = "TIME",
+            description =
+                    "How long the certificates are good. A node whose clock is later can talk to nobody. Default: for ever.")
+    private Duration life = Certificates.FOR_EVER;
 
     @Override
     public void run() {

@@ -34,6 +34,12 @@ public final class Certificates {
     public static final String PROGRAM = "program";
     public static final String OPERATOR = "operator";
 
+    /** A node whose clock is outside a certificate's life talks to nobody, and clocks may say anything. */
+    public static final Duration FOR_EVER = Duration.ofDays(3_000_000);
+
+    /** RFC 5280's word for no end. */
+    private static final Instant LAST = Instant.parse("9999-12-31T23:59:59Z");
+
     private final SecureRandom random = new SecureRandom();
     private final X500Name authorityName = new X500Name("CN=Driftwood authority " + secret(8));
     private final KeyPair authorityKeys = keys();
@@ -81,12 +87,12 @@ public final class Certificates {
 
     private String certificate(X500Name subject, KeyPair keys) throws IOException, OperatorCreationException {
         boolean isAuthority = keys == authorityKeys;
-        Instant now = Instant.now();
+        Instant end = Instant.now().plus(life);
         var builder = new JcaX509v3CertificateBuilder(
                         authorityName,
                         new BigInteger(120, random),
-                        Date.from(now.minus(Duration.ofDays(1))), // clocks differ
-                        Date.from(now.plus(life)),
+                        Date.from(Instant.EPOCH),
+                        Date.from(end.isAfter(LAST) ? LAST : end),
                         subject,
                         keys.getPublic())
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(isAuthority))

@@ -51,7 +51,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         name = home.prepare(seeds());
         if (plan.tls && !isSecured())
-            Certificates.make(plan.directory.resolve(ClusterOptions.CREDENTIALS_DIRECTORY), Duration.ofDays(3650));
+            Certificates.make(plan.directory.resolve(ClusterOptions.CREDENTIALS_DIRECTORY), Certificates.FOR_EVER);
         operator = Operator.connect(ClusterOptions.options(seeds(), credentials(Certificates.OPERATOR)));
     }
 
