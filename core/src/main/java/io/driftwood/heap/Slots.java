@@ -27,8 +27,7 @@ final class Slots {
     /** The part of an entry that is the same on every member. */
     static final long REPLICATED = (1L << PLACE_SHIFT) - 1;
 
-    private static final int COUNT_BITS = 20;
-    private static final long LAST_COUNT = (1 << COUNT_BITS) - 1;
+    private static final long LAST_COUNT = (1 << Refs.COUNT_BITS) - 1;
     private static final int CHUNK_BITS = 13;
 
     final Bitmap live = new Bitmap();
@@ -100,7 +99,7 @@ final class Slots {
      * so that no generation given out afterwards can be one of theirs.
      */
     int occupy(int slot, int epoch) {
-        long generation = Math.max(get(slot) & GENERATION, (long) epoch << COUNT_BITS) + 1;
+        long generation = Math.max(get(slot) & GENERATION, (long) epoch << Refs.COUNT_BITS) + 1;
         check(generation <= GENERATION && !live.get(slot), "H1: a reference is given out once");
         restore(slot, generation | LIVE);
         return (int) generation;

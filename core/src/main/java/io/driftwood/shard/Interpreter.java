@@ -411,10 +411,10 @@ final class Interpreter {
     }
 
     private void writeRoot(Op op, String name) {
-        if (state.rootShard == 0) throw new RequestFailure(Outcome.BUSY);
+        if (state.peers.rootShard() == 0) throw new RequestFailure(Outcome.BUSY);
         // Nobody would look for it here, so it could never be listed or removed.
-        if (state.rootShard != heap.shard())
-            throw new RequestFailure("named roots are kept by shard " + state.rootShard);
+        if (state.peers.rootShard() != heap.shard())
+            throw new RequestFailure("named roots are kept by shard " + state.peers.rootShard());
         Pins pins = state.pins;
         long old = pins.root(name);
         boolean matches = op != Op.CAS_ROOT || operands.target(in) == old;
@@ -456,7 +456,8 @@ final class Interpreter {
         if (destination == Refs.DIRECTORY) throw new RequestFailure("there is no shard " + destination);
         if (destination > Refs.MAX_SHARD) throw new RequestFailure(Limit.SHARD_NUMBER.exceededBy(destination));
         // Each step is repeated until it is answered, so a move that named no shard would never end.
-        if (!state.peers.get(destination) || !state.peers.get(Refs.shard(home))) throw new RequestFailure(Outcome.BUSY);
+        if (!state.peers.isOpen(destination) || !state.peers.isOpen(Refs.shard(home)))
+            throw new RequestFailure(Outcome.BUSY);
         // T4. If the next move began before the last had shortened the way from home, its own compare-and-set there
         // could come first and fail, and then so would every later one: the chain of forwarders would grow for ever.
         if (state.incoming.isArriving(heap.refAt(slot))) throw new RequestFailure(Outcome.FROZEN);
@@ -465,7 +466,10 @@ final class Interpreter {
     }
 
     private void post(long blank) {
-        peer(Refs.shard(blank));
+        // X2. A forced recovery may have lost the blank, and then the commit would be confirmed and its object never
+        // made.
+        if (Refs.epoch(blank) < state.peers.epochOf(peer(Refs.shard(blank))))
+            throw new RequestFailure(Outcome.OUTBOX_FULL);
         state.home.post(blank, operands.posted(in));
     }
 
@@ -508,7 +512,7 @@ final class Interpreter {
     /** What is sent to another shard is repeated until it is answered, so it must be one that exists. */
     private int peer(int shard) {
         if (shard == heap.shard()) throw new RequestFailure("shard " + shard + " is this one");
-        if (!state.peers.get(shard)) throw new RequestFailure(Outcome.BUSY);
+        if (!state.peers.isOpen(shard)) throw new RequestFailure(Outcome.BUSY);
         return shard;
     }
 }

@@ -16,7 +16,7 @@ enum RecordKind implements Coded {
     /** The body of a MOVE_ACK frame, at the source. */
     MOVE_ACK(2),
     COLLECTOR(3),
-    /** {@code rootShard:u16 shard:u16...}: shards that the leader's map shows as open, and that the log has not named yet. */
+    /** {@code rootShard:u16 (shard:u16 epoch:u8)[]}: what the leader's map says of open shards, and the log has not yet. */
     PEERS(4),
     /** {@code program:i32 resolved:i64}: it has the replies up to that one, and has no WRITE on which to say so. */
     RESOLVED(5),

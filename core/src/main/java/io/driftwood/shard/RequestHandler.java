@@ -241,17 +241,8 @@ final class RequestHandler {
 
     /** T4: ahead of a write, which may be a migration to a shard that has just opened. */
     private void logPeers(ClusterMap map) {
-        int[] news = map.shards().stream()
-                .filter(entry -> entry.open() && !state.peers.get(entry.id()))
-                .mapToInt(ClusterMap.ShardEntry::id)
-                .toArray();
-        if (news.length > 0 || map.rootShard() != state.rootShard) {
-            Writer record = log.beginRecord(RecordKind.PEERS, 2 + 2 * news.length, Priority.SMALL);
-            if (record == null) return;
-            record.u16(map.rootShard());
-            for (int peer : news) record.u16(peer);
-            log.endRecord();
-        }
+        byte[] news = state.peers.newsIn(map);
+        if (news.length > 0 && !log.add(RecordKind.PEERS, Reader.of(news), Priority.SMALL)) return;
         loggedMap = map;
     }
 

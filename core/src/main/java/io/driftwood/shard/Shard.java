@@ -165,7 +165,7 @@ public final class Shard implements StateMachine {
             case DELIVERED -> state.outbox.drop(record.u16(), record.i64());
             case INQUIRE -> state.home.applyInquiry(InquireMessage.read(record));
             case COLLECTOR -> state.collector.apply(record);
-            case PEERS -> state.applyPeers(record);
+            case PEERS -> state.peers.read(record);
             case RESOLVED -> {
                 ClientSession session = state.sessions.get(record.i32());
                 if (session != null) state.sessions.forget(session, record.i64());

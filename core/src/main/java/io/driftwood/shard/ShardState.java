@@ -7,7 +7,6 @@ import io.driftwood.gc.shard.ShardCollector;
 import io.driftwood.heap.ChunkedBuffer;
 import io.driftwood.heap.Heap;
 import io.driftwood.wire.Reader;
-import java.util.BitSet;
 import java.util.function.LongConsumer;
 
 /** All that a shard replicates. Only applying an entry changes it. */
@@ -28,12 +27,7 @@ final class ShardState implements RootProvider {
     final Outbox outbox;
     final TransactionHome home;
     final TransactionParticipant participant;
-
-    /** The shards that are known to be open, which they then are for good. Members' maps differ, so the log says. */
-    final BitSet peers = new BitSet();
-
-    /** Which of them keeps the named roots, or 0 if the log has not said yet. */
-    int rootShard;
+    final Peers peers = new Peers();
 
     private final ShardObserver observer;
 
@@ -80,12 +74,6 @@ final class ShardState implements RootProvider {
         }
     }
 
-    void applyPeers(Reader record) {
-        int named = record.u16();
-        if (named != 0) rootShard = named;
-        while (record.hasMore()) peers.set(record.u16());
-    }
-
     void unpin(Pins.Ticket ticket) {
         pins.remove(ticket);
         collector.barrier().onUnpin(ticket.ref());
@@ -124,7 +112,7 @@ final class ShardState implements RootProvider {
         outgoing.write(out.next());
         incoming.write(out.next());
         sessions.write(out);
-        out.next().longs(peers.toLongArray()).u16(rootShard);
+        peers.write(out.next());
         locks.write(out.next());
         claims.write(out.next());
         outbox.write(out.next());
@@ -141,8 +129,7 @@ final class ShardState implements RootProvider {
         outgoing.read(in);
         incoming.read(in);
         sessions.read(in);
-        peers.or(BitSet.valueOf(in.longs()));
-        rootShard = in.u16();
+        peers.read(in);
         locks.read(in);
         claims.read(in);
         outbox.read(in);

@@ -12,6 +12,7 @@ import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -131,6 +132,8 @@ public final class BlankPools {
         private void want(Order order, int index) {
             usedLately++;
             if (idleReviews >= keptReviews) keptReviews = Math.min(MAX_KEPT_REVIEWS, 4 * idleReviews);
+            // A forced recovery may have lost the entry that reserved them.
+            if (available > 0 && Refs.epoch(stock.element().get(usedOfOldest)) < selector.epochOf(shard)) dropStock();
             if (available > 0) give(order, index);
             else if (waiting.size() < MAX_WAITING) waiting.add(new Wanted(order, index));
             else order.fail(CallFailure.refused("shard " + shard + ": " + Limit.WAITING_RESERVATIONS.reached()));
@@ -168,14 +171,16 @@ public final class BlankPools {
             usedLately = 0;
             if (coming > 0 || !waiting.isEmpty()) return false;
             // A large stock is not worth its memory for long.
-            if (idleReviews >= (available > MAX_IDLE_STOCK ? MIN_KEPT_REVIEWS : keptReviews)) {
-                stock.forEach(roots::release);
-                stock.clear();
-                usedOfOldest = 0;
-                available = 0;
-                target = MIN_STOCK;
-            }
+            if (idleReviews >= (available > MAX_IDLE_STOCK ? MIN_KEPT_REVIEWS : keptReviews)) dropStock();
             return idleReviews >= MAX_KEPT_REVIEWS;
+        }
+
+        private void dropStock() {
+            stock.forEach(roots::release);
+            stock.clear();
+            usedOfOldest = 0;
+            available = 0;
+            target = MIN_STOCK;
         }
 
         private void failWaiting(CallFailure failure) {

@@ -77,6 +77,12 @@ public final class ShardSelector {
         }
     }
 
+    /** How many forced recoveries the map says that a shard has had. */
+    public int epochOf(int shard) {
+        ClusterMap.ShardEntry entry = maps.routes().map().shard(shard);
+        return entry == null ? 0 : entry.epoch();
+    }
+
     /** The shard has just refused for want of room, so others are preferred for a while. */
     public void foundFull(int shard) {
         room(shard).avoidUntilNs = loop.now() + AVOID_FULL_NS;
