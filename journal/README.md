@@ -50,7 +50,8 @@ found: its symptom, cause and fix.
 
 | entry | decision | what decided it |
 |---|---|---|
-| [Forming a cluster](cluster-formation.md) | Form only when every seed says that it has no map | Reasoning: with a majority, two replaced disks of three would found a second cluster |
+| [Forming a cluster](cluster-formation.md) | Found only on an operator's order, when every seed says that it has no map. A node joins only the cluster that it names | Seeds that had lost their disks founded a second cluster, and two neighbours merged |
+| [Restoring a backup](restoring.md) | A command checks the backup, and makes a cluster with a new name, id and secret | A node and a disk from after the backup were taken for the restored cluster's own |
 | [Placement](placement.md) | A greedy planner that remembers nothing | A join costs at most 2 copies, and leaves the nodes even to within 1 |
 | [Using the nodes that are added](elasticity.md) | Move only whole members, pool each node's memory, and send new objects where there is room | A cluster that had changed was refused at 25 to 50% of its memory, and now at 94 to 99% |
 | [A node that is gone for good](gone-for-good.md) | Name the node, and prove for each group that nothing is lost | One lost node took four forced recoveries, each with a false warning |

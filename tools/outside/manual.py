@@ -25,11 +25,15 @@ def back_up(rig):
 
 def restore(rig):
     """Every program is stopped, and so is each of rig.nodes, which are the nodes of the backup. It leaves those running."""
+    rig.name += "-restored"
+    backup, restored = f"{rig.home}/data-backup", f"{rig.home}/data-restored"
+    subprocess.run([f"{rig.home}/build/driftwood", "restore", "--from", backup, "--to", restored, "--cluster", rig.name], check=True, stdout=subprocess.DEVNULL)
     for node in rig.nodes:
         shutil.rmtree(node.data)
-        os.rename(f"{rig.home}/data-backup/{os.path.basename(node.data)}", node.data)
+        os.rename(f"{restored}/{os.path.basename(node.data)}", node.data)
         power.forget(node)
-    os.rmdir(f"{rig.home}/data-backup")
+    os.rmdir(restored)
+    shutil.rmtree(backup)
     rig.start(*rig.nodes)
 
 

@@ -47,6 +47,7 @@ import picocli.CommandLine.Option;
             OperatorCommands.Forget.class,
             OperatorCommands.Evict.class,
             OperatorCommands.Recover.class,
+            RestoreCommand.class,
             SimulateCommand.class,
             TortureCommand.class,
         })

@@ -2,6 +2,7 @@ package io.driftwood.client;
 
 import io.driftwood.client.internal.routing.Where;
 import io.driftwood.wire.Bytes;
+import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
@@ -31,7 +32,8 @@ final class TicketCalls {
 
     static CallFuture<Ref> redeem(ClientCall call, byte[] ticket) {
         Reader in = Reader.of(ticket);
-        if (ticket.length != BYTES || in.i64() != call.owner.engine.cluster())
+        // A ticket outlives a restore if it is in the backup. If it was issued later, no pin has its random number.
+        if (ticket.length != BYTES || ClusterMap.origin(in.i64()) != ClusterMap.origin(call.owner.engine.cluster()))
             throw new BadArgumentException("these bytes are not a ticket of this cluster");
         // The shard exists, even if this program's map is too old to show it.
         call.where(new Where(Where.Kind.HOME, Refs.of(in.u16(), 0, 0)));

@@ -6,6 +6,7 @@ import io.driftwood.wire.Invariants;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.List;
 
 /** The directory's replicated state, and what each {@link DirectoryRecord} does to it. */
 public final class DirectoryState {
@@ -67,6 +68,10 @@ public final class DirectoryState {
     }
 
     private void adopt(ClusterIdentity next) {
+        // F4: the programs of a backup can't speak to the restored cluster, so nothing should wait for their leases.
+        if (next.map().cluster() != map().cluster()) {
+            for (var program : List.copyOf(programs.all())) programs.expire(program.id());
+        }
         identity = next;
         if (next.map().version() == 1) return;
         // Entries have been lost. A program that joined in one has a key that still works, and a shard may have seen a

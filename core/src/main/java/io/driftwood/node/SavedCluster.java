@@ -4,6 +4,7 @@ import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,18 @@ public record SavedCluster(String address, String name, long founding, ClusterId
     }
 
     void save(Storage storage, Runnable whenDurable) {
+        storage.putRecord(RECORD, encode(), whenDurable);
+    }
+
+    /** The files that hold this, by name. */
+    public SortedMap<String, byte[]> files(int blockBytes) {
+        return Storage.recordFiles(RECORD, encode(), blockBytes);
+    }
+
+    private byte[] encode() {
         Writer out = new Writer();
         write(out);
-        storage.putRecord(RECORD, out.toArray(), whenDurable);
+        return out.toArray();
     }
 
     void write(Writer out) {

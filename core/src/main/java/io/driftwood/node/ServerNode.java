@@ -50,6 +50,7 @@ public final class ServerNode implements Actor {
     private final ClusterMembership membership;
     private final ProgramHeader header = new ProgramHeader();
     private final TermCheckMessage termCheck = new TermCheckMessage();
+    private @Nullable CopyGate gate;
     private boolean stopping;
     private boolean closed;
 
@@ -72,6 +73,30 @@ public final class ServerNode implements Actor {
         self.loop.schedule(0, this::tick);
     }
 
+    /**
+     * In place of {@link #start}, on a disk that is known to be a copy: see {@link CopyGate}.
+     *
+     * @param accepted run when it goes on as any other node, and before it has written anything to its groups
+     */
+    public void startOnCopy(Runnable accepted) {
+        if (self.identity().isNone()) {
+            accepted.run();
+            start();
+            return;
+        }
+        gate = new CopyGate(self, () -> {
+            gate = null;
+            accepted.run();
+            membership.startGroups();
+        });
+        self.loop.schedule(0, this::tick);
+    }
+
+    /** Lets a {@link Backup} tell whether this disk is older than another. Call it once, at the start. */
+    public void recordStart() {
+        StartHistory.add(self.storage, self.incarnation);
+    }
+
     /** As {@link AdminCommand#FOUND}. Once every seed has been told, they found a cluster, unless one is in a cluster already. */
     public void found() {
         membership.founder.order();
@@ -81,7 +106,8 @@ public final class ServerNode implements Actor {
         if (closed) return;
         self.loop.schedule(self.settings.directory().tickNs(), this::tick);
         self.disk.tick(self.loop.nanoTime());
-        membership.tick();
+        if (gate != null) gate.tick();
+        else membership.tick();
         // R8. Nobody knows which groups these files held, so they stay until the node has all that it should.
         if (self.storage.quarantine().of(Quarantine.UNKNOWN_GROUPS) != null && health().ready())
             self.storage.releaseQuarantine(Quarantine.UNKNOWN_GROUPS);
@@ -99,11 +125,16 @@ public final class ServerNode implements Actor {
         if (isOfNodes || (isFromNode && Router.takes(type))) {
             long cluster = ClusterIdFilter.stripClusterId(frame);
             sender = self.network.toSender(from);
+            if (gate != null) {
+                if (cluster == self.map().cluster()) gate.receive(type, sender, frame);
+                return;
+            }
             if (cluster != self.map().cluster()) {
                 membership.receiveForeign(type, cluster, sender, frame);
                 return;
             }
         }
+        if (gate != null && type != MessageType.ASK) return;
         if (Router.takes(type)) self.router.receive(type, sender, frame);
         else handle(type, group, type == MessageType.REPLICATION ? sender : self.router.answering(sender), frame);
     }
@@ -170,8 +201,9 @@ public final class ServerNode implements Actor {
                         && (request.number() == Refs.DIRECTORY || request.namesGoneNodes()));
         if (request.command() == AdminCommand.FOUND) membership.founder.handle(request);
         else if (request.command() == AdminCommand.NODE_STATUS
-                || (request.command() == AdminCommand.STATUS && self.identity().isNone()))
+                || (request.command() == AdminCommand.STATUS && (self.identity().isNone() || gate != null)))
             request.answer(localStatus()::write);
+        else if (gate != null) request.refuse(CopyGate.WHY);
         else if (coordinator != null) coordinator.handle(request);
         else if (needsNoCoordinator && !self.identity().isNone() && !membership.heartbeats.isInTouch())
             membership.leaderlessAdmin.handle(request);
@@ -291,6 +323,7 @@ public final class ServerNode implements Actor {
         HostedGroups groups = membership.groups();
         if (stopping) problems.add("This node is stopping.");
         if (self.identity().isNone()) problems.add(self.bootstrap.obstacle());
+        else if (gate != null) problems.add(CopyGate.WHY);
         else if (!membership.heartbeats.isInTouch()) problems.add("This node can't find a coordinator.");
         else if (groups == null) problems.add("This node is waiting to be listed by the coordinator.");
         for (int group : groups == null ? List.<Integer>of() : groups.behind()) {

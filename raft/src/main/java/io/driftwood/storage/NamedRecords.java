@@ -3,8 +3,11 @@ package io.driftwood.storage;
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.Invariants;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,24 @@ final class NamedRecords {
         slot.value = value;
         slot.waiting.add(whenDurable);
         if (!slot.writing) slot.writeLatest();
+    }
+
+    /** The files that would hold this value and no earlier one, by name. */
+    static SortedMap<String, byte[]> files(String name, byte[] value, int blockBytes) {
+        ByteBuffer file = ByteBuffer.allocate(FileFormat.roundUp(HEADER_BYTES + value.length, blockBytes));
+        encode(file.order(ByteOrder.LITTLE_ENDIAN), 1, value);
+        return new TreeMap<>(Map.of(
+                PREFIX + name + ".0",
+                file.array(),
+                PREFIX + name + ".1",
+                file.array().clone()));
+    }
+
+    private static void encode(ByteBuffer into, long generation, byte[] value) {
+        var format = new FileFormat();
+        format.putStamp(into);
+        into.putLong(16, generation).putInt(24, value.length).put(HEADER_BYTES, value);
+        into.putInt(12, format.checksum(into, 16, 12 + value.length, 0));
     }
 
     /** One for each copy of each value. */
@@ -158,9 +179,7 @@ final class NamedRecords {
             List<Runnable> served = List.copyOf(waiting);
             waiting.clear();
             size(HEADER_BYTES + latest.length);
-            format.putStamp(buffer);
-            buffer.putLong(16, ++generation).putInt(24, latest.length).put(HEADER_BYTES, latest);
-            buffer.putInt(12, format.checksum(buffer, 16, 12 + latest.length, 0));
+            encode(buffer, ++generation, latest);
             Runnable afterBoth = () -> {
                 writeLatest();
                 served.forEach(Runnable::run);

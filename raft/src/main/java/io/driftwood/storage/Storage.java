@@ -292,6 +292,11 @@ public final class Storage {
         records.put(name, value, whenDurable);
     }
 
+    /** For a directory that no node has open: the files that give a name this value, in place of those that are there. */
+    public static SortedMap<String, byte[]> recordFiles(String name, byte[] value, int blockBytes) {
+        return NamedRecords.files(name, value, blockBytes);
+    }
+
     void advance() {
         if (log.advance()) openSegment();
     }

@@ -31,7 +31,12 @@ public final class Server implements AutoCloseable {
     private Server(ServerSettings settings) {
         loop = EventLoop.forNode(settings.listen(), settings.node().address(), settings.credentials(), budget)
                 .limitConnections(maxConnections());
-        disk = FileDisk.open(settings.data(), loop);
+        try {
+            disk = FileDisk.open(settings.data(), loop);
+        } catch (RuntimeException e) {
+            loop.close();
+            throw e;
+        }
     }
 
     /** Returns once the node has recovered what is on its disk, and is listening. It may not have joined yet. */
@@ -40,7 +45,7 @@ public final class Server implements AutoCloseable {
         try {
             server.serve(settings);
         } catch (RuntimeException e) {
-            server.kill();
+            server.end(server.disk.wasSealed());
             throw e;
         }
         return server;
@@ -52,7 +57,9 @@ public final class Server implements AutoCloseable {
 
         loop.start(() -> {
             var made = new ServerNode(settings.node(), loop, loop, disk, meter, ShardObserver.NONE);
-            made.start();
+            made.recordStart();
+            if (disk.isCopy()) made.startOnCopy(disk::acceptCopy);
+            else made.start();
             node = made;
             return made;
         });
@@ -91,7 +98,7 @@ public final class Server implements AutoCloseable {
         if (!handedOver
                 .completeOnTimeout(false, HAND_OVER_SECONDS, TimeUnit.SECONDS)
                 .join()) LOG.warn("stopping without having handed over every group");
-        kill();
+        end(true);
         LOG.info("stopped");
     }
 
@@ -107,10 +114,15 @@ public final class Server implements AutoCloseable {
 
     /** Stops at once, and tells nobody. */
     public void kill() {
+        end(false);
+    }
+
+    private void end(boolean sealed) {
         if (endpoints != null) endpoints.close();
 
         loop.close();
-        disk.close();
+        if (sealed) disk.closeSealed();
+        else disk.close();
         if (node != null) node.close();
     }
 }

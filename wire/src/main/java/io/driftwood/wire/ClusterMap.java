@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where things are, as the directory last said (R7). Everyone caches it, and it may be out of date.
  *
- * @param cluster drawn at random when the cluster formed
+ * @param cluster drawn at random when the cluster was founded. A restore keeps only its {@link #origin}
  * @param nodes in order of id
  * @param directoryGroup the directory, placed as a shard is
  * @param shards in order of id
@@ -25,6 +25,7 @@ public record ClusterMap(
         int highestNode,
         int highestShard,
         LostShards lost) {
+    public static final int ORIGIN_BITS = 21;
     public static final ClusterMap EMPTY = new ClusterMap(0, 0, List.of(), new int[0], List.of(), 0);
 
     /** The map of a cluster that has never lost a node or a shard. */
@@ -101,6 +102,11 @@ public record ClusterMap(
         }
     }
 
+    /** The part of a cluster's id that it shares with those that are restored from its backups, and so have its tickets. */
+    public static long origin(long cluster) {
+        return cluster & ((1L << ORIGIN_BITS) - 1);
+    }
+
     /** The nodes that should have a member of the directory. */
     public int[] directory() {
         return directoryGroup.nodes;
@@ -129,6 +135,10 @@ public record ClusterMap(
     public ClusterMap withLost(LostShards next) {
         return new ClusterMap(
                 cluster, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, next);
+    }
+
+    public ClusterMap withCluster(long id) {
+        return new ClusterMap(id, version, nodes, directoryGroup, shards, rootShard, highestNode, highestShard, lost);
     }
 
     public ClusterMap withVersion(long next) {

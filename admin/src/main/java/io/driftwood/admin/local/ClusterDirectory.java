@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -79,6 +80,20 @@ record ClusterDirectory(Path path) {
             Files.writeString(nameFile, "local-" + UUID.randomUUID() + "\n");
         }
         return Files.readString(nameFile).strip();
+    }
+
+    /** Returns false if the other is no local cluster's. */
+    boolean takeOver(ClusterDirectory backup, String name) throws IOException {
+        if (!Files.exists(backup.seedsFile())) return false;
+        Path credentials = backup.path.resolve(ClusterOptions.CREDENTIALS_DIRECTORY);
+        try (Stream<Path> files = Files.exists(credentials) ? Files.walk(credentials) : Stream.empty()) {
+            for (Path file : files.toList())
+                Files.copy(file, path.resolve(backup.path.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+        for (int number : backup.numbers()) Files.createDirectories(path.resolve(NODE_PREFIX + number));
+        Files.writeString(path.resolve(NAME_FILE), name + "\n");
+        Files.copy(backup.seedsFile(), seedsFile());
+        return true;
     }
 
     boolean isBeingFounded() {

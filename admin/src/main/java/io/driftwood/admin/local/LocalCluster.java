@@ -114,6 +114,11 @@ public final class LocalCluster implements AutoCloseable {
         new ClusterDirectory(directory).wipe();
     }
 
+    /** If a backup is of a local cluster's whole directory, makes one of the restored data too, and returns true. */
+    public static boolean finishRestore(Path backup, Path restored, String name) throws IOException {
+        return new ClusterDirectory(restored).takeOver(new ClusterDirectory(backup), name);
+    }
+
     public static void delete(Path tree) {
         ClusterDirectory.delete(tree);
     }

@@ -126,6 +126,10 @@ public final class Coordinator {
             if (first != null) adopt(first);
         } else if (known.map().version() > state.map().version()) {
             adopt(new ClusterIdentity(known.secret(), ForcedRecovery.resume(known.map(), state.map())));
+        } else if (known.map().cluster() != state.map().cluster()) {
+            // F4: the log is from a backup, and the nodes were given a new id and secret when it was restored.
+            ClusterMap restored = state.map().withCluster(known.map().cluster());
+            adopt(new ClusterIdentity(known.secret(), restored.withVersion(restored.version() + 1)));
         } else {
             serve();
         }

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class FileDisk implements Disk, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
-    private static final int BLOCK_BYTES = 4096;
+    static final int BLOCK_BYTES = 4096;
     private static final long RETRY_NS = 100_000_000;
     private static final int MAX_RETRIES = 200;
 
@@ -46,6 +46,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final boolean direct;
     private final OpenFiles recovering;
     private final List<IoThread> threads;
+    private boolean wasSealed;
+    private boolean isClosed;
 
     /**
      * Makes the directory if need be, locks it and syncs what it holds.
@@ -64,6 +66,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             DirectoryLock lock = DirectoryLock.take(directory);
             var disk = new FileDisk(directory, lock, preferDirect && allowsDirect(directory), loop);
             try {
+                disk.wasSealed = patiently(directory, () -> Seal.takeAway(directory));
                 disk.syncAll();
             } catch (IOException | RuntimeException e) {
                 disk.close();
@@ -161,7 +164,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             throw e.getCause();
         }
         return names.stream()
-                .filter(name -> !name.equals(DirectoryLock.FILE))
+                .filter(name -> !name.equals(DirectoryLock.FILE) && !Seal.isOwn(name))
                 .sorted()
                 .toList();
     }
@@ -242,12 +245,40 @@ public final class FileDisk implements Disk, AutoCloseable {
         return Space.UNLIMITED;
     }
 
+    /** Whether the last node to use the directory stopped cleanly. */
+    public boolean wasSealed() {
+        return wasSealed;
+    }
+
+    /** Whether the directory was put back from a copy of a stopped node's, and has not been accepted since. */
+    public boolean isCopy() {
+        return Files.exists(directory.resolve(Seal.COPIED_FILE));
+    }
+
+    /** If it fails, or a crash undoes it, the next start only checks again. */
+    public void acceptCopy() {
+        threads.get(IoQueue.BULK.ordinal())
+                .submit(Seal.COPIED_FILE, _ -> Files.deleteIfExists(directory.resolve(Seal.COPIED_FILE)), _ -> {});
+    }
+
     /** Stops the threads and unlocks the directory. What has not completed is lost, as in a crash. */
     @Override
     public void close() {
+        close(false);
+    }
+
+    /** The same, and leaves a {@link Seal}. */
+    public void closeSealed() {
+        close(true);
+    }
+
+    private synchronized void close(boolean sealed) {
+        if (isClosed) return;
+        isClosed = true;
         try (lock) {
             for (IoThread thread : threads) thread.close();
             recovering.close();
+            if (sealed) Seal.write(directory);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } catch (IOException e) {

@@ -50,12 +50,12 @@ public record TicketAndRestoreScenarios(
     /** As docs/operations.md says. The programs run on through the backup, so calls are under way in it. */
     public void restore() {
         Clock.sleepMs(LOAD_MS);
-        whileStopped("backup", () -> testbed.nodes().forEach(node -> node.disk().keepCopy()));
+        whileStopped("backup", testbed::backUp);
         strike(Fault.KILL);
         Clock.sleepMs(LOAD_MS);
         testbed.programs().forEach(ProgramProcess::kill);
         whileStopped("restore", () -> {
-            testbed.nodes().forEach(node -> node.disk().restoreCopy());
+            testbed.restore();
             poller.reconnect(access);
         });
         testbed.programs().forEach(ProgramProcess::replace);

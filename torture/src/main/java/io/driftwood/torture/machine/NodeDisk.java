@@ -54,7 +54,7 @@ public final class NodeDisk implements AutoCloseable {
         }
     }
 
-    /** This and the next four are for a node that is not running. */
+    /** This and the next five are for a node that is not running. */
     public void erase() {
         Os.delete(data());
     }
@@ -65,10 +65,14 @@ public final class NodeDisk implements AutoCloseable {
     }
 
     public void restoreCopy() {
-        erase();
-        Os.run("cp", "-a", oldCopy, data());
-        Os.run("sync", "-f", data());
+        replaceWith(oldCopy);
         Os.delete(oldCopy);
+    }
+
+    void replaceWith(Path copy) {
+        erase();
+        Os.run("cp", "-a", copy, data());
+        Os.run("sync", "-f", data());
     }
 
     /** Says what it did. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public final class NodeProcess implements AutoCloseable {
     private final Path clockFile;
     private final FaultProxy proxy;
     private final List<String> command;
+    private final Supplier<String> clusterName;
     private volatile @Nullable Process process;
     private @Nullable Closeable line;
 
@@ -38,7 +40,9 @@ public final class NodeProcess implements AutoCloseable {
             NodeDisk disk,
             Path logs,
             FaultProxy proxy,
-            List<String> nodeCommand) {
+            List<String> nodeCommand,
+            Supplier<String> clusterName) {
+        this.clusterName = clusterName;
         this.name = name;
         this.advertised = advertised;
         this.disk = disk;
@@ -82,7 +86,9 @@ public final class NodeProcess implements AutoCloseable {
         try {
             if (Files.exists(log) && Files.size(log) > MAX_LOG_BYTES)
                 Files.move(log, log.resolveSibling(name + ".old.log"), StandardCopyOption.REPLACE_EXISTING);
-            ProcessBuilder builder = new ProcessBuilder(command)
+            List<String> named = new ArrayList<>(command);
+            named.add("--cluster=" + clusterName.get());
+            ProcessBuilder builder = new ProcessBuilder(named)
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
             builder.environment().putAll(environment);

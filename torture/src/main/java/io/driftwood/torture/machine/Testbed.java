@@ -28,7 +28,7 @@ public final class Testbed implements AutoCloseable {
     private final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
     private final List<ProgramProcess> programs = new CopyOnWriteArrayList<>();
     private final ServerSocket portClaim = claimPorts();
-    private final String clusterName = drawClusterName();
+    private volatile String clusterName = drawClusterName();
     private int nodesMade;
     private int firstSize;
     private boolean closed;
@@ -103,11 +103,30 @@ public final class Testbed implements AutoCloseable {
         if (closed) throw new IllegalStateException("the run is over");
         String name = "node" + ++nodesMade;
         List<String> command = new ArrayList<>(nodeCommand);
-        command.addAll(List.of("--cluster", clusterName, "--seeds", String.join(",", seeds())));
+        command.addAll(List.of("--seeds", String.join(",", seeds())));
         NodeDisk disk = new NodeDisk(directory.resolve(name), mayMount);
-        NodeProcess node = new NodeProcess(name, address(nodesMade), disk, logs, proxy, command);
+        NodeProcess node = new NodeProcess(name, address(nodesMade), disk, logs, proxy, command, this::clusterName);
         nodes.add(node);
         return node;
+    }
+
+    /** Every node is stopped. */
+    public void backUp() {
+        Path backup = Os.makeDirectory(directory.resolve("backup"));
+        for (NodeProcess node : nodes) Os.run("cp", "-a", node.disk().data(), backup.resolve(node.name()));
+    }
+
+    /** Every node is stopped, and they are those of the backup. The cluster has another name from now on. */
+    public void restore() {
+        Path backup = directory.resolve("backup");
+        Path restored = directory.resolve("restored");
+        clusterName = drawClusterName();
+        List<Object> command = new ArrayList<>(nodeCommand.subList(0, nodeCommand.indexOf("node")));
+        command.addAll(List.of("restore", "--from", backup, "--to", restored, "--cluster", clusterName));
+        Os.run(command.toArray());
+        for (NodeProcess node : nodes) node.disk().replaceWith(restored.resolve(node.name()));
+        Os.delete(backup);
+        Os.delete(restored);
     }
 
     public void destroy(NodeProcess node) {

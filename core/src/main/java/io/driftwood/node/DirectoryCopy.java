@@ -1,0 +1,57 @@
+package io.driftwood.node;
+
+import io.driftwood.raft.config.Configuration;
+import io.driftwood.raft.log.EntryCache;
+import io.driftwood.raft.log.RaftLog;
+import io.driftwood.storage.GroupLog;
+import io.driftwood.storage.Storage;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * What one data directory of a {@link Backup} holds.
+ *
+ * @param place where it is, for messages
+ * @param starts see {@link StartHistory}
+ * @param logs those that are not empty, by group
+ */
+public record DirectoryCopy(String place, SavedCluster owner, long[] starts, SortedMap<Integer, LogEnd> logs) {
+    /** @param isWhole false while it is being refilled */
+    public record LogEnd(int term, long index, Configuration configuration, boolean isWhole) {
+        static final Comparator<LogEnd> ORDER = Comparator.<LogEnd>comparingInt(log -> log.configuration.epoch())
+                .thenComparingInt(LogEnd::term)
+                .thenComparingLong(LogEnd::index);
+    }
+
+    /**
+     * @param storage just opened, and never to be flushed
+     * @throws IllegalArgumentException if it is damaged, or has never been in a cluster
+     */
+    public static DirectoryCopy read(String place, Storage storage) {
+        String remedy = ". Copy it again, or take it out of the backup";
+        SavedCluster owner = SavedCluster.load(storage);
+        if (owner == null || owner.identity().isNone())
+            throw new IllegalArgumentException(place + " does not say which cluster it is of" + remedy);
+        if (!storage.lost().isEmpty())
+            throw new IllegalArgumentException(
+                    place + " is damaged: " + storage.lost().firstEntry().getValue() + remedy);
+        SortedMap<Integer, LogEnd> logs = new TreeMap<>();
+        for (GroupLog group : storage.groups()) {
+            var log = new RaftLog(group.id(), storage, new EntryCache(1));
+            if (!log.isEmpty())
+                logs.put(group.id(), new LogEnd(log.lastTerm(), log.lastIndex(), log.configuration(), log.isWhole()));
+        }
+        return new DirectoryCopy(place, owner, StartHistory.load(storage), logs);
+    }
+
+    boolean hasRun(long incarnation) {
+        return Arrays.stream(starts).anyMatch(start -> start == incarnation);
+    }
+
+    boolean hasWhole(int group) {
+        LogEnd log = logs.get(group);
+        return log != null && log.isWhole;
+    }
+}

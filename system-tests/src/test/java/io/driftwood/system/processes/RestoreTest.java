@@ -1,0 +1,213 @@
+package io.driftwood.system.processes;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.driftwood.admin.local.LocalCluster;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.NoTicketException;
+import io.driftwood.client.Options;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.system.Commands;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Backing up and restoring as docs/operations.md says, and as it says not to. */
+class RestoreTest extends ClusterCase {
+    private Commands driftwood() {
+        return new Commands(directory());
+    }
+
+    private Deployment deploy(int... numbers) throws IOException {
+        Deployment nodes = closing(new Deployment(directory(), lowestPort()));
+        nodes.start("old", numbers);
+        driftwood().succeeds("init --cluster old --wait 90s --seeds " + nodes.seeds());
+        nodes.awaitWell(numbers.length);
+        return nodes;
+    }
+
+    /** A chain from a root through every shard, in place of the last. Each link has the value. */
+    private static void write(Options options, long value) {
+        try (Driftwood heap = Driftwood.connect(options);
+                Scope scope = heap.scope(PATIENCE)) {
+            Ref next = null;
+            for (int shard : shardsOf(heap))
+                next = scope.allocate(
+                        Place.onShard(shard), Draft.of().longs(value).refs(next));
+            scope.replaceRoot("orders", requireNonNull(next));
+        }
+    }
+
+    private static void assertHolds(Options options, long value, int links) {
+        try (Driftwood heap = Driftwood.connect(options);
+                Scope scope = heap.scope(PATIENCE)) {
+            long before = heap.operator().status().fullCycles();
+            await("cycles", () -> {
+                heap.operator().collect();
+                return heap.operator().status().fullCycles() >= before + 3;
+            });
+            int found = 0;
+            for (Ref at = scope.getRoot("orders");
+                    at != null;
+                    at = scope.read(at).getRef(0), found++)
+                assertEquals(value, scope.read(at).getLong(0));
+            assertEquals(links, found);
+        }
+    }
+
+    private static byte[] issueTicket(Deployment nodes) {
+        try (Driftwood heap = nodes.connect();
+                Scope scope = heap.scope(PATIENCE)) {
+            return scope.issueTicket(scope.allocate(Place.onShard(1), Draft.of().longs(7)), Duration.ofHours(1));
+        }
+    }
+
+    /** Over whatever is there. */
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> files = Files.walk(from)) {
+            for (Path file : files.toList()) {
+                Path target = to.resolve(from.relativize(file));
+                if (Files.isDirectory(file)) Files.createDirectories(target);
+                else Files.copy(file, target, StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+    }
+
+    private Path in(String folder, int node) {
+        return directory().resolve(folder).resolve("node-" + node);
+    }
+
+    private void backUp(Deployment nodes, String folder, int... numbers) throws IOException {
+        nodes.stop(numbers);
+        for (int node : numbers) copy(nodes.data(node), in(folder, node));
+    }
+
+    private void putBack(Deployment nodes, String folder, int... numbers) throws IOException {
+        for (int node : numbers) {
+            LocalCluster.delete(nodes.data(node));
+            copy(in(folder, node), nodes.data(node));
+        }
+    }
+
+    @Test
+    void aRestoredClusterRefusesTheNodesDisksAndProgramsOfLater() throws IOException {
+        Deployment nodes = deploy(1, 2, 3, 4);
+        write(nodes.options(), 1);
+        byte[] saved = issueTicket(nodes);
+        backUp(nodes, "monday", 1, 2, 3, 4);
+        nodes.start("old", 1, 2, 3, 4, 5);
+        nodes.awaitWell(5);
+        write(nodes.options(), 2);
+        byte[] undone = issueTicket(nodes);
+        Driftwood forgotten = closing(nodes.connect());
+        Scope held = forgotten.scope(Duration.ofSeconds(5));
+        Ref order = requireNonNull(held.getRoot("orders"));
+        backUp(nodes, "tuesday", 1, 2, 3, 4, 5);
+
+        driftwood().succeeds("restore --from monday --to new --cluster new", nodes.address(4));
+        putBack(nodes, "new", 1, 2, 3, 4);
+        nodes.start("old", 5);
+        nodes.start("new", 1, 2, 3, 4);
+        nodes.awaitWell(4);
+        nodes.awaitLog(5, "refuses it");
+        assertHolds(nodes.options(), 1, 4);
+        write(nodes.options(), 3);
+        try (Driftwood heap = nodes.connect();
+                Scope scope = heap.scope(PATIENCE)) {
+            assertEquals(7, scope.read(scope.redeem(saved)).getLong(0));
+            assertThrows(NoTicketException.class, () -> scope.redeem(undone));
+        }
+        assertThrows(DriftwoodException.class, () -> held.read(order));
+
+        nodes.stop(3);
+        putBack(nodes, "tuesday", 3);
+        nodes.start("new", 3);
+        assertNotEquals(0, nodes.awaitExit(3));
+        nodes.awaitLog(3, "belongs to the cluster 'old'");
+        LocalCluster.delete(nodes.data(3));
+        nodes.start("new", 3);
+        nodes.awaitWell(4);
+        assertHolds(nodes.options(), 3, 4);
+    }
+
+    @Test
+    void whatIsPartialOrMixedIsRefusedAndNothingIsHarmed() throws IOException {
+        Deployment nodes = deploy(1, 2, 3);
+        write(nodes.options(), 1);
+        backUp(nodes, "monday", 1, 2, 3);
+        nodes.start("old", 1, 2, 3);
+        nodes.awaitWell(3);
+        write(nodes.options(), 2);
+        copy(nodes.data(1), in("running", 1));
+        backUp(nodes, "tuesday", 1, 2, 3);
+        refusesBadBackups(nodes);
+
+        driftwood().succeeds("restore --from monday --to new --cluster new");
+        for (String folder : List.of("monday", "new")) {
+            copy(in(folder, 1), nodes.data(1));
+            nodes.start(folder.equals("new") ? "new" : "old", 1);
+            assertNotEquals(0, nodes.awaitExit(1));
+            nodes.awaitLog(1, "is from another time");
+        }
+
+        putBack(nodes, "monday", 1, 2, 3);
+        nodes.start("old", 1, 2, 3);
+        nodes.awaitLog(1, "put back from a copy");
+        driftwood().succeeds("status --seeds " + nodes.seeds(), "driftwood restore");
+        nodes.stop(1, 2, 3);
+
+        putBack(nodes, "new", 1, 2, 3);
+        nodes.start("new", 1, 2, 3);
+        nodes.awaitWell(3);
+        assertHolds(nodes.options(), 1, 3);
+
+        backUp(nodes, "wednesday", 1);
+        putBack(nodes, "wednesday", 1);
+        nodes.start("new", 1);
+        await("one copy to be accepted", () -> nodes.log(1).contains("is node 1"));
+    }
+
+    private void refusesBadBackups(Deployment nodes) throws IOException {
+        String into = " --to new --cluster new";
+        driftwood().succeeds("restore --from monday", "can be restored");
+        driftwood().fails("restore --from monday --to new --cluster old", "that of the backup");
+        driftwood().fails("restore --from monday --to tuesday --cluster new", "not empty");
+        driftwood().fails("restore --from running" + into, "may have been running");
+        for (int node = 1; node <= 2; node++) copy(in("monday", node), in("bad", node));
+        driftwood().fails("restore --from bad" + into, "partial", "--without " + nodes.address(3));
+        copy(in("tuesday", 3), in("bad", 3));
+        driftwood().fails("restore --from bad" + into, "mixed");
+        copy(in("monday", 3), in("bad", 3));
+        driftwood().fails("restore --from bad" + into, "from another time");
+        LocalCluster.delete(in("bad", 3));
+        copy(in("monday", 3), in("bad", 3));
+        Files.delete(in("bad", 3).resolve("log-1"));
+        driftwood().fails("restore --from bad" + into, "lacks log-1");
+        assertFalse(Files.exists(directory().resolve("new")));
+    }
+
+    @Test
+    void aLocalClusterIsRestoredFromACopyOfItsDirectory() throws IOException {
+        LocalCluster first = start(plan(3).tls(true));
+        write(first.options().connectTimeout(PATIENCE), 1);
+        for (int node = 1; node <= 3; node++) first.stop(node);
+        copy(directory().resolve("cluster"), directory().resolve("backup"));
+        driftwood().succeeds("restore --from backup --to new --cluster new", "cluster up --dir new");
+        closing(() -> LocalCluster.stopAll(directory().resolve("new")));
+        driftwood().succeeds("cluster up --dir new --memory 1g", "Credentials");
+        assertHolds(first.options().connectTimeout(PATIENCE), 1, 3);
+    }
+}
