@@ -10,6 +10,6 @@
 
 **Fix.** It switches only if it has.
 
-**Tests.** `EndingCallsTest.t2ACallThatIsCancelled...`.
+**Tests.** `EndingCallsTest.t2ACallThatIsCancelled...`. On real processes its script showed the bug on the old code, and not in one run on the new.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Fix.** `Waiter` goes on waiting without a spare thread, also if the pool is stopping or no thread can be made. Receives, `close` and the wait for a rejoin now block through it too, and a watch polls.
 
-**Tests.** `BlockedPoolTest`.
+**Tests.** `BlockedPoolTest`. On real processes its script showed the bug on the old code, and not in one run on the new.
 
 **Cost.** None.

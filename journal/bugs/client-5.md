@@ -10,6 +10,6 @@
 
 **Fix.** A commit that sends begins only when the program's earlier sends to its channels have ended, and later ones leave after it has begun. The simulator now checks that it passes none.
 
-**Tests.** `LostMessagesTest.aTransactionsMessage...`, `ChannelsTest.aTransactionThatSends...` and `aLaterSend...`.
+**Tests.** `LostMessagesTest.aTransactionsMessage...`, `ChannelsTest.aTransactionThatSends...` and `aLaterSend...`. On real processes its script showed the bug on the old code, and not in one run on the new.
 
 **Cost.** Where one program mixes both kinds of send on a channel, each kind can wait a round trip for the other. Not measured.

@@ -10,6 +10,6 @@
 
 **Fix.** A client keeps its cluster's id for life. It drops another cluster's map and logs an error, and JOIN names the cluster, so a node at an address from a stale map refuses it too.
 
-**Tests.** `RejoinTest`, `ProgramsTest.aProgramOfAnotherCluster...`.
+**Tests.** `RejoinTest`, `ProgramsTest.aProgramOfAnotherCluster...`. On real processes its script showed the bug on the old code, and not in one run on the new.
 
 **Cost.** Protocol: a field at the end of JOIN.

@@ -10,6 +10,6 @@
 
 **Fix.** No such take is made. A message from one that had left already goes back once the scope of the handle on the channel has closed, and the client then lets go ([client-4](client-4.md)).
 
-**Tests.** `AbandonedReceiveTest`.
+**Tests.** `AbandonedReceiveTest`. On real processes its script showed the bug on the old code, and not in one run on the new.
 
 **Cost.** None beyond that.

@@ -10,6 +10,6 @@
 
 **Fix.** The shard acknowledges the successor's fence only once it has applied it, and so every entry before it.
 
-**Tests.** `LateWriteTest`.
+**Tests.** `LateWriteTest`. Its script keeps the disks still until the read has returned, which now rightly waits for them. A copy that frees them after 1.8 s showed the bug on the old code, and not in one run on the new.
 
 **Cost.** See client-14.

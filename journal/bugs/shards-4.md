@@ -1,6 +1,6 @@
 # shards-4: migration made objects of a healthy shard depend on one that was down
 
-**Status.** Open in part. A move to a shard that is down is now called off. That a moved object needs its birthplace is the design, and stays.
+**Status.** Open. A move to a shard that is down is now called off. That a moved object needs its birthplace is the design, and stays.
 
 **Found by** review.
 
@@ -10,6 +10,6 @@
 
 **Fix.** A leader logs `CALL_OFF` for the moves to a shard that has answered for none in 3 s, or longer for a large object. The object thaws. Its references are copied and pinned until the destination has answered `DROP`, since that may have saved the body. A source with no room even for those leaves it frozen. To find a moved object without its birthplace would take a second index of all moves, on other nodes, or rewriting every reference to it. That was not tried.
 
-**Tests.** `RacesTest.t4AMoveToASilentShard...` and `t4AMoveThatWasCalledOff...`.
+**Tests.** `RacesTest.t4AMoveToASilentShard...` and `t4AMoveThatWasCalledOff...`. `StrandedObjectsTest` has both halves, the open one as a known bug, and `ShardFuzzTest` models the record. On real processes the write that was always refused is now done, and the read is still refused.
 
 **Cost.** Protocol and log: one stage and one record. A move across an outage of over 3 s is now refused, where it used to wait.

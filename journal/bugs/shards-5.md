@@ -10,6 +10,6 @@
 
 **Fix.** At the second such answer the commit looks up all its objects.
 
-**Tests.** `MigratedObjectsTest.aTransactionMakesNoPlan...`.
+**Tests.** `MigratedObjectsTest.aTransactionMakesNoPlan...`. On real processes its script showed the bug on the old code, and not in one run on the new.
 
 **Cost.** None, unless two objects have moved. Then one more round of reads.

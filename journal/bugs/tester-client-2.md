@@ -10,6 +10,6 @@
 
 **Fix.** They are read as part of the receive. `close` waits for that, a closed scope hands the message back, and an expiry says that the receive may have taken effect.
 
-**Tests.** `ChannelsTest.aMessageWhoseScopeCloses...` and `anExpiryBefore...`.
+**Tests.** `ChannelsTest.aMessageWhoseScopeCloses...` and `anExpiryBefore...`. On real processes its script showed the bug on the old code, and not in one run on the new.
 
 **Cost.** None.

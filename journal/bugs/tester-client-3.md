@@ -10,6 +10,6 @@
 
 **Fix.** A client reads the file again, off its loop, whenever a node turns it away, and for each new connection.
 
-**Tests.** `AdmissionTest.aRunningProgramThat...`.
+**Tests.** `AdmissionTest.aRunningProgramThat...`. On real processes its script showed the bug on the old code, and not in one run on the new.
 
 **Cost.** None.

@@ -1,0 +1,99 @@
+package io.driftwood.simulator;
+
+import static io.driftwood.simulator.world.World.MS;
+import static io.driftwood.simulator.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.client.AsyncScope;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Options;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.RefusedException;
+import io.driftwood.platform.Link;
+import io.driftwood.simulator.check.ShadowShards;
+import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.cluster.Tuning;
+import io.driftwood.simulator.world.NetworkProfile;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedNetwork;
+import io.driftwood.simulator.world.SimulatedProcess;
+import io.driftwood.simulator.world.World;
+import io.driftwood.testing.KnownBug;
+import io.driftwood.wire.MessageType;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Promise 6: while shard 2 is out of reach, calls on the objects of shard 1 go on. */
+class StrandedObjectsTest {
+    private final World world = new World(null);
+    private final SeededRandom random = new SeededRandom(1);
+    private final SimulatedNetwork net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(MS));
+    private final ShadowShards shadows = new ShadowShards(world, Tuning.PRODUCTION.collector());
+    private final Cluster cluster = new Cluster(world, net, random.split(), Tuning.PRODUCTION, shadows, 3);
+    private final AsyncScope scope = connect("mover");
+
+    private AsyncScope connect(String name) {
+        assertTrue(world.runUntil(() -> cluster.openShards().length == 3, 10 * SECOND));
+        SimulatedProcess process = net.addHost(name, Link.Role.PROGRAM).start(random.split());
+        Options options = Options.seeds(cluster.seeds());
+        var embedded = Driftwood.embed(options, process, process, process::wake);
+        process.begin(embedded.actor(), () -> {});
+        return await(embedded.connected()).scope().async();
+    }
+
+    @AfterEach
+    void close() {
+        cluster.close();
+        shadows.close();
+        assertNull(world.violation());
+    }
+
+    @Test
+    void t4AMoveToItIsRefusedAndLeavesNothingBehind() {
+        Ref child = await(scope.allocate(Place.onShard(1), Draft.of()));
+        Ref object =
+                await(scope.allocate(Place.onShard(1), Draft.of().refs(child).longs(0)));
+        Runnable release = net.stall(frame -> frame.type() == MessageType.MOVE);
+        assertInstanceOf(RefusedException.class, failure(scope.migrate(object, Place.onShard(2))));
+        await(scope.setLong(object, 0, 7));
+
+        release.run();
+        long goal = cluster.fullCycles() + 4;
+        assertTrue(world.runUntil(() -> cluster.fullCycles() >= goal, 100 * SECOND));
+        assertEquals(7, await(scope.getLong(object, 0)));
+        assertEquals(
+                2, requireNonNull(requireNonNull(cluster.leaderOf(1)).shard(1)).objects().length);
+        assertEquals(
+                0, requireNonNull(requireNonNull(cluster.leaderOf(2)).shard(2)).objects().length);
+    }
+
+    @Test
+    @KnownBug("shards-4")
+    void anObjectThatCameFromItLongAgoCanBeRead() {
+        Ref object = await(scope.allocate(Place.onShard(2), Draft.of().longs(7)));
+        await(scope.migrate(object, Place.onShard(1)));
+        await(scope.setRoot("moved", object));
+        AsyncScope other = connect("reader");
+        Ref same = requireNonNull(await(other.getRoot("moved")));
+
+        var _ = net.drop(frame -> frame.group() == 2);
+        assertNull(failure(other.getLong(same, 0)));
+    }
+
+    private @Nullable Throwable failure(CompletableFuture<?> call) {
+        return await(call.handle((_, thrown) -> thrown));
+    }
+
+    private <T> T await(CompletableFuture<T> future) {
+        assertTrue(world.runUntil(future::isDone, 30 * SECOND), () -> "no outcome: " + world.violation());
+        return future.join();
+    }
+}
