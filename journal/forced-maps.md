@@ -14,6 +14,9 @@ Agreement alone is not enough: whoever collects the answers can be cut off just 
 So the one that decides is a member without which they can't go on. A directory that has lost its majority recovers only with **all** its members (R4).
 The survivor with the best log saves the map, checks once more that it is still stuck, and only then passes it on.
 
+If that survivor is only a former member, the old directory may recover without it all the same. So a coordinator keeps introducing itself to the nodes that it does not hear.
+When the two meet, the forced one wins, and lists the other's shards. A random test found that they never met, in 3 stories of 4,000.
+
 An operator can still force again without that survivor. A forced map's version is below that of any map which a directory of its epoch has adopted, so the first is then void.
 
 ## What a map may lack
@@ -29,5 +32,7 @@ An operator can still force again without that survivor. A forced map's version 
 ## Limits
 
 - Nodes that were named as missing, but are only cut off, may go on serving. What both sides then do can't be joined.
+- A forced map that began on a former member, or with no survivor at all, is not void once the old epoch has gone on. No shard is lost, but programs are expired, and cycles wait.
+- A shard that was only half founded, and that a lost map may have opened, waits for `recover SHARD`.
 - If the only survivors were away for the whole of an earlier forced recovery, the epoch repeats, and so may the ids of programs. Cycle numbers don't: they pass any that a shard reports.
 - A shard that a lost map may have opened is listed as open, and gets the fence a moment later. Until then an expired program can use it, though it can't link anything from another shard to what it makes there.

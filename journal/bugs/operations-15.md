@@ -13,6 +13,7 @@ handles after reporting.
 **Fix.** `why` calls an object garbage only once it has been freed. Otherwise it says that it found no root, and names any program whose
 report was too long to keep. Transactions count as roots.
 
-**Tests.** `OperatorQueriesTest`. RERUN15
+**Tests.** `OperatorQueriesTest`. On real nodes, the script that found it showed the bug on the old build, and passed three times on the new
+one.
 
 **Cost.** Protocol: two new kinds of `Referrer`.

@@ -18,7 +18,8 @@ shard that was forced on leaves its cycle before it answers a poll; and a shard 
 [forced-maps.md](../forced-maps.md).
 
 **Tests.** `ForcedDirectoryTest`, and `RacesTest.g7AShardThatWasForcedOn...`. `OperationsTest.groupsWhoseMajorityCameBackEmptyCanBeForcedOn`
-now expects the wait, and ends it.5
+now expects the wait, and ends it. So does `MaintenanceTest`. On real nodes, the script that found it showed the bug on the old build, and
+passed three times on the new one.
 
 **Cost.** Availability: after a forced directory that may have lost entries, garbage that spans shards stays until an operator speaks.
 Formats: the map has five more bytes, and the directory has a new record, `SKIP_CYCLES`.

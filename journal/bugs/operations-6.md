@@ -14,7 +14,9 @@ the new one.
 saves the map, and only from there does it spread (`ForcedMapAgreement`). The old epoch can't recover without that member. A forced map is
 below any that a directory of its epoch has adopted. See [forced-maps.md](../forced-maps.md).
 
-**Tests.** `ForcedDirectoryTest`: the two stories of an interrupted recovery, and `aForcedMapIsVoidOnceAnotherHasBeenAdopted`.6
+**Tests.** `ForcedDirectoryFuzzTest`, and `ForcedDirectoryTest`: the two stories of an interrupted recovery, and
+`aForcedMapIsVoidOnceAnotherHasBeenAdopted`. On real nodes, both forms of the script that found it showed the bug on the old build, and
+passed three times on the new one.
 
 **Cost.** Two more round trips and a sync when the directory is forced, and the command can now be refused. Protocol: `FORCE_REQUEST` and
 `FORCE_REPLY`.

@@ -13,6 +13,7 @@ led.
 **Fix.** `Shard.show` confirms the leader as a read does, and refuses an object that a transaction has written, naming the program and the
 home. `get` and `get MAP KEY` ask again for up to 5 s. The search of `why` is confirmed too.
 
-**Tests.** `OperatorQueriesTest`. RERUNS2
+**Tests.** `OperatorQueriesTest`. On real nodes, the script that found it showed the bug on the old build, and passed three times on the new
+one.
 
 **Cost.** One more round trip for each object that `get` shows. It no longer shows anything of a shard that has lost its majority.

@@ -13,6 +13,7 @@ of [operations-15](operations-15.md).
 **Fix.** `why` states only what it has found, or that the collector has freed the object. Otherwise it says that it found no root, and why
 it may have missed one.
 
-**Tests.** `CommandsTest` expects the new words. RERUNO2
+**Tests.** `CommandsTest` expects the new words. The tester's script passed three times on the new build, but also in its one run on the
+old, so that shows little.
 
 **Cost.** None.

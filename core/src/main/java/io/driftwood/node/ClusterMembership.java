@@ -64,8 +64,8 @@ final class ClusterMembership {
         this.host = host;
         this.observer = observer;
         heartbeats = new HeartbeatSender(self);
-        agreement =
-                new ForcedMapAgreement(self, () -> groups == null ? null : groups.replication.status(Refs.DIRECTORY));
+        agreement = new ForcedMapAgreement(
+                self, () -> groups == null ? null : groups.replication.status(Refs.DIRECTORY), this::learn);
         leaderlessAdmin = new LeaderlessAdmin(self, this::report, agreement);
         founder = new Founder(self, this::directoryTerm, this::foundIfOrdered);
         startedAtNs = self.loop.nanoTime();
@@ -114,9 +114,19 @@ final class ClusterMembership {
         long now = self.loop.nanoTime();
         if (self.identity().isNone()) warnIfUnformed(now);
         else heartbeatIfDue();
-        if (heartbeats.isInTouch() || now - nextIntroductionNs < 0) return;
+        Coordinator coordinator = coordinator();
+        if ((coordinator == null && heartbeats.isInTouch()) || now - nextIntroductionNs < 0) return;
         nextIntroductionNs =
                 now + self.settings.directory().intervalNs(self.map().nodes().size());
+        if (coordinator != null) {
+            // A silent node may be content with a directory of another epoch. Then nobody else would compare their
+            // maps.
+            List<NodeEntry> silent = coordinator.silentNodes();
+            if (!silent.isEmpty())
+                introduce(silent.get(Math.floorMod(introductions++, silent.size()))
+                        .address());
+            return;
+        }
         List<String> seeds = self.settings.seeds();
         if (self.identity().isNone() && self.bootstrap.id() != 0) {
             seeds.forEach(this::introduce);

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * R4. How a map that forces the directory on comes to be, with no log to put it in. Each node of the new directory must
  * agree that nothing has changed since it reported. Then the one with the best log saves the map, and only from there does
- * it spread. The old epoch can't recover without that member, so no node ever holds a forced map that the cluster has gone
- * on without. The node that took the command keeps nothing (journal/forced-maps.md).
+ * it spread. The old epoch can't recover without that member, unless it had been replaced, so the cluster does not go on
+ * past a forced map. The node that took the command keeps nothing (journal/forced-maps.md).
  */
 final class ForcedMapAgreement {
     private static final int MAX_TICKS = 20;
@@ -50,11 +50,16 @@ final class ForcedMapAgreement {
 
     private final NodeContext self;
     private final Supplier<@Nullable MemberStatus> ownMember;
+    private final Consumer<ClusterIdentity> learn;
     private @Nullable Attempt attempt;
     private boolean saving;
 
-    /** @param ownMember this node's member of the directory */
-    ForcedMapAgreement(NodeContext self, Supplier<@Nullable MemberStatus> ownMember) {
+    /**
+     * @param ownMember this node's member of the directory
+     * @param learn takes a map, and starts this node's members if that is the first to list it
+     */
+    ForcedMapAgreement(NodeContext self, Supplier<@Nullable MemberStatus> ownMember, Consumer<ClusterIdentity> learn) {
+        this.learn = learn;
         this.self = self;
         this.ownMember = ownMember;
     }
@@ -166,7 +171,7 @@ final class ForcedMapAgreement {
     }
 
     private void begin(ClusterIdentity forced) {
-        self.learn(forced);
+        learn.accept(forced);
         Writer out = new MapUpdate(forced).frame();
         for (int node : forced.map().directory()) {
             String address = Objects.requireNonNull(forced.map().node(node)).address();

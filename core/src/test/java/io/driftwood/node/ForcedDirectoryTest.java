@@ -250,6 +250,44 @@ class ForcedDirectoryTest {
         }
     }
 
+    /** With no log left, the map may begin on a node that had no id until then. */
+    @Test
+    void aNewNodeCanBeginTheDirectory() {
+        try (TestCluster cluster = TestCluster.of(6)) {
+            String left = cluster.addressOf(6);
+            for (int node = 1; node <= 5; node++) cluster.destroy(cluster.addressOf(node));
+            cluster.start("spare", List.of(left, "n1", "n2"));
+            cluster.run(5000 * MS);
+            assertTrue(cluster.ask(left, Role.OPERATOR, AdminCommand.RECOVER, "0 force")
+                    .ok());
+            assertEquals(1, cluster.status().directory().epoch());
+        }
+    }
+
+    /** The survivor was only a former member, so the old directory needs nothing of it, and recovers while the two can't meet. */
+    @Test
+    void aForcedDirectoryAndTheOldOneDoNotBothGoOn() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            cluster.kill("n3");
+            for (int n = 4; n <= 6; n++) cluster.start("n" + n);
+            cluster.awaitSettled(5);
+            Set<Integer> opened = openShards(cluster.node("n1").map());
+            forceFromAnOldMap(cluster);
+            for (int n : List.of(1, 2, 4, 5, 6)) {
+                for (String other : List.of("n3", "spare")) cluster.cut("n" + n, other);
+                cluster.start("n" + n);
+            }
+            cluster.run(10_000 * MS);
+
+            cluster.heal();
+            cluster.run(10_000 * MS);
+            for (ServerNode node : cluster.nodes()) {
+                assertEquals(1, node.map().directoryGroup().epoch());
+                assertEquals(opened, openShards(node.map()));
+            }
+        }
+    }
+
     @Test
     void cyclesGoOnByThemselvesIfNoEntryCanHaveBeenLost() {
         try (TestCluster cluster = TestCluster.of(6)) {

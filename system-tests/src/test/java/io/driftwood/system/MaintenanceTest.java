@@ -107,6 +107,8 @@ class MaintenanceTest {
             for (int group = 0; group <= 3; group++) driftwood.eventuallySucceeds("recover " + group + " --force");
             driftwood.eventuallySucceeds("forget 2");
             driftwood.eventuallySucceeds("forget 3");
+            driftwood.fails("collect", "recover --all-started");
+            driftwood.eventuallySucceeds("recover --all-started --force", "Cycles run again");
             driftwood.eventuallySucceeds("status --check", "3 of 3 nodes up");
             driftwood.succeeds("get kept", "271828");
         }

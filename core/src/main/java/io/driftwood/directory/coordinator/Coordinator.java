@@ -158,6 +158,14 @@ public final class Coordinator {
         editor.heard(report);
     }
 
+    /** Those that have had the time to report, and have not. */
+    public List<ClusterMap.NodeEntry> silentNodes() {
+        long silenceNs = host.settings().silenceNs(state.map().nodes().size());
+        return state.map().nodes().stream()
+                .filter(node -> liveness.silentNs(node.id()) >= silenceNs)
+                .toList();
+    }
+
     public void join(Link from, JoinMessage join) {
         leases.join(from, join);
     }

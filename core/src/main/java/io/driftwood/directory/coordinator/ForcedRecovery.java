@@ -90,10 +90,26 @@ public final class ForcedRecovery {
         if (liveness.leaderNode(group) != 0) return "has a leader, so it needs no recovery.";
         if (isComingBack(group, liveness, survivors))
             return "has all the nodes that it needs, and is recovering by itself.";
+        String leftOut = leftOut(group, liveness);
+        if (leftOut != null) return leftOut;
         if (group.epoch() >= GroupPlacement.MAX_EPOCH)
             return "cannot be forced again: " + Limit.FORCED_RECOVERIES.reached() + ".";
         if (nodes.length < 2) return "needs at least two nodes that are up. Start another.";
         return null;
+    }
+
+    /** R8. A node whose disk is failing takes no part, and its copy would be replaced. But the fault may pass. */
+    static @Nullable String leftOut(ShardEntry group, NodeLiveness liveness) {
+        List<Integer> nodes = liveness.members(group.id()).stream()
+                .filter(member -> member.status().lastIndex() > 0)
+                .map(MemberReport::node)
+                .filter(node -> liveness.isHeard(node) && liveness.stateOf(node) != Liveness.UP)
+                .sorted()
+                .toList();
+        return nodes.isEmpty()
+                ? null
+                : "has a copy that may be the best on " + StatusFormat.nodes(nodes)
+                        + ", where the disk can't be used just now. Mend that, or stop the node to give its copy up.";
     }
 
     /** True too while a forced recovery is under way, so that a repeat of the command does not force another. */

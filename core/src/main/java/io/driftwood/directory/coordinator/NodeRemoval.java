@@ -6,6 +6,7 @@ import io.driftwood.directory.AdminRequest;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.directory.NodeReport.MemberReport;
+import io.driftwood.directory.placement.PlacementPlanner;
 import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.raft.config.GroupPlacement;
@@ -132,12 +133,15 @@ public final class NodeRemoval {
     }
 
     private Step ofLed(ShardEntry group) {
-        boolean hasSpare = map.nodes().stream().anyMatch(node -> isUp(node.id()) && !group.isOn(node.id()));
+        boolean hasSpare = PlacementPlanner.hasSpareFor(group.id(), map, liveness);
         boolean isMoved = gone.stream().noneMatch(group::isOn);
         boolean canShrink = group.id() == Refs.DIRECTORY && group.nodes().length > REPLICATION_FACTOR;
         return hasSpare || isMoved || canShrink
                 ? step(group, Action.REPLACE, "has a leader, and needs only to change its members. Nothing is lost.")
-                : step(group, Action.NEEDS_NODE, "has a leader, but no node to put a new member on. Start another.");
+                : step(
+                        group,
+                        Action.NEEDS_NODE,
+                        "has a leader, but no node with room for a new member. Start another.");
     }
 
     private Step ofLeaderless(ShardEntry group) {
@@ -158,6 +162,8 @@ public final class NodeRemoval {
                     Action.BLOCKED,
                     "has no leader, and also lacks " + StatusFormat.nodes(others)
                             + ". Bring back what you can, which loses nothing, and name the rest as gone too.");
+        String leftOut = ForcedRecovery.leftOut(group, liveness);
+        if (leftOut != null) return step(group, Action.BLOCKED, leftOut);
         if (!survivors.isEmpty() && awaited.isEmpty())
             return step(
                     group,

@@ -8,6 +8,7 @@ import io.driftwood.directory.NodeObservations.Liveness;
 import io.driftwood.directory.placement.PlacementModel.GroupModel;
 import io.driftwood.directory.placement.PlacementModel.NodeModel;
 import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -76,6 +77,15 @@ public final class PlacementPlanner {
                         .noneMatch(node -> !shard.members.contains(node) && node.freeBytes() >= shard.bytes))
                 .mapToInt(shard -> shard.id)
                 .toArray();
+    }
+
+    /** Whether some node that is up, and has no member of the group, has room for one. */
+    public static boolean hasSpareFor(int id, ClusterMap map, NodeObservations seen) {
+        PlacementModel model = new PlacementModel(map, seen);
+        GroupModel group = id == Refs.DIRECTORY ? model.directory : model.shard(id);
+        return model.nodes.stream()
+                .anyMatch(node ->
+                        node.liveness == Liveness.UP && !group.members.contains(node) && node.hasRoomFor(group));
     }
 
     /** The nodes for a group that is forced on: every survivor, so that it can compare their logs, and others to make three. */
