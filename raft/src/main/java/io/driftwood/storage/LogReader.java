@@ -16,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class LogReader {
     private static final int MAX_RUN_PAGES = 8;
 
-    private record Request(int group, long handle, int length, EntryCallback callback) {
+    /** A busy group may never be done with the disk. So one read in so many is for a request that has waited too long. */
+    private static final int FAIR_READ_EVERY = 8;
+
+    private static final long MAX_WAIT_NS = 200_000_000;
+
+    private record Request(long askedNs, int group, long handle, int length, EntryCallback callback) {
         /** At the latest: its record may be packed. */
         long end() {
             return handle + RECORD_HEADER_BYTES + length;
@@ -41,6 +46,7 @@ final class LogReader {
     /** What became durable after this, during the read, may or may not be in the window. */
     private long windowDurable;
 
+    private long readCount;
     private boolean busy;
 
     LogReader(
@@ -60,7 +66,7 @@ final class LogReader {
     }
 
     void read(int group, long handle, int length, EntryCallback callback) {
-        requests.addLast(new Request(group, handle, length, callback));
+        requests.addLast(new Request(loop.nanoTime(), group, handle, length, callback));
         if (!busy) loop.schedule(0, this::serve);
         busy = true;
     }
@@ -106,10 +112,12 @@ final class LogReader {
      */
     private boolean makeWayForNearest() {
         Request best = requests.getFirst();
+        boolean isFairRead = readCount % FAIR_READ_EVERY == 0 && isAnyOverdue();
         IntHashSet seen = new IntHashSet();
         for (Request request : requests) {
             if (!seen.add(request.group) || isInWindow(best)) continue;
-            if (isInWindow(request) || request.handle > best.handle) best = request;
+            boolean goesFirst = isFairRead ? request.askedNs < best.askedNs : request.handle > best.handle;
+            if (isInWindow(request) || goesFirst) best = request;
         }
         int group = best.group;
         if (group == requests.getFirst().group) return false;
@@ -120,11 +128,18 @@ final class LogReader {
         return true;
     }
 
+    private boolean isAnyOverdue() {
+        long sinceNs = loop.nanoTime() - MAX_WAIT_NS;
+        for (Request request : requests) if (request.askedNs < sinceNs) return true;
+        return false;
+    }
+
     private void fillWindow(Segment segment, Request request) {
         long start = request.handle & -disk.blockBytes();
         int bytes = FileFormat.roundUp(Math.max(pageBytes, (int) (endOfRun(request) - start)), disk.blockBytes());
         if (window.capacity() < bytes) window = disk.allocate(Math.max(bytes, 2 * window.capacity()));
         long durable = log.durable();
+        readCount++;
         windowEnd = 0;
         disk.read(segment.file(), Segment.offsetOf(start), window.limit(bytes), (@Nullable String failure) -> {
             health.reportRead(this, failure);
