@@ -87,7 +87,7 @@ in a power cut at the moment when B died. No rule among them can allow the one a
 |---|---|
 | wait for every node of the map | Their map is as old as they are. Not enough. |
 | count a lost disk until every former member has deleted its copy | A weaker promise, which nobody could keep track of. |
-| let a directory that has a leader vouch for its shards | Sound, if it confirms that it leads and every node has answered. It would leave only the directory to an operator. Not built. |
+| let a directory that has a leader vouch for its shards | Sound, if it confirms that it leads and every node has answered. It would leave only the directory to an operator, but a lost disk and an old one at once would then lose writes with nobody asked. Not built. |
 | **assume one old disk, and wait if that and the lost ones could be a majority** | One lost disk of three takes an operator. |
 
 A learner that is being filled is no lost disk if its own disk shows that it has been kept since the log took it in. So a power

@@ -66,7 +66,9 @@ final class ClusterMembership {
         heartbeats = new HeartbeatSender(self);
         agreement = new ForcedMapAgreement(
                 self, () -> groups == null ? null : groups.replication.status(Refs.DIRECTORY), this::learn);
-        leaderlessAdmin = new LeaderlessAdmin(self, this::report, agreement);
+        leaderlessAdmin = new LeaderlessAdmin(self, this::report, agreement, process -> {
+            if (groups != null) groups.replication.vouch(Refs.DIRECTORY, process);
+        });
         founder = new Founder(self, this::directoryTerm, this::foundIfOrdered);
         startedAtNs = self.loop.nanoTime();
         nextIntroductionNs = startedAtNs;

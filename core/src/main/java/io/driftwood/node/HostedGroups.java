@@ -226,6 +226,11 @@ final class HostedGroups {
         }
 
         @Override
+        public void vouch(int group, Identity process) {
+            replication.vouch(group, process);
+        }
+
+        @Override
         public long keyOf(int program) {
             return self.keyOf(program);
         }

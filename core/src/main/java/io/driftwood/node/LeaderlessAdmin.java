@@ -5,8 +5,10 @@ import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeReport;
 import io.driftwood.directory.coordinator.ForcedRecovery;
 import io.driftwood.directory.coordinator.NodeRemoval;
+import io.driftwood.directory.coordinator.OperatorsWord;
 import io.driftwood.directory.status.StatusBuilder;
 import io.driftwood.node.MembershipMessage.ReportRequest;
+import io.driftwood.raft.config.Identity;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
@@ -42,12 +44,15 @@ final class LeaderlessAdmin {
     private final NodeContext self;
     private final Supplier<NodeReport> ownReport;
     private final ForcedMapAgreement agreement;
+    private final Consumer<Identity> vouch;
     private final List<AdminRequest> waiting = new ArrayList<>();
     private final TreeMap<Integer, NodeReport> reports = new TreeMap<>();
     private final LinkedHashMap<String, Applicant> applicants = new LinkedHashMap<>();
     private int nextToAsk;
 
-    LeaderlessAdmin(NodeContext self, Supplier<NodeReport> ownReport, ForcedMapAgreement agreement) {
+    LeaderlessAdmin(
+            NodeContext self, Supplier<NodeReport> ownReport, ForcedMapAgreement agreement, Consumer<Identity> vouch) {
+        this.vouch = vouch;
         this.agreement = agreement;
         this.self = self;
         this.ownReport = ownReport;
@@ -112,6 +117,7 @@ final class LeaderlessAdmin {
             remove(map, request);
             return;
         }
+        if (OperatorsWord.answer(self.map(), map.directoryGroup(), liveness(self.map()), request, vouch)) return;
         ForcedRecovery.RecoveryPlan plan = ForcedRecovery.plan(map, map.directoryGroup(), liveness(map), request);
         if (plan == null) return;
         force(map, plan.group(), plan.explanation(), failure -> {

@@ -13,7 +13,11 @@ import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.RemovalPlan;
 import io.driftwood.wire.RemovalPlan.Action;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.AskMessage;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -39,9 +43,15 @@ class RefilledDiskTest {
         assertTrue(problems.contains("Start every node") && problems.contains("'driftwood recover 0'"), problems);
 
         forceTheDirectory();
+        String dryRun = cluster.command(AdminCommand.RECOVER, "" + SHARD).text();
+        assertTrue(dryRun.contains("That loses nothing, provided that"), dryRun);
+        cluster.run(2000 * MS);
+        assertEquals(0, member("n1").leader());
         for (int shard = 1; shard <= 3; shard++) force(shard);
         cluster.awaitSettled(3);
         assertTrue(member("n2").appliedIndex() > committed);
+        assertEquals(0, member("n2").epoch());
+        assertEquals(0, cluster.status().directory().epoch());
     }
 
     @Test
@@ -86,12 +96,24 @@ class RefilledDiskTest {
     private void loseTheLeaderWhileItRefillsADisk() {
         loseOneDiskWhileAnotherIsBehind();
         forceTheDirectory();
-        force(SHARD);
-        for (int step = 0; step < 1_000_000 && member("n2").lastIndex() == 0; step++) cluster.run(MS / 100);
+        // The refill would be over by the time that the answer had been waited for.
+        byte[] arguments = (SHARD + " force").getBytes(StandardCharsets.UTF_8);
+        cluster.send(
+                cluster.coordinator(),
+                Role.OPERATOR,
+                new AskMessage(1, AdminCommand.RECOVER.word(), arguments).frame(new Writer(), 0));
+        awaitClosely(() -> member("n1").role() == MemberStatus.Role.LEADER);
+        cluster.cut("n1", "n3");
+        awaitClosely(() -> member("n2").lastIndex() > 0);
         cluster.destroy("n1");
+        cluster.heal();
         cluster.run(5000 * MS);
         long kept = Math.max(member("n2").lastIndex(), member("n3").lastIndex());
         assertTrue(member("n2").lastIndex() > 0 && kept < committed, kept + " of " + committed);
+    }
+
+    private void awaitClosely(BooleanSupplier condition) {
+        for (int step = 0; step < 1_000_000 && !condition.getAsBoolean(); step++) cluster.run(MS / 100);
     }
 
     private void forceTheDirectory() {

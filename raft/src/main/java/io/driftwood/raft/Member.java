@@ -46,6 +46,9 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     /** The highest epoch that has been heard of. Nothing is done in an older one. */
     private int fenceEpoch;
 
+    /** An operator's word, which is good until it has a leader. */
+    private boolean isVouchedFor;
+
     private boolean removed;
 
     Member(int group, RaftContext context, Identity identity, Function<Group, StateMachine> machines) {
@@ -185,6 +188,12 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         if (recovery != null && followedLeader() == null) recovery.reported(answer.sentNs(), answer.report());
     }
 
+    void vouch() {
+        if (isVouchedFor || recovery == null || log.isWhole()) return;
+        note("has no whole copy, and an operator says that no other node knows better");
+        isVouchedFor = true;
+    }
+
     /** Takes any other message. */
     void receive(RaftHeader header, Reader in) {
         if (isAddressee(header)) fence(header.epoch());
@@ -271,6 +280,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     private void seekLeader() {
         if (isElected() || followedLeader() != null) {
             recovery = null;
+            isVouchedFor = false;
             return;
         }
         FullRestartRecovery spell =
@@ -355,7 +365,8 @@ final class Member implements Group, FullRestartRecovery.Seeker {
                 placement,
                 founder,
                 isUntouched ? identity().incarnation() : log.refillingFor(),
-                role instanceof Recovering recovering ? recovering.epochAtBirth() : Terms.epoch(log.term()));
+                role instanceof Recovering recovering ? recovering.epochAtBirth() : Terms.epoch(log.term()),
+                isVouchedFor);
     }
 
     MemberStatus status() {

@@ -1,5 +1,6 @@
 package io.driftwood.raft;
 
+import io.driftwood.raft.recovery.FullRestartRecovery;
 import io.driftwood.wire.Coded;
 import io.driftwood.wire.Codes;
 import io.driftwood.wire.Reader;
@@ -35,6 +36,11 @@ public record MemberStatus(
         List<Integer> witnesses,
         String problem,
         String loss) {
+    /** Whether its group waits only to be told that every node is up and no disk is old: see {@link Replication#vouch}. */
+    public boolean awaitsOperatorsWord() {
+        return !witnesses.isEmpty() && problem.contains(FullRestartRecovery.NO_WHOLE_COPY);
+    }
+
     public enum Role implements Coded {
         /** It has restarted, or is new, and neither votes nor acknowledges (R4). */
         RECOVERING(0),

@@ -10,6 +10,7 @@ import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.raft.message.RaftSender;
 import io.driftwood.raft.message.RecoveryQueryMessage;
 import io.driftwood.raft.message.RecoveryReportMessage;
+import io.driftwood.raft.message.VouchMessage;
 import io.driftwood.raft.pacing.Throttle;
 import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.storage.DiskBudget;
@@ -134,6 +135,27 @@ public final class Replication {
         if (member != null) member.skipTo(term);
     }
 
+    /**
+     * R4. Gives a process whose member has no whole copy an operator's word that every node is up, and that no disk is
+     * old. The group can then go on in the same epoch. The message may be lost.
+     */
+    public void vouch(int group, Identity process) {
+        if (process.node() == context.node()) vouchHere(group, process);
+        else
+            context.sender()
+                    .send(
+                            group,
+                            context.process(),
+                            new Identity(process.node(), 0),
+                            0,
+                            new VouchMessage(process.incarnation()));
+    }
+
+    private void vouchHere(int group, Identity process) {
+        Member member = byGroup.get(group);
+        if (member != null && process.equals(context.process())) member.vouch();
+    }
+
     /** The latest placement that was given, or one of a higher epoch that another member has passed on. */
     public @Nullable GroupPlacement placement(int group) {
         return placements.get(group);
@@ -155,6 +177,10 @@ public final class Replication {
                 Member member = addressee(group, header, report.placement());
                 if (member != null) member.receiveReport(header, report);
             }
+            case VOUCH ->
+                vouchHere(
+                        group,
+                        new Identity(context.node(), VouchMessage.read(body).process()));
             default -> {
                 Member member = addressee(group, header, null);
                 if (member != null) member.receive(header, body);

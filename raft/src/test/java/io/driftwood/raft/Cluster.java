@@ -127,7 +127,7 @@ final class Cluster {
     long await(String what, BooleanSupplier condition) {
         long ms = -1;
         for (long waitedMs = 0; ms < 0 && waitedMs < 60_000; waitedMs += OPERATOR_MS) {
-            if (waitedMs > 0 && hasOperator && asksForOperator()) forceOn();
+            if (waitedMs > 0 && hasOperator && asksForOperator()) doAsAsked();
             long foundMs = runUntil(OPERATOR_MS - 1, condition);
             if (foundMs >= 0) ms = waitedMs + foundMs;
         }
@@ -142,6 +142,18 @@ final class Cluster {
                 && nodes.stream()
                         .map(TestNode::status)
                         .anyMatch(status -> status != null && status.problem().contains("only an operator"));
+    }
+
+    /** Gives its word, if that will do, and half of the time. Otherwise it forces the group on. */
+    private void doAsAsked() {
+        boolean wordWillDo =
+                nodes.stream().map(TestNode::status).anyMatch(status -> status != null && status.awaitsOperatorsWord());
+        if (wordWillDo && random.nextBoolean()) vouch();
+        else forceOn();
+    }
+
+    void vouch() {
+        for (TestNode node : nodes) node.deliver(replication -> replication.vouch(GROUP, node.process()));
     }
 
     void forceOn() {

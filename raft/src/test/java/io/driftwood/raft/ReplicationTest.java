@@ -10,6 +10,7 @@ import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.MemoryDisk;
+import io.driftwood.testing.KnownBug;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -241,6 +242,31 @@ class ReplicationTest {
         cluster.forceOn();
         assertTrue(cluster.awaitWrite() < 500);
         cluster.settle();
+    }
+
+    /** It can't be told from {@link ForgetfulWitnessTest}'s case, in which it must not. */
+    @Test
+    @KnownBug("tester-core-1")
+    void afterAPowerCutWithOneEmptyDiskItGoesOnByItself() {
+        cluster.run(2000);
+        cluster.nodes.forEach(node -> node.restartWith(node.id == 2 ? node.emptyDisk() : node.copyOfDisk()));
+        cluster.awaitWrite();
+    }
+
+    @Test
+    void anOperatorsWordIsGoodForOneLostDiskOnceAndTakesNoEpoch() {
+        for (int round = 0; round < 2; round++) {
+            cluster.run(1000);
+            cluster.nodes.forEach(node -> node.restartWith(node.id == 2 ? node.emptyDisk() : node.copyOfDisk()));
+            assertNoWrites();
+            cluster.vouch();
+            cluster.settle();
+            assertEquals(0, status(1).epoch());
+        }
+        cluster.nodes.forEach(node -> node.restartWith(node.id < 3 ? node.emptyDisk() : node.copyOfDisk()));
+        cluster.run(1000);
+        cluster.vouch();
+        assertNoWrites();
     }
 
     @Test

@@ -29,12 +29,15 @@ final class AdminCommandHandler {
     private final MapEditor editor;
     private final NodeLiveness liveness;
     private final LeaseManager leases;
+    private final DirectoryHost host;
 
-    AdminCommandHandler(DirectoryState state, MapEditor editor, NodeLiveness liveness, LeaseManager leases) {
+    AdminCommandHandler(
+            DirectoryState state, MapEditor editor, NodeLiveness liveness, LeaseManager leases, DirectoryHost host) {
         this.state = state;
         this.editor = editor;
         this.liveness = liveness;
         this.leases = leases;
+        this.host = host;
     }
 
     void evict(AdminRequest request) {
@@ -173,6 +176,8 @@ final class AdminCommandHandler {
             request.refuse("There is no shard '" + request.argument(0) + "'.");
             return;
         }
+        if (OperatorsWord.answer(state.map(), shard, liveness, request, process -> host.vouch(shard.id(), process)))
+            return;
         ForcedRecovery.RecoveryPlan plan = ForcedRecovery.plan(state.map(), shard, liveness, request);
         if (plan == null) return;
         LOG.warn("An operator forces a recovery. {}", plan.explanation());

@@ -78,7 +78,7 @@ public final class Coordinator {
                 state, proposals, host, clock, program -> gc().overdueNs(program), then -> gc().fence(then));
         earlyExpiry = new EarlyExpiry(state, liveness, leases, settings, () -> gc().hurry());
         room = new RoomMonitor(state, liveness, leases, settings.shardCapBytes());
-        commands = new AdminCommandHandler(state, editor, liveness, leases);
+        commands = new AdminCommandHandler(state, editor, liveness, leases, host);
         statusService = new StatusService(host.loop(), this::snapshot);
         state.departuresKeptBoundary = false;
         host.loop().schedule(0, this::tick);

@@ -6,6 +6,7 @@ import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.coordinator.DirectoryView;
 import io.driftwood.gc.coordinator.GcCoordinator;
 import io.driftwood.platform.Loop;
+import io.driftwood.raft.config.Identity;
 import org.jspecify.annotations.Nullable;
 
 /** The node that a member of the directory runs on, as that member sees it. */
@@ -28,6 +29,9 @@ public interface DirectoryHost {
 
     /** Tells every node of the latest map, and that this one coordinates. */
     void announce(long term);
+
+    /** R4: see {@link io.driftwood.raft.Replication#vouch}. */
+    void vouch(int group, Identity process);
 
     long keyOf(int program);
 

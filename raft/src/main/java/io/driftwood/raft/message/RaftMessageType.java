@@ -25,7 +25,8 @@ public enum RaftMessageType implements Coded {
     RECOVERY_QUERY(14),
     RECOVERY_REPORT(15),
     RECOVERY_VOTE(16),
-    RECOVERY_VOTE_GRANTED(17);
+    RECOVERY_VOTE_GRANTED(17),
+    VOUCH(18);
 
     private static final Codes<RaftMessageType> CODES = Codes.of(RaftMessageType.class);
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param founder its placement names its process as a founder
  * @param keptSince 0 if its copy is whole. Otherwise an incarnation since whose start the node has lost nothing
  * @param enteredEpoch the latest in which this disk has taken any part, but for this identity's votes in a recovery
+ * @param vouchedFor see {@link VouchMessage}
  */
 public record RecoveryReport(
         Identity from,
@@ -32,7 +33,8 @@ public record RecoveryReport(
         @Nullable GroupPlacement placement,
         boolean founder,
         long keptSince,
-        int enteredEpoch) {
+        int enteredEpoch,
+        boolean vouchedFor) {
     public static final Comparator<RecoveryReport> BY_LOG =
             Comparator.comparing(RecoveryReport::end, LogPosition.ORDER);
 
@@ -90,7 +92,7 @@ public record RecoveryReport(
         end.write(out.code(standing));
         committed.write(out);
         GroupPlacement.writeOptional(placement, out.list(possibleMembers, (node, to) -> to.i32(node)));
-        out.bool(founder).i64(keptSince).u8(enteredEpoch);
+        out.bool(founder).i64(keptSince).u8(enteredEpoch).bool(vouchedFor);
     }
 
     static RecoveryReport read(RaftHeader header, Reader in) {
@@ -104,6 +106,7 @@ public record RecoveryReport(
                 GroupPlacement.readOptional(in),
                 in.bool(),
                 in.i64(),
-                in.u8());
+                in.u8(),
+                in.bool());
     }
 }

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * takes no part on its own word; unlike that, this also works when all have (journal/restart-safety.md).
  */
 public final class FullRestartRecovery {
+    /** What {@link #problem} says of the nodes whose lost copies keep the group waiting for an operator. */
+    public static final String NO_WHOLE_COPY = "have no whole copy";
+
     /** Queries go out every tick at first, and then every few. */
     private static final int QUICK_TICKS = 64;
 

@@ -92,11 +92,13 @@ record RecoveryDecision(
         LostCopies lost = lostCopies(reports, best);
         if (lost.areMajority())
             return "nodes " + lost.nodes() + " have lost its data, so only an operator can make it go on";
-        return lost.areMajorityWithAnOldDisk() ? askingForOperator(lost.nodes()) : "";
+        boolean isVouchedFor = lost.nodes().stream().map(reports::get).anyMatch(RecoveryReport::vouchedFor);
+        return lost.areMajorityWithAnOldDisk() && !isVouchedFor ? askingForOperator(lost.nodes()) : "";
     }
 
     private static String askingForOperator(List<Integer> lost) {
-        return "nodes " + lost + " have no whole copy, so the rest can't tell whether it went on without them."
+        return "nodes " + lost + " " + FullRestartRecovery.NO_WHOLE_COPY
+                + ", so the rest can't tell whether it went on without them."
                 + " Start every node that has been in the cluster. If it still waits, only an operator can make it go"
                 + " on: that loses nothing, unless a second disk is lost or was put back from a copy";
     }
