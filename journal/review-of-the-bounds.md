@@ -54,5 +54,5 @@ the old `TortureTest` excused every spell if any was. No other fault test had be
 - A shard runs frames in order, so costly ones delay its other programs, and a restart replays them at the same cost. There is no fair queue.
 - Programs that take large replies slowly, and then die, can fill a shard. Large results are then refused until they expire: 30 s by default, and never with "never".
   This stays: a reply can't be dropped while its program may live (R5, R6), and the same program could fill the shard with objects for as long.
-- A new coordinator counts a token's programs only as it hears from them. So across a failover one token can take all 10,000 places.
+- A new coordinator counts a token's programs only as it hears from them. So across a failover one token can take all 10,000 places. (Mended since: [security-8](bugs/security-8.md).)
 - The simulator never interrupts an entry or a round of reads. Scripted tests and real processes do.

@@ -155,8 +155,14 @@ final class OperatorCommands {
 
     @Command(name = "evict", description = "Expires a program now, so that what it holds can be collected.")
     static final class Evict extends Asking {
-        @Parameters(paramLabel = "PROGRAM", description = "Its id, from `programs`.")
-        private int program;
+        @Parameters(paramLabel = "PROGRAM", arity = "0..1", description = "Its id, from `programs`.")
+        private @Nullable Integer program;
+
+        @Option(
+                names = "--silent",
+                paramLabel = "TIME",
+                description = "Instead, every program that has been silent so long.")
+        private @Nullable Duration silent;
 
         Evict() {
             super(AdminCommand.EVICT);
@@ -164,7 +170,18 @@ final class OperatorCommands {
 
         @Override
         void ask(Operator operator) {
-            print(operator, String.valueOf(program));
+            if ((program == null) == (silent == null)) throw new CommandException("give a program's id, or --silent");
+            if (silent == null) {
+                print(operator, String.valueOf(program));
+                return;
+            }
+            long leastMs = silent.toMillis();
+            List<ClusterStatus.Program> chosen =
+                    Reader.of(operator.ask(AdminCommand.PROGRAMS)).list(ClusterStatus.Program::read).stream()
+                            .filter(each -> each.silentMs() >= leastMs)
+                            .toList();
+            if (chosen.isEmpty()) System.out.println("No program has been silent for so long.");
+            for (ClusterStatus.Program each : chosen) print(operator, String.valueOf(each.id()));
         }
     }
 

@@ -25,11 +25,18 @@ public sealed interface DirectoryRecord {
         }
     }
 
-    /** Gives a program the next id, unless one has joined with this nonce. */
-    record AddProgram(long nonce, String name, LeaseRange lease) implements DirectoryRecord {
+    /**
+     * Gives a program the next id, unless one has joined with this nonce.
+     *
+     * @param token tells the token that it showed from others, and nothing about it
+     */
+    record AddProgram(long nonce, String name, int token, LeaseRange lease) implements DirectoryRecord {
         @Override
         public void write(Writer out) {
-            lease.write(out.code(DirectoryRecordType.ADD_PROGRAM).i64(nonce).string(name));
+            lease.write(out.code(DirectoryRecordType.ADD_PROGRAM)
+                    .i64(nonce)
+                    .string(name)
+                    .i32(token));
         }
     }
 
@@ -69,7 +76,7 @@ public sealed interface DirectoryRecord {
         return switch (DirectoryRecordType.read(in)) {
             case ADOPT_CLUSTER -> new AdoptCluster(ClusterIdentity.read(in));
             case SET_MAP -> new SetMap(ClusterMap.read(in));
-            case ADD_PROGRAM -> new AddProgram(in.i64(), in.string(), LeaseRange.read(in));
+            case ADD_PROGRAM -> new AddProgram(in.i64(), in.string(), in.i32(), LeaseRange.read(in));
             case EXPIRE_PROGRAM -> new ExpireProgram(in.i32(), in.i64());
             case BEGIN_CYCLE -> new BeginCycle(OutageBoundary.read(in));
             case SKIP_CYCLES -> new SkipCycles(in.i64());

@@ -49,8 +49,8 @@ public final class DirectoryState {
                 Invariants.check(map.version() == map().version() + 1, "each map is made from the one before");
                 identity = new ClusterIdentity(identity.secret(), map);
             }
-            case DirectoryRecord.AddProgram(long nonce, String name, LeaseRange lease) ->
-                programs.join(nonce, name, lease);
+            case DirectoryRecord.AddProgram(long nonce, String name, int token, LeaseRange lease) ->
+                programs.join(nonce, name, token, lease);
             case DirectoryRecord.ExpireProgram(int program, long named) -> {
                 if (programs.expire(program) && !boundary.lacksProgram(program))
                     departuresKeptBoundary &= !boundary.isNone() && named == boundary.id();

@@ -21,35 +21,50 @@ public final class ProgramTable {
     /** A late copy of a JOIN must not bring back, for a whole lease, a program that has left. */
     private static final int DEPARTURES_KEPT = 4096;
 
-    public record ProgramEntry(int id, long nonce, String name, LeaseRange lease) {
+    public record ProgramEntry(int id, long nonce, String name, int token, LeaseRange lease) {
         void write(Writer out) {
-            lease.write(out.i32(id).i64(nonce).string(name));
+            lease.write(out.i32(id).i64(nonce).string(name).i32(token));
         }
 
         static ProgramEntry read(Reader in) {
-            return new ProgramEntry(in.i32(), in.i64(), in.string(), LeaseRange.read(in));
+            return new ProgramEntry(in.i32(), in.i64(), in.string(), in.i32(), LeaseRange.read(in));
         }
     }
 
     private final TreeMap<Integer, ProgramEntry> live = new TreeMap<>();
     private final ArrayDeque<ProgramEntry> departed = new ArrayDeque<>();
     private final Map<Long, ProgramEntry> byNonce = new HashMap<>();
+    private final Map<Integer, Integer> usersOfToken = new HashMap<>();
     private int highest;
     private @Nullable ExpiredPrograms fence;
 
-    void join(long nonce, String name, LeaseRange lease) {
+    void join(long nonce, String name, int token, LeaseRange lease) {
         if (byNonce.containsKey(nonce) || live.size() >= MAX_LIVE || highest == Limit.PROGRAM_IDS.max()) return;
-        ProgramEntry entry = new ProgramEntry(++highest, nonce, name, lease);
-        live.put(entry.id, entry);
+        ProgramEntry entry = new ProgramEntry(++highest, nonce, name, token, lease);
+        add(entry);
         byNonce.put(nonce, entry);
         fence = null;
+    }
+
+    private void add(ProgramEntry entry) {
+        live.put(entry.id, entry);
+        usersOfToken.merge(entry.token, 1, Integer::sum);
+    }
+
+    public int usersOf(int token) {
+        return usersOfToken.getOrDefault(token, 0);
+    }
+
+    public int mostUsersOfAToken() {
+        return usersOfToken.values().stream().max(Integer::compare).orElse(0);
     }
 
     /** Returns whether it was live until now. */
     boolean expire(int id) {
         ProgramEntry entry = live.remove(id);
         if (entry == null) return false;
-        departed.add(new ProgramEntry(id, entry.nonce, "", entry.lease));
+        usersOfToken.computeIfPresent(entry.token, (_, users) -> users == 1 ? null : users - 1);
+        departed.add(new ProgramEntry(id, entry.nonce, "", 0, entry.lease));
         if (departed.size() > DEPARTURES_KEPT) byNonce.remove(departed.remove().nonce);
         fence = null;
         return true;
@@ -94,7 +109,7 @@ public final class ProgramTable {
 
     void restore(Reader in) {
         skipTo(in.i32());
-        for (ProgramEntry entry : in.list(ProgramEntry::read)) live.put(entry.id, entry);
+        in.list(ProgramEntry::read).forEach(this::add);
         departed.addAll(in.list(ProgramEntry::read));
         for (ProgramEntry entry : live.values()) byNonce.put(entry.nonce, entry);
         for (ProgramEntry entry : departed) byNonce.put(entry.nonce, entry);

@@ -433,9 +433,10 @@ final class Interpreter {
         long lifeMs = in.i64();
         mutator.existing(ref);
         if (lifeMs <= 0) throw new RequestFailure("a ticket's life must be positive");
+        if (lifeMs > Limit.TICKET_LIFE_MS.max()) throw new RequestFailure(Limit.TICKET_LIFE_MS.exceededBy(lifeMs));
         if (state.pins.ticket(number) != null) throw new RequestFailure("that ticket exists already");
         if (state.pins.ticketCount() == Pins.MAX_TICKETS) throw RequestFailure.busy(Limit.TICKETS);
-        var ticket = new Pins.Ticket(number, ref, state.clockMs + Math.min(lifeMs, Long.MAX_VALUE / 2));
+        var ticket = new Pins.Ticket(number, ref, state.clockMs + lifeMs);
         state.pins.add(ticket);
         mutator.onRollback(() -> state.pins.remove(ticket));
     }

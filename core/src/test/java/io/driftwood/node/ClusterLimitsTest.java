@@ -19,12 +19,28 @@ class ClusterLimitsTest {
             for (int joined = 1; joined <= Limit.PROGRAMS.max(); joined++) {
                 cluster.send(cluster.coordinator(), Role.PROGRAM, join(joined));
                 if (joined % 500 == 0) cluster.run(300 * TestCluster.MS);
-                // A new coordinator has yet to count the token's programs, which would otherwise be the limit.
-                if (joined % TestCluster.SETTINGS.programsPerToken() == 0) restartCoordinator(cluster);
+                if (joined % TestCluster.SETTINGS.programsPerToken() == 0) cluster.showToken("after " + joined);
             }
             Reader refusal = cluster.call(cluster.coordinator(), Role.PROGRAM, join(-1), MessageType.JOIN_REFUSED);
             refusal.skip(8);
             assertEquals(Limit.PROGRAMS.reached(), refusal.string());
+        }
+    }
+
+    @Test
+    void aNewCoordinatorKnowsHowManyProgramsATokenHas() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            int most = TestCluster.SETTINGS.programsPerToken();
+            for (int joined = 1; joined <= most; joined++) {
+                cluster.send(cluster.coordinator(), Role.PROGRAM, join(joined));
+                if (joined % 500 == 0) cluster.run(300 * TestCluster.MS);
+            }
+            restartCoordinator(cluster);
+            Reader refusal = cluster.call(cluster.coordinator(), Role.PROGRAM, join(-1), MessageType.JOIN_REFUSED);
+            refusal.skip(8);
+            assertEquals("this token has as many programs as it may: " + most, refusal.string());
+            cluster.showToken("another");
+            cluster.call(cluster.coordinator(), Role.PROGRAM, join(-2), MessageType.JOINED);
         }
     }
 

@@ -2,6 +2,7 @@ package io.driftwood.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
@@ -467,8 +468,8 @@ final class ShardModel {
 
     private Writer issueTicket(long ref, long number, long lifeMs) {
         existing(ref);
-        require(lifeMs > 0 && !state.tickets.containsKey(number));
-        state.tickets.put(number, new Pins.Ticket(number, ref, state.clockMs + Math.min(lifeMs, Long.MAX_VALUE / 2)));
+        require(lifeMs > 0 && lifeMs <= Limit.TICKET_LIFE_MS.max() && !state.tickets.containsKey(number));
+        state.tickets.put(number, new Pins.Ticket(number, ref, state.clockMs + lifeMs));
         return out;
     }
 

@@ -215,6 +215,7 @@ class CommandsTest {
             driftwood.fails(
                     "evict " + heap.programId() + " --credentials " + cluster.programCredentials(),
                     "not an operator's");
+            assertTrue(driftwood.succeeds("evict --silent 10m").contains("No program has been silent"));
             driftwood.succeeds("evict " + heap.programId());
             assertFalse(driftwood.succeeds("programs").contains("hoarder"));
             driftwood.succeeds("why " + held, "garbage");

@@ -106,6 +106,7 @@ class LimitsTest extends SmallCluster {
         try (Scope scope = heap.scope();
                 Scope hasty = heap.scope(Duration.ofSeconds(4))) {
             Ref object = scope.allocate(Draft.of());
+            names(Limit.TICKET_LIFE_MS, () -> scope.issueTicket(object, Duration.ofDays(365)));
             inFlight(Limit.TICKETS.max(), _ -> scope.async().issueTicket(object, Duration.ofHours(1)));
             names(Limit.TICKETS, () -> settled(() -> hasty.issueTicket(object, Duration.ofHours(1))));
             Ref channel = scope.openChannel(Place.anywhere(), 3);

@@ -33,6 +33,7 @@ public enum Limit {
     ROOTS(1 << 14, "named roots"),
     LISTED_ROOTS(1024, "roots listed by a call"),
     TICKETS(1 << 14, "unredeemed tickets on a shard"),
+    TICKET_LIFE_MS(86_400_000, "milliseconds in a ticket's life"),
     MIGRATIONS(1024, "migrations under way from a shard"),
     MIGRATIONS_TO_ONE_SHARD(128, "migrations under way from one shard to another"),
     MIGRATIONS_PAST_OLDEST(1 << 12, "migrations begun since the oldest unfinished one to a shard"),

@@ -53,8 +53,8 @@ final class LeaseManager {
     private final Set<Long> joining = new HashSet<>();
     private final JoinThrottle throttle = new JoinThrottle();
 
-    /** How many programs have joined or are joining with each token, of those that this term has heard from. */
-    private final Map<String, Integer> usersOfToken = new HashMap<>();
+    /** How many programs are joining with each token. The log has those that have joined. */
+    private final Map<Integer, Integer> joiningWithToken = new HashMap<>();
 
     private final Writer out = new Writer();
     private long heapBytes = -1;
@@ -74,9 +74,6 @@ final class LeaseManager {
 
         @Nullable
         Link link;
-
-        @Nullable
-        String token;
     }
 
     /**
@@ -103,6 +100,7 @@ final class LeaseManager {
         long nonce = join.nonce();
         String name = join.name();
         long leaseMs = join.leaseMs();
+        int token = from.token().hashCode();
         if (leaseMs < -1) throw new MalformedException("a lease can't be negative");
         if (join.cluster() != 0 && join.cluster() != state.map().cluster()) {
             refuse(from, nonce, "the nodes that it knew now belong to another cluster");
@@ -110,7 +108,8 @@ final class LeaseManager {
             sendJoined(from, nonce);
         } else if (joining.contains(nonce) || joining.size() >= MAX_JOINING) {
             return; // It asks again.
-        } else if (usersOfToken.getOrDefault(from.token(), 0) >= host.settings().programsPerToken()) {
+        } else if (state.programs.usersOf(token) + joiningWithToken.getOrDefault(token, 0)
+                >= host.settings().programsPerToken()) {
             refuse(
                     from,
                     nonce,
@@ -120,13 +119,13 @@ final class LeaseManager {
             refuse(from, nonce, Limit.JOIN_RATE.reached());
         } else {
             joining.add(nonce);
-            usersOfToken.merge(from.token(), 1, Integer::sum);
+            joiningWithToken.merge(token, 1, Integer::sum);
             name = name.substring(0, Math.min(name.length(), ProgramTable.MAX_NAME_CHARS));
             name = name.replaceAll("\\p{Cc}", "?"); // It ends up in logs and on operators' terminals.
             LeaseRange range = leaseMs == 0 ? host.settings().lease() : LeaseRange.exactly(leaseMs);
-            proposals.commit(new DirectoryRecord.AddProgram(nonce, name, range), () -> {
+            proposals.commit(new DirectoryRecord.AddProgram(nonce, name, token, range), () -> {
                 joining.remove(nonce);
-                usersOfToken.merge(from.token(), -1, Integer::sum);
+                joiningWithToken.merge(token, -1, Integer::sum);
                 sendJoined(from, nonce);
             });
         }
@@ -143,7 +142,6 @@ final class LeaseManager {
             LeaseState lease = lease(program.id());
             touch(lease);
             if (lease.link == null) lease.link = to;
-            count(lease, to);
         }
         long key = host.keyOf(program.id());
         send(to, new JoinedMessage(nonce, program.id(), key, program.lease().minMs(), state.boundary(), sealedFence()));
@@ -160,16 +158,9 @@ final class LeaseManager {
         send(to, new JoinRefusedMessage(nonce, reason));
     }
 
-    private void count(LeaseState lease, Link link) {
-        if (lease.token != null) return;
-        lease.token = link.token();
-        usersOfToken.merge(lease.token, 1, Integer::sum);
-    }
-
     /** Whether some token can bring no more programs. */
     boolean hasFullToken() {
-        return usersOfToken.values().stream()
-                .anyMatch(users -> users >= host.settings().programsPerToken());
+        return state.programs.mostUsersOfAToken() >= host.settings().programsPerToken();
     }
 
     private LeaseState lease(int program) {
@@ -203,7 +194,6 @@ final class LeaseManager {
         LeaseState lease = lease(program);
         lease.link = from;
         lease.handles = handles;
-        count(lease, from);
         send(from, new RenewedMessage(state.map().version(), shortages));
     }
 
@@ -224,7 +214,6 @@ final class LeaseManager {
         lease.ending = true;
         proposals.commit(new DirectoryRecord.ExpireProgram(program, boundary), () -> {
             leases.remove(program);
-            if (lease.token != null) usersOfToken.merge(lease.token, -1, Integer::sum);
             Runnable tell = () -> {
                 if (lease.link != null) sendExpired(program, lease.link);
             };
