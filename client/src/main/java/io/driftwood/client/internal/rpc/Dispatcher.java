@@ -17,8 +17,10 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.PassedReplyMessage;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ public final class Dispatcher implements OutcomeHandler {
     private final ForwardingCache forwarding;
     private final RequestListener listener;
     private final PassedReplies passed;
+    private final Map<Request, WaitingWrite> waiting = new HashMap<>();
     private long lastClaim;
 
     public Dispatcher(
@@ -372,25 +375,24 @@ public final class Dispatcher implements OutcomeHandler {
         // One that holds locks elsewhere is part of a transaction, which has a claim of its own.
         boolean mayClaim = request.writes && request.mayWait() && !request.mayLeaveNeighbour;
         if (request.ended || !mayClaim || request.retries < TRIES_BEFORE_CLAIMING) return;
-        if (request.waiting != null && !request.waiting.isAt(shard)) withdrawClaim(request);
-        if (request.waiting == null) request.waiting = new WaitingWrite(--lastClaim, shard);
-        submit(request.waiting.claim(request), loop.now() + WaitingWrite.LIFE_NS);
+        if (waiting.containsKey(request) && !waiting.get(request).isAt(shard)) withdrawClaim(request);
+        WaitingWrite write = waiting.computeIfAbsent(request, none -> new WaitingWrite(--lastClaim, shard));
+        submit(write.claim(request), loop.now() + WaitingWrite.LIFE_NS);
     }
 
     private void withdrawClaim(Request request) {
-        WaitingWrite waiting = request.waiting;
-        request.waiting = null;
-        if (waiting != null) submit(waiting.withdrawal(), loop.now() + WaitingWrite.LIFE_NS);
+        WaitingWrite write = waiting.isEmpty() ? null : waiting.remove(request);
+        if (write != null) submit(write.withdrawal(), loop.now() + WaitingWrite.LIFE_NS);
     }
 
     /** X9. A plain call has no place in the queue, which may never empty. So it gives way only for a while. */
     private void giveWay(Request request, int shard) {
-        if (request.queuesForClaims() && request.waiting == null) {
+        if (request.queuesForClaims() && !waiting.containsKey(request)) {
             decline(request, Outcome.CLAIMED);
             return;
         }
         long patienceNs = Math.min(MAX_GIVING_WAY_NS, (request.deadlineNs - request.startNs) / 4);
-        if (request.waiting != null || loop.now() - request.startNs > patienceNs) request.ignoreClaims();
+        if (waiting.containsKey(request) || loop.now() - request.startNs > patienceNs) request.ignoreClaims();
         retryAfterMove(request, shard, "transactions are queueing for the object");
     }
 

@@ -71,10 +71,6 @@ public abstract class Request {
     @Nullable
     Sequencer sequencer;
 
-    /** Null unless it has claimed its targets. */
-    @Nullable
-    WaitingWrite waiting;
-
     @Nullable
     SpanRecorder trace;
 
