@@ -29,6 +29,7 @@ public final class Batch {
     private static final Result.Decoder<byte[]> BYTES = (call, in) -> in.bytes();
 
     private final ClientCall call;
+    private final boolean visitsNeighbour;
     private List<Ref> created = List.of();
 
     /** How many bytes of the request belong to operations that were accepted whole. */
@@ -38,6 +39,7 @@ public final class Batch {
         this.call = call;
         call.where(place.where());
         // Visiting the neighbour makes the request follow it, if it has migrated.
+        visitsNeighbour = place.neighbour != null && !place.neighbour.isPending();
         if (place.neighbour != null) call.begin(Op.VISIT).target(place.neighbour);
         end();
     }
@@ -239,6 +241,7 @@ public final class Batch {
     /** Sends the batch, with the future of its last result. */
     <T> CompletableFuture<T> send(Result<T> last) {
         call.settleNames(created);
+        if (visitsNeighbour) call.leaveNeighbourForOtherTargets();
         return call.send(last);
     }
 

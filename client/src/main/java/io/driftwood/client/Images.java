@@ -15,11 +15,6 @@ import java.util.function.Consumer;
 final class Images {
     private Images() {}
 
-    /** The image itself stays as it is. */
-    static byte[] after(Access write, byte[] image) {
-        return apply(write, image.clone());
-    }
-
     /** It uses up the image. This runs on the client's loop, so it may cost no more than it would at the shard. */
     static byte[] afterAll(List<Access> writes, byte[] image) {
         long rewrittenBytes = 0;
@@ -35,7 +30,7 @@ final class Images {
     }
 
     /** Changes the image in place if a shard would, and otherwise makes another. */
-    private static byte[] apply(Access write, byte[] image) {
+    static byte[] apply(Access write, byte[] image) {
         long header = Bytes.i64(image, 0);
         if (ObjectLayout.isImmutable(header)) throw new BadArgumentException("the object is immutable");
         if (write instanceof Access.SetRef set) {

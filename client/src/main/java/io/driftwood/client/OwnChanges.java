@@ -20,6 +20,9 @@ final class OwnChanges {
     private final long start;
     private final ReadPath path;
     private final Map<Long, View> known = new HashMap<>();
+    /** As this walk has found them. An object that many others point to is worked out only once. */
+    private final Map<Long, View> changed = new HashMap<>();
+
     private final Set<Long> asked = new HashSet<>();
     private final List<CompletableFuture<View>> reads = new ArrayList<>();
     private int objects;
@@ -30,7 +33,7 @@ final class OwnChanges {
 
         /** The object as the transaction will leave it, given how it was read. Null if it is neither read nor new. */
         @Nullable
-        View changed(long id, @Nullable View read, ReadPath path);
+        View changed(long id, @Nullable View read);
     }
 
     OwnChanges(Source source, long start, ReadPath path) {
@@ -49,6 +52,7 @@ final class OwnChanges {
         try {
             for (CompletableFuture<View> read : reads) read.join().forEach(view -> known.put(view.id(), view));
             reads.clear();
+            changed.clear();
             objects = 0;
             View root = visit(start, path);
             if (reads.isEmpty()) result.complete(root);
@@ -73,8 +77,9 @@ final class OwnChanges {
     private @Nullable View find(long id, ReadPath then) {
         if (id == Refs.NULL) return null;
         if (objects++ > Limit.PATH_OBJECTS.max()) throw new BadArgumentException(Limit.PATH_OBJECTS.reached());
-        View view = source.changed(id, known.get(id), then);
-        if (view == null) return null;
+        View alone = changed.computeIfAbsent(id, first -> source.changed(id, known.get(id)));
+        if (alone == null) return null;
+        View view = alone.along(then);
         for (int index = 0; index < then.edges.length; index++) {
             ReadPath.Edge edge = then.edges[index];
             switch (edge.reach()) {

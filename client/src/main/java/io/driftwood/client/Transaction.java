@@ -13,6 +13,7 @@ import io.driftwood.wire.Utf8;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +40,8 @@ public final class Transaction {
     private final List<Access> writes = new ArrayList<>(2);
     /** By name, as the owner's {@link HandleOwner#created} is. An image is empty until it is defined. */
     private final List<ChangeSet.NewObject> created = new ArrayList<>();
+    /** The new objects whose images no view shares, and so can be written in place. */
+    private final BitSet unshown = new BitSet(0);
     /** Handles of other scopes that it names. */
     private final List<Ref> borrowed = new ArrayList<>(4);
     /** How many of those it holds itself already. */
@@ -86,6 +89,7 @@ public final class Transaction {
     /** A {@link #readAsync} that shows the changes made so far and none that come later, for what reads as it is consumed. */
     public synchronized BiFunction<Ref, ReadPath, CompletableFuture<View>> readerAsOfNow() {
         checkRunning();
+        unshown.clear();
         Changes soFar = new Changes(writes.size(), List.copyOf(created));
         return soFar::readAsync;
     }
@@ -219,16 +223,19 @@ public final class Transaction {
         }
 
         @Override
-        public @Nullable View changed(long id, @Nullable View read, ReadPath path) {
+        public @Nullable View changed(long id, @Nullable View read) {
             synchronized (Transaction.this) {
                 keepBorrowed();
-                if (Refs.isName(id)) return new View(owner, id, 0, newImage(id), 0, path);
-                if (read == null) return null;
+                if (Refs.isName(id)) {
+                    unshown.clear(Refs.slot(id));
+                    return new View(owner, id, 0, newImage(id), 0, ReadPath.NONE);
+                }
+                if (read == null || writesTo(id).isEmpty()) return read;
                 List<Access> own = writesTo(id).stream()
                         .filter(at -> at < writeCount)
                         .map(writes::get)
                         .toList();
-                return new View(owner, id, read.shard(), Images.afterAll(own, read.image()), 0, path);
+                return new View(owner, id, read.shard(), Images.afterAll(own, read.image()), 0, ReadPath.NONE);
             }
         }
     }
@@ -322,7 +329,13 @@ public final class Transaction {
 
     private synchronized void write(Ref object, Access write) {
         if (isNew(object)) {
-            setImage(object, Images.after(write, image(object)));
+            int name = Refs.slot(object.id);
+            setImage(
+                    object,
+                    Images.apply(
+                            write,
+                            unshown.get(name) ? image(object) : image(object).clone()));
+            unshown.set(name);
             return;
         }
         writes.add(write);

@@ -197,6 +197,11 @@ public final class View {
         return chain;
     }
 
+    /** The same bytes, for a read of another path to fill in. */
+    View along(ReadPath other) {
+        return new View(owner, id, shard, bytes, at, other);
+    }
+
     byte[] image() {
         return Arrays.copyOfRange(bytes, at, at + size());
     }

@@ -15,6 +15,7 @@ import io.driftwood.client.Stage.Sent;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
+import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,6 +57,23 @@ class TransactionFailuresTest {
 
     private static Writer error(Outcome outcome) {
         return new Writer().code(outcome).bytes(new Writer().string("no").toArray());
+    }
+
+    /** X9. The lock may be stuck, and a claim on the other object would hold up its users for as long. */
+    @Test
+    void aWriteThatWaitsClaimsOnlyWhatItFoundLocked() {
+        Ref compared = stage.lend(scope, id(1, 2));
+        var unused = scope.batch().expectLong(compared, 0, 0).setLong(a, 0, 1).commitAsync();
+        for (int tries = 0; tries < 2; tries++) {
+            answerWrite(1, outcome(Outcome.LOCKED, 0, a.id()));
+            stage.pass(2);
+        }
+        answerWrite(1, outcome(Outcome.LOCKED, 0, a.id()));
+        Reader claim = Reader.of(stage.one(MessageType.WRITE).requests().get(0));
+        assertEquals(Op.CLAIM, Op.read(claim));
+        claim.skip(2 * Long.BYTES + Short.BYTES);
+        assertEquals(1, claim.i32());
+        assertEquals(a.id(), claim.i64());
     }
 
     /** The participant refuses the write before the home has said that a, which led the body to make it, is stale. */

@@ -94,7 +94,7 @@ final class LockTable {
         long rank = writer == null ? Long.MIN_VALUE : writer.id.rank();
         List<Long> ranks = readers.get(ref);
         if (ranks != null) rank = Math.max(rank, ranks.getLast());
-        return new RequestFailure(Outcome.LOCKED, rank);
+        return new RequestFailure(Outcome.LOCKED, rank, ref);
     }
 
     /** Until {@link #endRequest}, locks are taken for this transaction. */

@@ -203,7 +203,7 @@ final class ShardModel {
                 .mapToLong(holder -> new TransactionId(1, holder.getKey()).rank())
                 .max()
                 .orElseThrow();
-        throw new RequestFailure(Outcome.LOCKED, rank);
+        throw new RequestFailure(Outcome.LOCKED, rank, ref);
     }
 
     private void checkSettled(long ref) {

@@ -1,11 +1,13 @@
 package io.driftwood.embedded;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
@@ -14,6 +16,7 @@ import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.wire.Limit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,37 @@ class OwnWritesTest {
             });
             assertEquals(-1, views.get(0).getLong(0));
             assertEquals(FIELDS - 1, views.get(1).getLong(FIELDS - 1));
+        }
+    }
+
+    @Test
+    void soAreThoseToANewOne(Driftwood heap) {
+        try (Scope scope = heap.scope()) {
+            List<View> views = scope.transact(tx -> {
+                Ref large = tx.create(Draft.of(0, 0, Limit.LONG_FIELDS.max(), 0));
+                tx.setLong(large, 0, -1);
+                View early = tx.read(large);
+                for (int field = 0; field < Limit.LONG_FIELDS.max(); field++) tx.setLong(large, field, field);
+                return List.of(early, tx.read(large));
+            });
+            assertEquals(-1, views.get(0).getLong(0));
+            assertEquals(FIELDS, scope.getLong(views.get(1).ref(), FIELDS));
+        }
+    }
+
+    /** A copy for each of them would be 16 GB. */
+    @Test
+    void aLargeObjectThatManyPointToIsWorkedOutOnce(Driftwood heap) {
+        try (Scope scope = heap.scope()) {
+            Ref large = scope.allocate(Draft.of(0, 0, FIELDS, 0));
+            Ref[] many = new Ref[20_000];
+            Arrays.fill(many, large);
+            View list = scope.transact(tx -> {
+                tx.setLong(large, 0, 7);
+                return tx.read(tx.create(Draft.of().refs(many)), ReadPath.each(ReadPath.NONE));
+            });
+            for (View each : list.followEach())
+                assertEquals(7, requireNonNull(each).getLong(0));
         }
     }
 

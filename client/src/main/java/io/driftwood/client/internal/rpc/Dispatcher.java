@@ -305,7 +305,7 @@ public final class Dispatcher implements OutcomeHandler {
             }
             case FROZEN -> awaitObject(request, shard, outcome, "the object is being migrated");
             case LOCKED -> {
-                if (request.mayWaitForLocks(in.i64())) awaitLocks(request, shard);
+                if (request.mayWaitForLocks(in.i64())) awaitLocks(request, shard, in.i64());
                 else decline(request, outcome);
             }
             case CLAIMED -> giveWay(request, shard);
@@ -370,14 +370,14 @@ public final class Dispatcher implements OutcomeHandler {
         else decline(request, outcome);
     }
 
-    private void awaitLocks(Request request, int shard) {
+    private void awaitLocks(Request request, int shard, long locked) {
         retryAfterMove(request, shard, "the object is locked by a transaction");
         // One that holds locks elsewhere is part of a transaction, which has a claim of its own.
         boolean mayClaim = request.writes && request.mayWait() && !request.mayLeaveNeighbour;
         if (request.ended || !mayClaim || request.retries < TRIES_BEFORE_CLAIMING) return;
         if (waiting.containsKey(request) && !waiting.get(request).isAt(shard)) withdrawClaim(request);
         WaitingWrite write = waiting.computeIfAbsent(request, none -> new WaitingWrite(--lastClaim, shard));
-        submit(write.claim(request), loop.now() + WaitingWrite.LIFE_NS);
+        submit(write.claim(locked, loop.now()), loop.now() + WaitingWrite.LIFE_NS);
     }
 
     private void withdrawClaim(Request request) {

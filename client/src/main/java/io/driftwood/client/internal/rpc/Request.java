@@ -148,6 +148,11 @@ public abstract class Request {
         mayLeaveNeighbour = true;
     }
 
+    /** Its first operation visits a neighbour, to say where it should run. If it has other targets, they say that instead. */
+    public final void leaveNeighbourForOtherTargets() {
+        if (IntStream.range(1, count).anyMatch(i -> use(i) == Use.TARGET)) leaveNeighbour();
+    }
+
     /** Takes out the visit. The neighbour is still held, since a report may be part of the way through the references. */
     final void leaveNeighbour() {
         int visitBytes = 1 + Long.BYTES;

@@ -2,14 +2,13 @@ package io.driftwood.client.internal.rpc;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
-import io.driftwood.client.internal.rpc.Request.Use;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Reader;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * X9: the claim of one write that keeps finding its objects locked. Transactions that come later then queue behind it, so
+ * X9: the claim of one write that keeps finding objects locked. Transactions that come later then queue behind it, so
  * the locks run out. It never waits for its own turn: it writes as soon as it can.
  */
 final class WaitingWrite {
@@ -19,6 +18,10 @@ final class WaitingWrite {
     private final long number;
 
     private final int shard;
+
+    /** When each was last found locked. To claim any other would hold up its users for as long as some lock is stuck. */
+    private final Map<Long, Long> metAtNs = new LinkedHashMap<>();
+
     private long timestamp;
 
     WaitingWrite(long number, int shard) {
@@ -30,10 +33,11 @@ final class WaitingWrite {
         return shard == other;
     }
 
-    Request claim(Request write) {
+    Request claim(long locked, long nowNs) {
+        metAtNs.values().removeIf(thenNs -> nowNs - thenNs > Limit.CLAIM_MS.max() * MS);
+        if (metAtNs.size() < Limit.CLAIMED_OBJECTS.max() || metAtNs.containsKey(locked)) metAtNs.put(locked, nowNs);
         Map<Long, Boolean> objects = new LinkedHashMap<>();
-        for (int i = 0; i < write.refCount() && objects.size() < Limit.CLAIMED_OBJECTS.max(); i++)
-            if (write.use(i) == Use.TARGET) objects.put(write.aim(i), true);
+        for (long object : metAtNs.keySet()) objects.put(object, true);
         return new ClaimRequest(shard, number, timestamp, LIFE_NS / MS, objects) {
             @Override
             protected void onReply(Reader in) {
