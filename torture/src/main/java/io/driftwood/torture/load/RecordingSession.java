@@ -266,7 +266,9 @@ final class RecordingSession implements AutoCloseable {
             for (long due = System.nanoTime(); isRunning(); ) {
                 due = Math.max(due, System.nanoTime() - 50_000_000)
                         + (long) (random().nextExponential() * 1e9 / perSecond);
-                LockSupport.parkNanos(due - System.nanoTime());
+                // At a low rate the next may be due in a minute. Slept through, that would pass for a call that hangs.
+                for (long left; isRunning() && (left = due - System.nanoTime()) > 0; )
+                    LockSupport.parkNanos(Math.min(left, 200_000_000));
                 if (!room.tryAcquire()) continue;
                 start(() -> {
                     inScope(task);
