@@ -17,10 +17,8 @@ import io.driftwood.storage.StorageSettings;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -72,16 +70,20 @@ public final class Restore {
     private static List<Path> dataDirectories(Path from) throws IOException {
         if (!Files.isDirectory(from)) throw new IllegalArgumentException("there is no directory " + from);
         List<Path> found = new ArrayList<>();
-        try (Stream<Path> paths = Files.walk(from, MAX_DEPTH, FileVisitOption.FOLLOW_LINKS)) {
-            for (Path path : paths.filter(Files::isDirectory).sorted().toList()) {
-                if (Seal.measure(path).keySet().stream().anyMatch(file -> file.startsWith("record-"))) found.add(path);
-            }
-        } catch (UncheckedIOException e) {
-            throw new IOException(e.getMessage(), e);
-        }
+        search(from, MAX_DEPTH, found);
         if (found.isEmpty() || found.contains(from))
             throw new IllegalArgumentException(from + " must hold a copy of each node's data directory");
         return found;
+    }
+
+    private static void search(Path directory, int depth, List<Path> found) throws IOException {
+        List<Path> entries = list(directory);
+        if (entries.stream()
+                .anyMatch(entry -> Files.isRegularFile(entry)
+                        && String.valueOf(entry.getFileName()).startsWith("record-"))) found.add(directory);
+        for (Path entry : entries) {
+            if (depth > 0 && Files.isDirectory(entry)) search(entry, depth - 1, found);
+        }
     }
 
     private void checkSealed(Path directory) throws IOException {
@@ -116,8 +118,7 @@ public final class Restore {
     /** @param to a directory that is empty, or is not there */
     public void writeTo(Path to, String name) throws IOException {
         List<SavedCluster> owners = backup.restoreAs(name, new SecureRandom());
-        if (Files.exists(to) && !list(to).stream().allMatch(each -> each.endsWith("lost+found")))
-            throw new IllegalArgumentException(to + " is not empty");
+        if (Files.exists(to) && !list(to).isEmpty()) throw new IllegalArgumentException(to + " is not empty");
         if (to.toAbsolutePath().normalize().startsWith(from.toAbsolutePath().normalize()))
             throw new IllegalArgumentException(to + " is inside the backup");
         Files.createDirectories(to, OwnerOnly.DIRECTORY);
@@ -167,9 +168,12 @@ public final class Restore {
         }
     }
 
+    /** Without what a volume has at its top, which only root can read. */
     private static List<Path> list(Path directory) throws IOException {
         try (Stream<Path> entries = Files.list(directory)) {
-            return entries.toList();
+            return entries.filter(entry -> !entry.endsWith("lost+found"))
+                    .sorted()
+                    .toList();
         }
     }
 
