@@ -19,7 +19,8 @@ of those would need to know how far that time went. etcd's restore makes a new c
 - **One command sees all the directories,** since only that can show that one is missing or from another time. It costs a second copy of the backup, in one place.
 - **A mixed backup is found by incarnations.** Each node keeps a list of its own starts, and each log names its members' incarnations. A directory that does not
   know of a start that another names was copied before that other stopped. This also finds a backup that was taken one node at a time, and does not mind a
-  stop in the middle of an election or a move.
+  stop in the middle of an election or a move. A member can also take a new identity while its process runs, for which the outside check saw a sound
+  backup refused. So such an identity keeps 24 bits of its process's, and those are what is compared.
 - **A node that stops lists its files** (`Seal`). That shows that a copy is not of a running node, and whether files have been lost or added since.
 
 ## Copying directories back by hand

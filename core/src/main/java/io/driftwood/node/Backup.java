@@ -82,7 +82,7 @@ public final class Backup {
         for (LogEnd log : later.logs().values()) {
             for (Identity member : log.configuration().members()) {
                 DirectoryCopy copy = byNode.get(member.node());
-                if (copy != null && !copy.hasRun(member.incarnation()))
+                if (copy != null && !copy.hasRun(member))
                     throw refusal("mixed: " + later.place() + " knows of a start of node " + member.node() + " that "
                             + copy.place() + " does not. They were not copied while all nodes were stopped together");
             }

@@ -1,6 +1,7 @@
 package io.driftwood.node;
 
 import io.driftwood.raft.config.Configuration;
+import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.log.EntryCache;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.storage.GroupLog;
@@ -46,8 +47,8 @@ public record DirectoryCopy(String place, SavedCluster owner, long[] starts, Sor
         return new DirectoryCopy(place, owner, StartHistory.load(storage), logs);
     }
 
-    boolean hasRun(long incarnation) {
-        return Arrays.stream(starts).anyMatch(start -> start == incarnation);
+    boolean hasRun(Identity member) {
+        return Arrays.stream(starts).anyMatch(member::isOfProcess);
     }
 
     boolean hasWhole(int group) {

@@ -186,6 +186,19 @@ class BackupTest {
         }
     }
 
+    /** Such a member has an identity that is not its process's. */
+    @Test
+    void aBackupIsTakenAfterMembersHaveLeftANodeAndComeBack() {
+        start(4);
+        assertTrue(cluster.command(AdminCommand.DRAIN, "n2").ok());
+        cluster.await("empty", () -> cluster.node("n2").members().isEmpty());
+        assertTrue(cluster.command(AdminCommand.UNDRAIN, "n2").ok());
+        cluster.await("refilled", () -> !cluster.node("n2").members().isEmpty());
+        cluster.awaitSettled(4);
+        restore(stopAndCopy(4));
+        cluster.awaitSettled(4);
+    }
+
     @Test
     void aRestoredClusterNeedsAnotherName() {
         start(3);

@@ -44,6 +44,6 @@ record RaftContext(
     }
 
     Identity newIdentity() {
-        return new Identity(node(), random.nextLong() | 1);
+        return process.another(random);
     }
 }

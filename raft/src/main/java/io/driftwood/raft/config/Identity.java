@@ -2,6 +2,7 @@ package io.driftwood.raft.config;
 
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.random.RandomGenerator;
 
 /**
  * Who votes and acknowledges. An identity never outlives its process, so all that it has promised is in memory and
@@ -10,6 +11,20 @@ import io.driftwood.wire.Writer;
  * @param incarnation drawn at random, and never 0
  */
 public record Identity(int node, long incarnation) {
+    /** The bits that all the identities of one process share, by which a backup tells which start of a node a log knows. */
+    private static final long PROCESS_BITS = (1 << 24) - 1;
+
+    private static final long NEVER_ZERO = 1L << 62;
+
+    /** For a member that begins anew within this identity's process. */
+    public Identity another(RandomGenerator random) {
+        return new Identity(node, (random.nextLong() & ~PROCESS_BITS) | NEVER_ZERO | (incarnation & PROCESS_BITS));
+    }
+
+    public boolean isOfProcess(long processIncarnation) {
+        return ((incarnation ^ processIncarnation) & PROCESS_BITS) == 0;
+    }
+
     public void write(Writer out) {
         out.i32(node).i64(incarnation);
     }
