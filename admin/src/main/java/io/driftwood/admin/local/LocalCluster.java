@@ -31,6 +31,8 @@ public final class LocalCluster implements AutoCloseable {
     private static final int SEEDS = 3;
     private static final Duration START_PATIENCE = Duration.ofMinutes(3);
 
+    private static final Duration OPERATOR_PATIENCE = Duration.ofSeconds(10);
+
     private final ClusterPlan plan;
     private final ClusterDirectory home;
     private final String name;
@@ -67,12 +69,36 @@ public final class LocalCluster implements AutoCloseable {
         try {
             for (int i = 0; i < plan.nodes; i++) cluster.addNode();
             cluster.foundIfNew();
-            cluster.awaitSettled(START_PATIENCE);
+            if (!plan.detached) cluster.awaitSettled(START_PATIENCE);
         } catch (RuntimeException e) {
             cluster.close();
             throw e;
         }
+        if (plan.detached) cluster.awaitSettledOrOperator();
         return cluster;
+    }
+
+    /** If it fails, the nodes are left running: a cluster that has lost a disk while it was down may need a command. */
+    private void awaitSettledOrOperator() {
+        Predicate<ClusterStatus> isSettled = settledFromNow();
+        long deadlineNs = System.nanoTime() + OPERATOR_PATIENCE.toNanos();
+        try {
+            ClusterStatus status = await(
+                    "settle",
+                    START_PATIENCE,
+                    now -> isSettled.test(now) || (System.nanoTime() - deadlineNs > 0 && needsOperator(now)));
+            if (needsOperator(status))
+                throw new CommandException("the cluster needs an operator:\n" + StatusText.of(status));
+        } catch (CommandException e) {
+            operator.close();
+            throw new CommandException(
+                    e.getMessage() + "\nIts nodes are left running, until `driftwood cluster down`.");
+        }
+    }
+
+    private static boolean needsOperator(ClusterStatus status) {
+        return status.problems().stream()
+                .anyMatch(problem -> problem.contains("only an operator") || problem.contains("driftwood restore"));
     }
 
     private void foundIfNew() {
@@ -279,8 +305,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every running node has been heard from since this call, and every group is as it should be. */
     public ClusterStatus awaitSettled(Duration patience) {
+        return await("settle", patience, settledFromNow());
+    }
+
+    private Predicate<ClusterStatus> settledFromNow() {
         long beganNs = System.nanoTime();
-        return await("settle", patience, status -> {
+        return status -> {
             long waitedMs = (System.nanoTime() - beganNs) / 1_000_000;
             List<String> heard = status.nodes().stream()
                     .filter(node -> node.state() != ClusterStatus.NodeState.SILENT
@@ -291,7 +321,7 @@ public final class LocalCluster implements AutoCloseable {
             return status.ready()
                     && status.settled()
                     && started.stream().map(this::address).allMatch(heard::contains);
-        });
+        };
     }
 
     /**

@@ -84,15 +84,21 @@ class FoundingTest extends ClusterCase {
     }
 
     @Test
-    void aLocalClusterIsNotFoundedAgainAndIsStoppedWhateverIsMissing() {
+    void aLocalClusterIsNotFoundedAgainAndIsStoppedWhateverIsMissing() throws IOException {
         Path home = directory().resolve("b");
         closing(() -> LocalCluster.stopAll(home));
         var driftwood = new Commands(directory());
         driftwood.succeeds("cluster up --dir b --nodes 4 --memory 256m --port " + lowestPort(), "Started");
         LocalCluster.stopAll(home);
         LocalCluster.delete(home.resolve("node-2"));
-        driftwood.succeeds("cluster up --dir b --memory 256m", "4 of 4 nodes up");
-        driftwood.succeeds("cluster down --dir b", "Stopped 4 nodes");
+        // A lost disk and a restart together take a command, which takes running nodes.
+        driftwood.fails("cluster up --dir b --memory 256m", "needs an operator", "left running");
+        ProcessHandle second = ProcessHandle.of(Long.parseLong(
+                        Files.readString(home.resolve("node-2/pid")).split(" ", 2)[0]))
+                .orElseThrow();
+        second.destroyForcibly();
+        LocalCluster.delete(home.resolve("node-2"));
+        driftwood.succeeds("cluster down --dir b", "Stopped 3 nodes");
 
         for (int node = 1; node <= 4; node++)
             LocalCluster.delete(home.resolve("node-" + node).resolve("data"));
