@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link.Role;
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Reader;
@@ -16,7 +17,10 @@ import io.driftwood.wire.RemovalPlan.Action;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.AskMessage;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +69,38 @@ class RefilledDiskTest {
                         .filter(step -> step.group() == SHARD)
                         .map(RemovalPlan.Step::action)
                         .toList());
+    }
+
+    /** docs/operations.md: to move a file out of the directory "counts as one lost disk". */
+    @Test
+    @KnownBug("tester-ops-3")
+    void norDoesOneThatHasLostTheNewestPartOfItsLog() {
+        cluster.kill("n2");
+        Map<String, byte[]> files = new TreeMap<>();
+        cluster.files("n2").forEach((name, bytes) -> files.put(name, bytes.clone()));
+        cluster.start("n2");
+        cluster.awaitSettled(3);
+        cluster.kill("n3");
+        cluster.run(2000 * MS);
+        cluster.files("n2").forEach((name, bytes) -> {
+            if (name.startsWith("record-")) files.put(name, bytes.clone());
+        });
+        cluster.destroy("n1");
+        cluster.destroy("n2");
+        cluster.giveFiles("n2", files);
+        cluster.start("n3");
+        // It must still know after another restart.
+        cluster.start("n2");
+        cluster.run(1000 * MS);
+        cluster.kill("n2");
+        cluster.start("n2");
+        cluster.run(5000 * MS);
+        TestCluster.Answer answer = cluster.ask("n2", Role.OPERATOR, AdminCommand.RECOVER, "gone 1");
+        List<RemovalPlan.Step> steps =
+                RemovalPlan.read(Reader.of(answer.bytes())).steps();
+        assertEquals(
+                Collections.nCopies(4, Action.FORCE_WITH_LOSS),
+                steps.stream().map(RemovalPlan.Step::action).toList());
     }
 
     /** With two disks lost, only an operator may make it go on, and in a new epoch (H2). */
