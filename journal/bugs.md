@@ -779,9 +779,9 @@ committed entries, and the real configuration had no majority. A member that is 
 
 ## A node stayed out of disk
 
-**Open.** Seed 950105 at e98137f, "the cluster does not repair itself". With a `disk` setting of 256 KB, and after several returns to an old disk, one node had a write to its log refused for lack of room, and then a checkpoint.
+**Fixed**, as [storage-6](bugs/storage-6.md). Seed 950105 at e98137f, "the cluster does not repair itself". With a `disk` setting of 256 KB, and after several returns to an old disk, one node had a write to its log refused for lack of room, and then a checkpoint.
 With no checkpoint it could trim nothing, and it acknowledged nothing for the remaining 41 s. The other two served on. The reserve is there to prevent this.
-A trace shows the log at 244 to 257 KB for a state of 5 KB, and still growing in steps of 1,344 bytes while `logRoomBytes` was negative. So something appends without asking for room, and the log was hardly being trimmed. Neither has been found.
+A trace shows the log at 244 to 257 KB for a state of 5 KB, and still growing in steps of 1,344 bytes while `logRoomBytes` was negative. So something appends without asking for room, and the log was hardly being trimmed. Both were checkpoints that freed nothing.
 
 ## `recover --gone` did not force a shard that had lost one disk
 

@@ -80,9 +80,10 @@ that, and the state was allowed no growth at all. The same sum would have stoppe
 
 - A program that takes each byte as the node frees it defeats the reserve, and so may a file system that copies on write.
 - The reserve is written at 50 MB/s, and three times as fast as the state grows. A disk that is filled before it holds the first checkpoints may need an operator.
-- A lone member whose disk has become too small for its state takes no entries, so it does not see the state shrink. It needs room, or to be moved.
+- A lone member whose disk has become too small for its state takes no entries. It is sent a copy if the state shrinks ([storage-5](bugs/storage-5.md)), and otherwise needs room, or to be moved.
 
 ## How it is tested
 
 `DiskLimitTest` has real processes: with a setting, and on file systems that a filler takes for good, with a restart of all on them (that needs the right to mount).
 `FullDisksTest` does the latter in the simulator, also before the reserve is whole. Three seeds in ten have a tight setting, which `DiskBoundCheck` compares with the simulated disk's own count.
+`StuckDisksTest` has the ways in which a node once stayed out of room, and `TightDisksTest` draws more of them at random.

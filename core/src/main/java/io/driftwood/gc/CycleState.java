@@ -211,6 +211,11 @@ public final class CycleState {
                 + 8L * remoteSatb.size();
     }
 
+    /** At most, for a heap whose bitmaps have so many words. */
+    public long checkpointBytes(int words) {
+        return Long.BYTES * (4L * words + remoteSatb.size());
+    }
+
     public void write(ChunkedBuffer out) {
         out.next().i64(cycle).code(phase).u8(partial ? 2 : opening ? 1 : 0).longs(present.toLongArray());
         out.next().i32(transitRoom).i64(remoteSatb.start()).i32((int) remoteSatb.size());

@@ -352,6 +352,11 @@ public final class Heap {
                 + extraBytes;
     }
 
+    /** What a checkpoint has besides {@link #bytes}. A slot is never given back, since it remembers its generation (H1). */
+    public long freeSlotBytes() {
+        return (long) Slots.BYTES * (slots.end() - slots.liveCount());
+    }
+
     /** M2: what the shard keeps besides objects, and is to count against its limit as they do. */
     public void setExtraBytes(long bytes) {
         extraBytes = bytes;

@@ -29,6 +29,8 @@ final class Pins {
     private final TreeSet<Ticket> byEnd =
             new TreeSet<>(Comparator.comparingLong(Ticket::endMs).thenComparingLong(Ticket::number));
 
+    private int rootBytes;
+
     /** @param endMs by the shard's clock */
     record Ticket(long number, long ref, long endMs) {}
 
@@ -37,8 +39,10 @@ final class Pins {
     }
 
     void setRoot(String name, long ref) {
+        int before = roots.size();
         if (ref == Refs.NULL) roots.remove(name);
         else roots.put(name, ref);
+        rootBytes += (roots.size() - before) * (Integer.BYTES + name.length() + Long.BYTES);
     }
 
     int rootCount() {
@@ -111,6 +115,11 @@ final class Pins {
         byEnd.forEach(ticket);
     }
 
+    /** About what {@link #write} would take. It only reads counters. */
+    long bytes() {
+        return rootBytes + 3L * Long.BYTES * tickets.size();
+    }
+
     void write(Writer out) {
         out.list(roots.entrySet(), (root, to) -> to.string(root.getKey()).i64(root.getValue()));
         out.list(
@@ -118,7 +127,7 @@ final class Pins {
     }
 
     void read(Reader in) {
-        for (int left = in.count(12); left > 0; left--) roots.put(in.string(), in.i64());
+        for (int left = in.count(12); left > 0; left--) setRoot(in.string(), in.i64());
         for (int left = in.count(24); left > 0; left--) add(new Ticket(in.i64(), in.i64(), in.i64()));
     }
 }

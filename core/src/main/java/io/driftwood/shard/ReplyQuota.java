@@ -68,6 +68,11 @@ final class ReplyQuota {
         heap.setExtraBytes(Math.max(0, keptBytes - ALLOWANCE_BYTES));
     }
 
+    /** What is kept, and does not count against the limit. */
+    long allowedBytes() {
+        return Math.min(keptBytes, ALLOWANCE_BYTES);
+    }
+
     /** How many more bytes of results a program may keep, beyond those that it holds. */
     int roomBytes(long heldBytes) {
         long free = freeBytes();

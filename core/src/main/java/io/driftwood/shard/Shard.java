@@ -261,6 +261,15 @@ public final class Shard implements StateMachine {
     }
 
     @Override
+    public long unlimitedBytes() {
+        return state.heap.freeSlotBytes()
+                + state.collector.cycleBytes()
+                + state.sessions.quota.allowedBytes()
+                + state.pins.bytes()
+                + state.outbox.bytes();
+    }
+
+    @Override
     public void close() {
         stopLeading();
         state.sessions.close();

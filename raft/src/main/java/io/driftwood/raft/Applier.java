@@ -63,6 +63,16 @@ final class Applier {
         return checkpointer;
     }
 
+    /** What a checkpoint would take now. */
+    long checkpointBytes() {
+        return checkpointer.nextBytes(machine());
+    }
+
+    /** The entries that are committed, and that {@link #checkpointBytes} knows nothing of yet. */
+    long unappliedBytes() {
+        return log.bytes(Math.max(appliedIndex, log.checkpointIndex()), log.commitIndex());
+    }
+
     long appliedIndex() {
         return appliedIndex;
     }
@@ -152,6 +162,7 @@ final class Applier {
         } else if (reader.isDone()) {
             reader.close();
             loading = null;
+            checkpointer.loaded(target);
         }
         return damage != null || loading == null;
     }

@@ -40,6 +40,7 @@ final class Checkpointer {
     private final long firstAtNs;
     private boolean hasBegunOne;
     private boolean wasRehearsal;
+    private boolean isWanted;
     private long retryAtNs;
 
     /** The machine's own idea of its size when the latest checkpoint began, and how much larger than that it came out. */
@@ -77,8 +78,29 @@ final class Checkpointer {
     /** What a checkpoint would take now, erring on the high side. */
     long nextBytes(@Nullable StateMachine machine) {
         if (machine == null) return currentBytes();
-        long bytes = machine.sizeBytes() + excessBytes;
+        long bytes = machine.sizeBytes() + unlimitedBytes(machine);
         return bytes + bytes / 16;
+    }
+
+    /** How much of that no limit counts. Of a state that is not loaded, it could be all. */
+    long unlimitedBytes(@Nullable StateMachine machine) {
+        return machine == null ? currentBytes() : machine.unlimitedBytes() + excessBytes;
+    }
+
+    /** The machine has been restored from the current checkpoint. */
+    void loaded(StateMachine machine) {
+        excessBytes = Math.max(0, currentBytes() - machine.sizeBytes() - machine.unlimitedBytes());
+    }
+
+    /** Whether the current checkpoint is no larger than a new one could be. If it is, a new one is written soon. */
+    boolean ensureLean(StateMachine machine) {
+        boolean isLean = currentBytes() <= nextBytes(machine);
+        if (!isLean) request();
+        return isLean;
+    }
+
+    void request() {
+        isWanted |= writer == null;
     }
 
     /**
@@ -102,18 +124,23 @@ final class Checkpointer {
                         && log.bytes(from, appliedIndex) > context.settings().checkpointLogBytes())
                 || appliedIndex - from > maxEntries
                 || log.configurationsSinceCheckpoint() > MAX_CONFIGURATIONS
+                || isWanted
                 || (squeezed && log.baseIndex() == from);
+        DiskBudget budget = context.storage().budget();
+        if (budget.logRoomBytes() <= 0) due = makesRoom(appliedIndex, squeezed && log.baseIndex() == from);
         // Large ones take turns: each is then over sooner, and has less to copy on write. On a small disk all do,
         // since the reserve is for one at a time (S9).
-        DiskBudget budget = context.storage().budget();
         boolean takesTurns = isLarge || budget.isTight();
         if (((due && appliedIndex > from) || log.checkpointDamage() != null)
                 && writer == null
                 && context.nowNs() >= retryAtNs
+                && budget.mayBeginCheckpoint(nextBytes(machine))
                 && (!takesTurns || context.checkpoints().claim(this))) {
             writer = log.beginCheckpoint(log.positionAt(appliedIndex));
+            writer.expect(nextBytes(machine));
             source = machine.beginCheckpoint();
-            beganAtBytes = machine.sizeBytes();
+            beganAtBytes = machine.sizeBytes() + machine.unlimitedBytes();
+            isWanted = false;
             hasBegunOne = true;
             wasRehearsal = isRehearsal;
             spread = context.random().nextDouble(1, 1.25);
@@ -127,6 +154,15 @@ final class Checkpointer {
                 || context.storage().logDamage() != null;
         if (squeezed && isUrgent) forFollowers = from;
         log.release(Math.min(from, Math.min(spare, forFollowers)));
+    }
+
+    /**
+     * S9. Each checkpoint costs a record, so with no room none may be written that frees nothing. A member that has applied
+     * all that it can has one try, since the state may have shrunk, or its last entries may have to be repeated.
+     */
+    private boolean makesRoom(long appliedIndex, boolean holdsOldestSegment) {
+        if (appliedIndex < log.commitIndex()) return holdsOldestSegment && log.wouldFreeSegment(appliedIndex);
+        return holdsOldestSegment || context.storage().budget().isFull();
     }
 
     /**

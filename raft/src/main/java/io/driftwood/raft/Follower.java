@@ -6,7 +6,10 @@ import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.InstallSnapshotMessage;
 import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.raft.microraft.Consensus;
+import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.raft.snapshot.SnapshotReceiver;
+import io.driftwood.raft.snapshot.SnapshotSender;
+import io.driftwood.storage.DiskBudget;
 import io.driftwood.storage.StoredCheckpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,8 @@ final class Follower implements Role {
     private final RaftLog log;
     private final RaftPeer peer;
     private @Nullable SnapshotReceiver snapshot;
+    private long chunkNs;
+    private long refusedBytes;
 
     Follower(MemberContext member, RaftPeer peer) {
         this.member = member;
@@ -41,10 +46,38 @@ final class Follower implements Role {
         if (header.term() != log.term()) return;
         peer.timer().heard(header.from());
         if (snapshot == null || snapshot.term() != header.term() || snapshot.transfer() < chunk.transfer()) {
+            // Each try would leave more pages waiting in memory for the disk.
+            if (member.context().storage().isStalled()) return;
             closeSnapshot();
-            snapshot = new SnapshotReceiver(log, member.sender(), header, chunk.transfer(), this::install);
+            snapshot =
+                    new SnapshotReceiver(log, member.sender(), header, chunk.transfer(), this::admits, this::install);
         }
-        if (snapshot.transfer() == chunk.transfer()) snapshot.receive(chunk);
+        if (snapshot.transfer() != chunk.transfer()) return;
+        chunkNs = member.context().nowNs();
+        snapshot.receive(chunk);
+    }
+
+    private boolean isSnapshotForsaken(SnapshotReceiver receiver) {
+        TurnClock clock = member.context().clock();
+        return receiver.incomingBytes() > 0
+                && clock.silenceNs(chunkNs) > SnapshotSender.PATIENCE_ELECTIONS * clock.electionNs();
+    }
+
+    private boolean admits(long copyBytes) {
+        DiskBudget budget = member.context().storage().budget();
+        boolean fits = budget.admitCopy(member.applier().checkpointBytes(), copyBytes);
+        if (!fits && refusedBytes == 0) member.note("has no room yet for a copy of " + copyBytes + " bytes");
+        refusedBytes = fits ? 0 : copyBytes;
+        return fits && budget.mayBeginCheckpoint(copyBytes);
+    }
+
+    /** The size of a copy that it needs and has no room for, or 0. */
+    long refusedBytes() {
+        return refusedBytes;
+    }
+
+    long incomingBytes() {
+        return snapshot == null ? 0 : snapshot.incomingBytes();
     }
 
     private void install(StoredCheckpoint checkpoint) {
@@ -68,7 +101,10 @@ final class Follower implements Role {
 
     @Override
     public boolean endTurn() {
-        if (snapshot != null && snapshot.term() != log.term()) closeSnapshot();
+        // S9. Half a copy that nobody will finish must not keep its room.
+        if (snapshot != null && (snapshot.term() != log.term() || isSnapshotForsaken(snapshot))) closeSnapshot();
+        // A leader with a longer log may have made the copy needless.
+        if (refusedBytes > 0 && isCaughtUp()) refusedBytes = 0;
         // It does not campaign while its last term is still on its way to the disk: a slow disk would never win.
         if (peer.timer().isDue() && member.isVoter() && log.isDurable()) {
             peer.timer().campaigned();

@@ -10,6 +10,7 @@ import io.driftwood.raft.message.AppendOkMessage;
 import io.driftwood.raft.message.AppendRejectedMessage;
 import io.driftwood.raft.message.IncarnationReplyMessage;
 import io.driftwood.raft.message.InstallSnapshotAckMessage;
+import io.driftwood.raft.message.NoRoomMessage;
 import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.raft.message.ReadIndexAckMessage;
 import io.driftwood.raft.message.TimeoutNowMessage;
@@ -206,6 +207,7 @@ final class Leader implements Role {
             case APPEND_OK -> accepted(progress, header, appendOk.read(in));
             case APPEND_REJECTED -> progress.rejected(AppendRejectedMessage.read(in));
             case INSTALL_SNAPSHOT_ACK -> progress.snapshotAcknowledged(InstallSnapshotAckMessage.read(in));
+            case NO_ROOM -> progress.lacksRoom(NoRoomMessage.read(in));
             case READ_INDEX_ACK -> {
                 readIndex.answered(progress, readIndexAck.read(in).sequence());
                 if (readIndex.isLate()) overtake(progress, true);
@@ -338,9 +340,9 @@ final class Leader implements Role {
             transferee = null;
             return true;
         }
-        // One that can't read its disk may never apply the rest, and would keep the group waiting for as long.
+        // One whose disk is in trouble may never apply the rest, and would keep the group waiting for as long.
         boolean isDone =
-                member.applier().appliedIndex() == last || context.storage().readTrouble() != null;
+                member.applier().appliedIndex() == last || context.storage().trouble() != null;
         if (voter.matchIndex() == last
                 && isDone
                 && context.clock().reached(timeoutNowSentNs + settings.heartbeatNs() / 2)) {
@@ -363,7 +365,8 @@ final class Leader implements Role {
             long bytes = followers.get(i).stateLimitBytes();
             if (bytes > mostBytes && votersWithRoomFor(bytes) >= needed) mostBytes = bytes;
         }
-        return mostBytes;
+        // A member that is loading can't tell the two parts of its state apart, so each says how large both may be.
+        return serving == null ? mostBytes : Math.max(0, mostBytes - serving.unlimitedBytes());
     }
 
     private int votersWithRoomFor(long bytes) {

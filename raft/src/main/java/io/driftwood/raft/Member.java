@@ -223,7 +223,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
             case RECOVERY_VOTE_GRANTED -> {
                 if (recovery != null) recovery.granted(header);
             }
-            case APPEND_OK, APPEND_REJECTED, READ_INDEX_ACK, INSTALL_SNAPSHOT_ACK -> {
+            case APPEND_OK, APPEND_REJECTED, READ_INDEX_ACK, INSTALL_SNAPSHOT_ACK, NO_ROOM -> {
                 RaftPeer peer = role.peer();
                 if (role instanceof Leader leader && header.term() == leader.term()) leader.receive(header, in);
                 else if (peer != null) peer.receive(header, in);
@@ -319,10 +319,17 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         applier.checkpointer().review(machine, applier.appliedIndex(), maxEntries, squeezed, wantedIndex);
     }
 
+    /** The size of the copy that it is being sent, or 0. */
+    long incomingBytes() {
+        return role instanceof Follower follower ? follower.incomingBytes() : 0;
+    }
+
     void allowGrowth(long bytes) {
         StateMachine machine = applier.machine();
-        shared.setStateLimitBytes(
-                bytes + (machine == null ? applier.checkpointer().currentBytes() : machine.sizeBytes()));
+        long heldBytes = machine == null
+                ? applier.checkpointer().currentBytes()
+                : machine.sizeBytes() + machine.unlimitedBytes();
+        shared.setStateLimitBytes(heldBytes + bytes);
     }
 
     /** Gives away the leadership now, if any voter can take it, and avoids it from now on. */
@@ -403,6 +410,8 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         if (trouble != null) return trouble;
         if (applier.isUnloaded() && recovery == null)
             return "it stays on the disk, since the node has too little memory";
+        if (role instanceof Follower follower && follower.refusedBytes() > 0)
+            return "its disk has no room for a copy of " + Math.ceilDiv(follower.refusedBytes(), 1 << 20) + " MB";
         if (recovery == null) return mending();
         String problem = recovery.problem();
         String why = log.whySetAside();

@@ -82,7 +82,7 @@ final class MemberContext {
         avoidsLeading = true;
     }
 
-    /** How large this node's disk lets the state machine grow. */
+    /** How large this node's disk lets the state machine grow, with the part that no limit counts. */
     long stateLimitBytes() {
         return stateLimitBytes;
     }

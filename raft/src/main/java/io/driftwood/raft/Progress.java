@@ -10,6 +10,7 @@ import io.driftwood.raft.message.AppendOkMessage;
 import io.driftwood.raft.message.AppendRejectedMessage;
 import io.driftwood.raft.message.InstallSnapshotAckMessage;
 import io.driftwood.raft.message.MemberSender;
+import io.driftwood.raft.message.NoRoomMessage;
 import io.driftwood.raft.message.ReadIndexMessage;
 import io.driftwood.raft.snapshot.SnapshotSender;
 import io.driftwood.wire.Reader;
@@ -53,6 +54,7 @@ final class Progress {
     private final RaftContext context;
     private final ReplicationSettings settings;
     private final RaftLog log;
+    private final Applier applier;
     private final MemberSender sender;
     private final Identity to;
     private final LogCursor cursor;
@@ -110,6 +112,7 @@ final class Progress {
         context = member.context();
         settings = context.settings();
         log = member.log();
+        applier = member.applier();
         sender = member.sender();
         cursor = context.newCursor(log);
         settledIndex = nextIndex - 1;
@@ -318,15 +321,37 @@ final class Progress {
         if (previous > log.baseIndex()) {
             long hint = Math.max(rejection.hintIndex(), matchIndex);
             goBackTo(Math.clamp(hint, log.baseIndex(), Math.min(previous - 1, log.lastIndex())));
-        } else if (previous == log.baseIndex() && context.nowNs() - snapshotEndedNs > settings.electionNs()) {
-            goBackTo(previous);
-            state = State.SNAPSHOT;
-            snapshot = new SnapshotSender(log, sender, context.clock(), context.catchUp(), to);
+        } else if (previous == log.baseIndex()) {
+            beginSnapshot(previous);
         }
     }
 
+    /** S9. The entries that would shrink its state need room too, so only a smaller copy can help it. */
+    void lacksRoom(NoRoomMessage message) {
+        StateMachine machine = applier.machine();
+        long heldBytes = message.checkpointBytes();
+        if (state == State.SNAPSHOT || machine == null || applier.checkpointBytes() >= heldBytes - heldBytes / 16)
+            return;
+        if (log.checkpointIndex() <= Math.max(message.commitIndex(), matchIndex))
+            applier.checkpointer().request();
+        else if (applier.checkpointer().ensureLean(machine)) beginSnapshot(log.checkpointIndex());
+    }
+
+    /** Meanwhile heartbeats try whether the logs match at this entry after all. */
+    private void beginSnapshot(long probedIndex) {
+        if (context.nowNs() - snapshotEndedNs <= settings.electionNs()) return;
+        goBackTo(probedIndex);
+        state = State.SNAPSHOT;
+        snapshot = new SnapshotSender(log, sender, context.clock(), context.catchUp(), to);
+    }
+
     void snapshotAcknowledged(InstallSnapshotAckMessage ack) {
-        if (snapshot != null) snapshot.acknowledged(ack);
+        if (snapshot == null) return;
+        snapshot.acknowledged(ack);
+        // It may have had no room for a checkpoint that dates from when the state was larger.
+        StateMachine machine = applier.machine();
+        if (ack.nextNumber() == InstallSnapshotAckMessage.ABANDONED && machine != null)
+            applier.checkpointer().ensureLean(machine);
     }
 
     /** Ends any snapshot. */

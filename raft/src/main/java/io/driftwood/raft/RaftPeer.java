@@ -5,6 +5,7 @@ import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.AppendMessage;
 import io.driftwood.raft.message.AppendRejectedMessage;
 import io.driftwood.raft.message.MemberSender;
+import io.driftwood.raft.message.NoRoomMessage;
 import io.driftwood.raft.message.PreVoteMessage;
 import io.driftwood.raft.message.PreVoteReplyMessage;
 import io.driftwood.raft.message.RaftHeader;
@@ -37,6 +38,7 @@ final class RaftPeer implements Consensus.Output {
     private final ReadIndexMessage readIndex = new ReadIndexMessage();
     private final ReadIndexAckMessage readIndexAck = new ReadIndexAckMessage();
     private boolean grantedPreVote;
+    private boolean leftEntriesOut;
     private long recentCommitIndex;
     private long sampledCommitIndex;
     private long sampledNs;
@@ -91,7 +93,17 @@ final class RaftPeer implements Consensus.Output {
             sampleCommitIndex(append.commitIndex());
         }
         // With a disk that is behind, full or failing, it falls silent. A later heartbeat finds the gap.
-        if (!in.hasMore() || context.storage().hasRoom()) consensus.append(header, append, in);
+        leftEntriesOut = in.hasMore() && !context.storage().hasRoom();
+        if (!leftEntriesOut) {
+            consensus.append(header, append, in);
+        } else if (context.storage().isOutOfRoom()) {
+            // S9. It must still learn what is committed, so as to checkpoint that; and the leader, what copy it needs.
+            in.skip(in.remaining());
+            consensus.append(header, append, in);
+            sender.send(
+                    header.from(),
+                    new NoRoomMessage(log.commitIndex(), member.applier().checkpointBytes()));
+        }
     }
 
     private void sampleCommitIndex(long commitIndex) {
@@ -136,7 +148,8 @@ final class RaftPeer implements Consensus.Output {
 
     @Override
     public void appendAccepted(Identity leader, long term, long matchIndex) {
-        if (append.wantsAck()) replies.acknowledge(leader, term, matchIndex);
+        // The leader would take an acknowledgement to mean that it may send a whole window more.
+        if (append.wantsAck() && !leftEntriesOut) replies.acknowledge(leader, term, matchIndex);
     }
 
     @Override

@@ -223,7 +223,10 @@ public final class Replication {
         for (int i = members.size() - 1; i >= 0; i--) if (members.get(i).isRemoved()) remove(members.get(i));
         for (int i = 0; i < members.size(); i++) more |= members.get(i).sendMessages();
         context.storage().flush(); // Followers apply while the disk works.
-        if (context.clock().isTick()) context.storage().scrub(context.settings().scrubRestNs());
+        if (context.clock().isTick()) {
+            context.storage().watch();
+            context.storage().scrub(context.settings().scrubRestNs());
+        }
         if (context.clock().isTick() || isDiskWaitedFor()) reviewLogs();
         if (restoreLimit != null && !restoreLimit.review(members)) restoreLimit = null;
         more |= work();
@@ -252,28 +255,9 @@ public final class Replication {
                 && context.clock().reached(reviewedNs + context.settings().heartbeatNs() / 8);
     }
 
-    /** S9. No segment may be freed until every group has had its turn, and by then each has a larger checkpoint. */
-    private void reviewDisk() {
-        long stateBytes = 0;
-        long largestBytes = 0;
-        long growthBytes = 0;
-        long overlapBytes = 0;
-        for (Member member : members) {
-            Checkpointer checkpointer = member.applier().checkpointer();
-            long nextBytes = checkpointer.nextBytes(member.applier().machine());
-            stateBytes += nextBytes;
-            largestBytes = Math.max(largestBytes, nextBytes);
-            growthBytes += Math.max(0, nextBytes - checkpointer.currentBytes()) + checkpointer.savedBytes();
-            overlapBytes = Math.max(overlapBytes, Math.min(nextBytes, checkpointer.currentBytes()));
-        }
-        DiskBudget budget = context.storage().budget();
-        budget.review(stateBytes, largestBytes, growthBytes + overlapBytes);
-        for (Member member : members) member.allowGrowth(budget.growthBytes() / members.size());
-    }
-
     private void reviewLogs() {
         reviewedNs = context.nowNs();
-        reviewDisk();
+        DiskShares.review(context.storage().budget(), members);
         // Busy groups checkpoint by themselves within this. Beyond it, an idle one is holding old segments.
         long expectedBytes = 2 * context.settings().checkpointLogBytes();
         for (Member member : members)

@@ -18,7 +18,7 @@ public interface StateMachine {
     }
 
     /**
-     * Whether a follower may load a checkpoint and apply entries late, and on another thread. Meanwhile the loop calls only {@link #sizeBytes}.
+     * Whether a follower may load a checkpoint and apply entries late, and on another thread. Meanwhile the loop asks only for its sizes.
      */
     default boolean allowsOffload() {
         return false;
@@ -52,8 +52,13 @@ public interface StateMachine {
      */
     void restore(Reader chunk);
 
-    /** Roughly how large a checkpoint would be. */
+    /** Roughly how large a checkpoint would be, but for {@link #unlimitedBytes}. {@link Group#stateLimitBytes} bounds it. */
     long sizeBytes();
+
+    /** S9. What a checkpoint would have besides: the part of the state that no limit counts. */
+    default long unlimitedBytes() {
+        return 0;
+    }
 
     /** Gives back its memory, and that of any unfinished checkpoint. Nothing is called afterwards. */
     void close();

@@ -54,6 +54,11 @@ public final class CheckpointWriter {
         format.putStamp(page);
     }
 
+    /** S9. Keeps room for a file of this size, from now until it is finished or abandoned. */
+    public void expect(long bytes) {
+        store.disk.expect(name, bytes);
+    }
+
     /** Whether the disk keeps up. One chunk more is always taken, whatever its size. */
     public boolean hasRoom() {
         return pagesInFlight < PAGES_IN_FLIGHT;
@@ -133,6 +138,7 @@ public final class CheckpointWriter {
         if (state == State.OPEN || pagesInFlight > 0) return;
         boolean abandoned = state == State.ABANDONING;
         state = State.CLOSED;
+        expect(0);
         if (failure != null) {
             store.files.remove(name); // the log needs the space more
             if (!abandoned) whenFinished.accept(null);

@@ -3,6 +3,7 @@ package io.driftwood.storage;
 import io.driftwood.platform.Loop;
 import io.driftwood.storage.MeteredDisk.Use;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,18 @@ public final class DiskBudget {
         URGENT
     }
 
+    /**
+     * What the node's groups need, all together.
+     *
+     * @param stateBytes what a checkpoint of each would take
+     * @param largestBytes what the largest of those would
+     * @param unlimitedBytes how much of them counts against no limit on memory
+     * @param reserveBytes the most that the files would grow by, if each group in turn wrote one
+     * @param unappliedBytes the entries that are committed, and in none of these sums yet
+     */
+    public record Needs(
+            long stateBytes, long largestBytes, long unlimitedBytes, long reserveBytes, long unappliedBytes) {}
+
     /** With this many times its objects, garbage included, a node runs at full speed. */
     public static final int FULL_SPEED_FACTOR = 3;
 
@@ -33,6 +46,12 @@ public final class DiskBudget {
 
     /** So those seven segments take less than the fifth that {@link #stateLimitBytes} leaves. */
     private static final long FEWEST_SEGMENTS = 40;
+
+    /** That fifth also has room for this part of the disk to be state that no limit on memory counts. */
+    private static final long UNLIMITED_PART = 64;
+
+    /** An entry may become as much state, in one checkpoint and then in its successor, before its segment can go. */
+    private static final long ROOM_PER_UNAPPLIED_BYTE = 2;
 
     private static final long MEASURE_EVERY_NS = 200_000_000;
 
@@ -45,6 +64,7 @@ public final class DiskBudget {
     private final StorageSettings settings;
     private final long sizeBytes;
     private BooleanSupplier removeSpare = () -> false;
+    private LongSupplier pendingLogBytes = () -> 0;
 
     /** What the files took and the file system had free, when it was last asked. */
     private long availableBytes;
@@ -56,6 +76,8 @@ public final class DiskBudget {
     private long reserveBytes;
     private long stateBytes;
     private long largestBytes;
+    private long unlimitedBytes;
+    private long unappliedBytes;
     private long measuredNs;
     private long hadRoomNs;
     private boolean isMeasuring;
@@ -98,7 +120,7 @@ public final class DiskBudget {
      * the slack could be all that was left, and neither the log nor the state could ever grow again.
      */
     private void scaleSegments() {
-        long ownBytes = limitBytes() - disk.bytes(Use.SET_ASIDE);
+        long ownBytes = ownBytes();
         while (ownBytes < FEWEST_SEGMENTS * segmentBytes && segmentBytes / 2 >= settings.pageBytes()) segmentBytes /= 2;
         while (ownBytes >= 3 * FEWEST_SEGMENTS * segmentBytes && segmentBytes < settings.segmentBytes())
             segmentBytes = (int) Math.min(settings.segmentBytes(), 2L * segmentBytes);
@@ -114,6 +136,16 @@ public final class DiskBudget {
         removeSpare = remover;
     }
 
+    /** @param bytes says how much the log has taken and not yet written */
+    void leaveRoomFor(LongSupplier bytes) {
+        pendingLogBytes = bytes;
+    }
+
+    /** How often the setting has stopped a write of the log or of a checkpoint. By S9 it never should. */
+    public long refusedWrites() {
+        return disk.refusals();
+    }
+
     public long usedBytes() {
         return disk.usedBytes() + disk.freeingBytes();
     }
@@ -121,6 +153,10 @@ public final class DiskBudget {
     /** Copies that are set aside don't count against the setting: they could leave no room for their replacements (S7). */
     public long limitBytes() {
         return Math.min(allowedBytes(), availableBytes);
+    }
+
+    private long ownBytes() {
+        return limitBytes() - disk.bytes(Use.SET_ASIDE);
     }
 
     private long allowedBytes() {
@@ -144,19 +180,55 @@ public final class DiskBudget {
 
     /**
      * How much the state may grow, and still leave a few segments for the log. It is unlimited while the node has nearly all
-     * of {@link #sizeBytes} to itself, since the caller then keeps within {@link #stateLimitBytes} of that.
+     * of {@link #sizeBytes} to itself, and the limits on memory count nearly all of the state, since those keep within
+     * {@link #stateLimitBytes} of that.
      */
     public long growthBytes() {
-        long ownBytes = limitBytes() - disk.bytes(Use.SET_ASIDE);
-        if (ownBytes >= sizeBytes - sizeBytes / 16) return Disk.Space.UNLIMITED_BYTES;
+        long ownBytes = ownBytes();
+        if (ownBytes >= sizeBytes - sizeBytes / 16 && unlimitedBytes <= sizeBytes / UNLIMITED_PART)
+            return Disk.Space.UNLIMITED_BYTES;
         // A byte more may take two: one in its checkpoint, and one in the reserve.
         return Math.max(0, ownBytes - stateBytes - largestBytes - slackBytes() - MIN_LOG_SEGMENTS * segmentBytes) / 2;
     }
 
-    /** How much more the log may take. It is negative if the log has taken some of the slack. */
+    /**
+     * S9. Counts a copy from another member in place of a group's state, if the node could then still checkpoint every
+     * group. One that is no larger always may be taken, since that is how a node comes by room.
+     */
+    public boolean admitCopy(long heldBytes, long copyBytes) {
+        if (copyBytes <= heldBytes) return true;
+        long growthBytes = copyBytes - heldBytes;
+        if (stateBytes + growthBytes + Math.max(largestBytes, copyBytes) + slackBytes() > ownBytes()) return false;
+        // Another may come before the next review.
+        stateBytes += growthBytes;
+        reserveBytes += growthBytes;
+        largestBytes = Math.max(largestBytes, copyBytes);
+        return true;
+    }
+
+    /** How much more the log may take. It is negative if the log has taken some of the slack, or applying may. */
     public long logRoomBytes() {
-        long takenBytes = disk.usedBytes() - disk.bytes(Use.SPARE);
-        return limitBytes() - takenBytes - Math.max(0, reserveBytes - disk.bytes(Use.UNFINISHED)) - slackBytes();
+        long forCheckpointsBytes = Math.max(disk.promisedBytes(), reserveBytes - disk.bytes(Use.UNFINISHED));
+        return freeBytes() - forCheckpointsBytes - slackBytes() - ROOM_PER_UNAPPLIED_BYTE * unappliedBytes;
+    }
+
+    /** A burst can be far larger than the room, so an entry counts at once, and not only from the next review. */
+    void appended(int entryBytes) {
+        unappliedBytes += entryBytes;
+    }
+
+    private long freeBytes() {
+        return limitBytes() - disk.usedBytes() + disk.bytes(Use.SPARE);
+    }
+
+    /**
+     * S9. The reserve is for one checkpoint at a time. Another that doesn't fit beside those that are coming or going waits
+     * for them. With none to wait for it is worth a try, since it may pack well.
+     */
+    public boolean mayBeginCheckpoint(long bytes) {
+        long passingBytes = disk.promisedBytes() + disk.bytes(Use.UNFINISHED) + disk.bytes(Use.SUPERSEDED);
+        long spokenForBytes = disk.promisedBytes() + pendingLogBytes.getAsLong() + slackBytes() / 2;
+        return passingBytes == 0 || bytes <= freeBytes() - spokenForBytes;
     }
 
     public Pressure pressure() {
@@ -172,9 +244,15 @@ public final class DiskBudget {
         return limitBytes() < 8 * stateBytes + 4 * slackBytes() || pressure() != Pressure.NONE;
     }
 
-    /** Whether the slack can take a write that lets the log be trimmed. */
+    /** Whether the slack can take a write that lets the log be trimmed. A small one may even borrow from the reserve. */
     boolean hasSlackFor(long bytes) {
-        return bytes <= logRoomBytes() + slackBytes() / 2;
+        return bytes <= logRoomBytes() + slackBytes() / 2
+                || bytes <= Math.min(segmentBytes, freeBytes() - disk.promisedBytes() - slackBytes() / 4);
+    }
+
+    /** Whether the log has had no room for some time. */
+    public boolean isFull() {
+        return isFull;
     }
 
     /** Why no entry has been taken for some time, or null. */
@@ -185,18 +263,14 @@ public final class DiskBudget {
         return limit + " (it keeps the rest of its " + (limitBytes() >> 20) + " MB for checkpoints)";
     }
 
-    /**
-     * Call it several times a second.
-     *
-     * @param stateBytes what a checkpoint of every group would take
-     * @param largestBytes what the largest of those would
-     * @param reserveBytes the most that the files would grow by, if each group in turn wrote one
-     */
-    public void review(long stateBytes, long largestBytes, long reserveBytes) {
-        long grownBytes = Math.max(0, stateBytes - this.stateBytes);
-        this.largestBytes = largestBytes;
-        this.stateBytes = stateBytes;
-        this.reserveBytes = reserveBytes;
+    /** Call it several times a second, and more often under {@link #pressure}. */
+    public void review(Needs needs) {
+        long grownBytes = Math.max(0, needs.stateBytes - stateBytes);
+        stateBytes = needs.stateBytes;
+        largestBytes = needs.largestBytes;
+        unlimitedBytes = needs.unlimitedBytes;
+        reserveBytes = needs.reserveBytes;
+        unappliedBytes = needs.unappliedBytes;
         long nowNs = loop.nanoTime();
         boolean hasRoom = logRoomBytes() > 0;
         if (hasRoom) hadRoomNs = nowNs;
@@ -215,7 +289,8 @@ public final class DiskBudget {
                 ? 0
                 : reserveBytes + slackBytes() + MIN_LOG_SEGMENTS * segmentBytes;
         long lackingBytes = wantedBytes - disk.bytes(Use.SPARE) - disk.bytes(Use.UNFINISHED);
-        reserveFile.growBy(Math.min(lackingBytes, limitBytes() - slackBytes() - usedBytes()), grownBytes);
+        long unusedBytes = limitBytes() - slackBytes() - usedBytes() - pendingLogBytes.getAsLong();
+        reserveFile.growBy(Math.min(lackingBytes, unusedBytes), grownBytes);
         if (reserveFile.bytes() > 2 * (stateBytes + 2 * slackBytes())) reserveFile.shrinkBy(settings.pageBytes());
     }
 
@@ -243,7 +318,7 @@ public final class DiskBudget {
         /** Removing takes time, so it begins early. */
         @Override
         public void makeRoom(long bytes) {
-            removeSparesBeyond(limitBytes() - slackBytes() / 2 - bytes);
+            removeSparesBeyond(limitBytes() - slackBytes() / 2 - pendingLogBytes.getAsLong() - bytes);
         }
 
         @Override
@@ -251,10 +326,15 @@ public final class DiskBudget {
             return DiskBudget.this.limitBytes();
         }
 
-        /** A checkpoint must leave room for the record that makes it current (S4). */
+        /**
+         * Other files leave room for the record that makes a checkpoint current (S4), and for all that is ahead of it in
+         * the log. Nothing is freed until that is durable (S5), so a log that was refused would stay so.
+         */
         @Override
-        public long ceilingBytes(Use use) {
-            return Math.max(allowedBytes(), inheritedBytes) - (use == Use.UNFINISHED ? slackBytes() / 8 : 0);
+        public long ceilingBytes(Disk.IoQueue queue, Use use) {
+            long bytes = Math.max(allowedBytes(), inheritedBytes);
+            if (queue == Disk.IoQueue.LOG || use == Use.KEPT) return bytes;
+            return bytes - pendingLogBytes.getAsLong() - slackBytes() / 8;
         }
     }
 }

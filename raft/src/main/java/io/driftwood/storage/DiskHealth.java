@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Remembers which reads and which kinds of write are failing, and says so once and not at every retry. */
+/** Remembers which reads and which kinds of write are failing or stalled, and says so once and not at every retry. */
 final class DiskHealth {
     private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
 
@@ -23,8 +23,28 @@ final class DiskHealth {
 
     private final EnumMap<Part, String> failures = new EnumMap<>(Part.class);
 
+    // A busy machine's syncs take a second or two. The last of a checkpoint, or a removal, may have gigabytes to do.
+    private final StallWatch logWrite = new StallWatch("a write of its log", 5);
+    private final StallWatch logBacklog = new StallWatch("writing all that waits for its log", 10);
+    private final StallWatch bulk = new StallWatch("work on a checkpoint or another file", 20);
+    private final StallWatch read = new StallWatch("a read", 5);
+
     /** By reader, oldest first. */
     private final Map<Object, String> readFailures = new LinkedHashMap<>();
+
+    /** S11. */
+    void watch(long nowNs, SharedLog log, MeteredDisk disk) {
+        logWrite.look(nowNs, log.syncs(), log.syncs() + (log.pendingBytes() > 0 ? 1 : 0));
+        logBacklog.look(nowNs, log.durable(), log.position());
+        disk.show(Disk.IoQueue.BULK, bulk, nowNs);
+        disk.show(Disk.IoQueue.READ, read, nowNs);
+    }
+
+    @Nullable
+    String writeStall() {
+        if (logWrite.stall() != null) return logWrite.stall();
+        return logBacklog.stall() != null ? logBacklog.stall() : bulk.stall();
+    }
 
     /** With null, the reader has succeeded, or no longer needs to. */
     void reportRead(Object reader, @Nullable String failure) {
@@ -38,7 +58,9 @@ final class DiskHealth {
 
     @Nullable
     String readFailure() {
-        return readFailures.isEmpty() ? null : readFailures.values().iterator().next();
+        return readFailures.isEmpty()
+                ? read.stall()
+                : readFailures.values().iterator().next();
     }
 
     void report(Part part, @Nullable String failure) {

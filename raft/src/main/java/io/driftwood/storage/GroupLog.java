@@ -88,6 +88,7 @@ public final class GroupLog {
         truncateFrom(index);
         Invariants.check(index == lastIndex + 1, "entries are appended in order");
         long handle = prepare().add(LogFormat.ENTRY, kind, id, index, term, bytes, offset, length);
+        storage.budget().appended(length);
         lastIndex = index;
         note(index, handle);
         return handle;
@@ -177,7 +178,12 @@ public final class GroupLog {
         if (next != null && next != old) next.claim();
         checkpoint = next;
         summarise();
-        if (old != null && old != next) storage.whenDurable(storage.position(), old::release); // S5
+        if (old != null && old != next) giveUp(old);
+    }
+
+    private void giveUp(StoredCheckpoint old) {
+        old.superseded();
+        storage.whenDurable(storage.position(), old::release); // S5
     }
 
     /** Says that entries up to an index won't be read again. Entries after the checkpoint are kept regardless. */
@@ -193,7 +199,7 @@ public final class GroupLog {
         if (dropped) return;
         prepare().add(LogFormat.DROP, 0, id, 0, 0, NOTHING, 0, 0);
         dropped = true;
-        if (checkpoint != null) storage.whenDurable(storage.position(), checkpoint::release); // S5
+        if (checkpoint != null) giveUp(checkpoint);
         checkpoint = null;
         spans.clear();
         storage.forget(id);
@@ -213,6 +219,11 @@ public final class GroupLog {
 
     private long checkpointIndex() {
         return checkpoint == null ? 0 : checkpoint.index();
+    }
+
+    /** The entry that a checkpoint must reach, if this group is to need one segment less; or 0 if it needs none. */
+    public long oldestSegmentEnd() {
+        return spans.isEmpty() ? 0 : spans.getFirst().lastIndex;
     }
 
     /** The oldest segment that this group needs. */

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A disk that knows how large each file is and what it is for, and asks before it lets one grow (S8). Growth counts from
- * when it is asked for, and shrinking from when it is done, so the sum is never too low.
+ * when it is asked for, and shrinking from when it is done, so the sum is never too low. It also counts the operations
+ * that are under way outside the log (S11).
  */
 final class MeteredDisk implements Disk {
     enum Use {
@@ -19,6 +20,8 @@ final class MeteredDisk implements Disk {
         UNFINISHED,
         /** Checkpoints, named records and anything unknown. */
         KEPT,
+        /** A checkpoint that has a successor, and goes once that is durable and nobody reads it. */
+        SUPERSEDED,
         SET_ASIDE,
         /** It holds nothing, and can be written over or removed. */
         SPARE
@@ -31,13 +34,18 @@ final class MeteredDisk implements Disk {
         /** What the files should keep within. */
         long limitBytes();
 
-        /** What they must keep within, after a write to a file of this use. */
-        long ceilingBytes(Use use);
+        /** What they must keep within, after a write in this queue. */
+        long ceilingBytes(IoQueue queue, Use use);
     }
 
     private static final class Entry {
         long bytes;
+        long expectedBytes;
         Use use = Use.KEPT;
+
+        long promisedBytes() {
+            return Math.max(0, expectedBytes - bytes);
+        }
     }
 
     private final Disk disk;
@@ -45,8 +53,12 @@ final class MeteredDisk implements Disk {
     private final Quota quota;
     private final Map<String, Entry> files = new HashMap<>();
     private final long[] bytesByUse = new long[Use.values().length];
+    private final long[] begun = new long[IoQueue.values().length];
+    private final long[] ended = new long[IoQueue.values().length];
     private long usedBytes;
     private long freeingBytes;
+    private long refusals;
+    private long promisedBytes;
 
     /** The log's one write (S1), while it waits for a removal. */
     private @Nullable Runnable waiting;
@@ -65,7 +77,22 @@ final class MeteredDisk implements Disk {
     private void resize(Entry entry, long bytes) {
         usedBytes += bytes - entry.bytes;
         bytesByUse[entry.use.ordinal()] += bytes - entry.bytes;
+        promisedBytes -= entry.promisedBytes();
         entry.bytes = bytes;
+        promisedBytes += entry.promisedBytes();
+    }
+
+    /** Says how large a file will grow; or with 0, that it has stopped. */
+    void expect(String file, long bytes) {
+        Entry entry = entry(file);
+        promisedBytes -= entry.promisedBytes();
+        entry.expectedBytes = bytes;
+        promisedBytes += entry.promisedBytes();
+    }
+
+    /** How much more the files that are being written will take. */
+    long promisedBytes() {
+        return promisedBytes;
     }
 
     void mark(String file, Use use) {
@@ -88,9 +115,28 @@ final class MeteredDisk implements Disk {
         return bytesByUse[use.ordinal()];
     }
 
+    long refusals() {
+        return refusals;
+    }
+
     long bytes(String file) {
         Entry entry = files.get(file);
         return entry == null ? 0 : entry.bytes;
+    }
+
+    /** Has the watch time the operation that a queue is at. */
+    void show(IoQueue queue, StallWatch watch, long nowNs) {
+        long done = ended[queue.ordinal()];
+        watch.look(nowNs, done, Math.min(done + 1, begun[queue.ordinal()]));
+    }
+
+    private Completion counted(IoQueue queue, Completion completion) {
+        if (queue == IoQueue.LOG) return completion;
+        begun[queue.ordinal()]++;
+        return (@Nullable String failure) -> {
+            ended[queue.ordinal()]++;
+            completion.completed(failure);
+        };
     }
 
     @Override
@@ -98,19 +144,22 @@ final class MeteredDisk implements Disk {
         Entry entry = entry(file);
         long growth = offset + from.limit() - entry.bytes;
         if (growth > 0) {
-            quota.makeRoom(growth);
+            // A spare could be cut to make room for itself, and would then grow by more than was counted.
+            if (entry.use != Use.SPARE) quota.makeRoom(growth);
             // Removals are in the bulk queue, so a write there comes after them anyway.
             if (queue == IoQueue.LOG && freeingBytes > 0 && usedBytes + freeingBytes + growth > quota.limitBytes()) {
                 waiting = () -> write(queue, file, offset, from, sync, completion);
                 return;
             }
-            if (usedBytes + growth > quota.ceilingBytes(entry.use)) {
+            if (usedBytes + growth > quota.ceilingBytes(queue, entry.use)) {
+                // Zeros that are written ahead of need can be done without.
+                if (queue == IoQueue.LOG || entry.use == Use.UNFINISHED) refusals++;
                 loop.schedule(0, () -> completion.completed(file + ": the node's `disk` setting allows no more"));
                 return;
             }
             resize(entry, entry.bytes + growth);
         }
-        disk.write(queue, file, offset, from, sync, completion);
+        disk.write(queue, file, offset, from, sync, counted(queue, completion));
     }
 
     @Override
@@ -120,14 +169,14 @@ final class MeteredDisk implements Disk {
         resize(entry, entry.bytes - freed);
         if (bytes == 0) files.remove(file);
         freeingBytes += freed;
-        disk.shrink(file, bytes, (@Nullable String failure) -> {
+        disk.shrink(file, bytes, counted(IoQueue.BULK, (@Nullable String failure) -> {
             freeingBytes -= freed;
             if (failure != null) resize(entry(file), Math.max(bytes(file), bytes + freed));
             Runnable write = waiting;
             waiting = null;
             if (write != null) write.run();
             completion.completed(failure);
-        });
+        }));
     }
 
     @Override
@@ -157,7 +206,7 @@ final class MeteredDisk implements Disk {
 
     @Override
     public void read(String file, long offset, ByteBuffer into, Completion completion) {
-        disk.read(file, offset, into, completion);
+        disk.read(file, offset, into, counted(IoQueue.READ, completion));
     }
 
     @Override
@@ -167,6 +216,10 @@ final class MeteredDisk implements Disk {
 
     @Override
     public void space(Consumer<@Nullable Space> callback) {
-        disk.space(callback);
+        begun[IoQueue.BULK.ordinal()]++;
+        disk.space((@Nullable Space space) -> {
+            ended[IoQueue.BULK.ordinal()]++;
+            callback.accept(space);
+        });
     }
 }

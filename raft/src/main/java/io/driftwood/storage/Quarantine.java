@@ -1,8 +1,11 @@
 package io.driftwood.storage;
 
+import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,6 +25,9 @@ public final class Quarantine {
 
     private final SortedMap<Integer, Kept> groups = new TreeMap<>();
 
+    /** The files of all those. */
+    private final TreeSet<String> held = new TreeSet<>();
+
     Quarantine() {}
 
     public @Nullable Kept of(int group) {
@@ -37,8 +43,7 @@ public final class Quarantine {
     }
 
     boolean holds(String file) {
-        for (Kept kept : groups.values()) if (kept.files.contains(file)) return true;
-        return false;
+        return held.contains(file);
     }
 
     /** An earlier copy of the same group stays too: either may be the better. */
@@ -47,22 +52,39 @@ public final class Quarantine {
         Kept earlier = groups.get(group);
         if (earlier != null) all.addAll(earlier.files);
         groups.put(group, new Kept(why, List.copyOf(all)));
+        held.addAll(all);
     }
 
     void remove(int group) {
         groups.remove(group);
+        held.clear();
+        for (Kept kept : groups.values()) held.addAll(kept.files);
     }
 
+    /** Each file is named once, and a group has a bit for it. A damaged log has all its groups keep all its files. */
     byte[] encode() {
-        Writer out = new Writer();
-        groups.forEach(
-                (group, kept) -> out.i32(group).string(kept.why).list(kept.files, (file, to) -> to.string(file)));
+        List<String> files = List.copyOf(held);
+        Writer out = new Writer().list(files, (file, to) -> to.string(file));
+        groups.forEach((group, kept) -> {
+            BitSet bits = new BitSet();
+            for (String file : kept.files) bits.set(Collections.binarySearch(files, file));
+            out.i32(group).string(kept.why).longs(bits.toLongArray());
+        });
         return out.toArray();
     }
 
     /** Replaces all that it holds. */
     void decode(Reader in) {
         groups.clear();
-        while (in.hasMore()) groups.put(in.i32(), new Kept(in.string(), in.list(Reader::string)));
+        List<String> files = in.list(Reader::string);
+        held.clear();
+        held.addAll(files);
+        while (in.hasMore()) {
+            int group = in.i32();
+            String why = in.string();
+            BitSet bits = BitSet.valueOf(in.longs());
+            if (bits.length() > files.size()) throw new MalformedException("a file in quarantine has no name");
+            groups.put(group, new Kept(why, bits.stream().mapToObj(files::get).toList()));
+        }
     }
 }

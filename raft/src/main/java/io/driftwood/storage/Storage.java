@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 public final class Storage {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
+    private final Loop loop;
     private final StorageSettings settings;
     private final DiskBudget budget;
     private final DiskHealth health = new DiskHealth();
@@ -51,6 +52,7 @@ public final class Storage {
     }
 
     private Storage(Disk unmetered, Loop loop, StorageSettings wanted) {
+        this.loop = loop;
         budget = new DiskBudget(unmetered, loop, wanted);
         settings = budget.settings();
         MeteredDisk disk = budget.disk();
@@ -74,6 +76,7 @@ public final class Storage {
         }
         unusedSegments.forEach(file -> segmentFiles.giveBack(file, FilePool.ANYONE));
         log = new SharedLog(budget, loop, segmentFiles, health, found);
+        budget.leaveRoomFor(log::pendingBytes);
         reader = new LogReader(disk, loop, log, health, settings.pageBytes(), this::giveUp);
         scrubber = new Scrubber(disk, loop, settings.pageBytes(), this::checks);
         found.groups().forEach((id, group) -> {
@@ -186,7 +189,12 @@ public final class Storage {
         return keepsUp() && log.pendingBytes() < budget.logRoomBytes(); // S9
     }
 
-    /** The same for {@link GroupLog#repeat}, which makes room, and so may go on when appends may not. */
+    /** Whether the disk works, but has had no room for entries for some time. */
+    public boolean isOutOfRoom() {
+        return budget.isFull() && keepsUp() && !isStalled();
+    }
+
+    /** As {@link #hasRoom}, for {@link GroupLog#repeat}, which makes room, and so may go on when appends may not. */
     public boolean hasRoomToRepeat(long bytes) {
         return keepsUp() && budget.hasSlackFor(log.pendingBytes() + bytes);
     }
@@ -196,16 +204,27 @@ public final class Storage {
     }
 
     /**
-     * Why the log or the records can't be written, or null. Both try again by themselves, so this passes with its cause.
+     * Why the log or the records can't be written, or why writes take far too long; or null. This passes with its cause.
      * A checkpoint's failure is told only to its writer: no other may ever follow, to show that the disk is well again.
      */
     public @Nullable String writeTrouble() {
         String ofLog = health.failure(DiskHealth.Part.LOG);
         String failure = ofLog != null ? ofLog : health.failure(DiskHealth.Part.RECORDS);
+        if (failure == null) failure = health.writeStall();
         return failure != null ? failure : budget.trouble();
     }
 
-    /** Why a read is failing, or null. It is tried again for as long as it is wanted (S6). */
+    /** S11. Call it several times a second. */
+    public void watch() {
+        health.watch(loop.nanoTime(), log, budget.disk());
+    }
+
+    /** Whether writes take so long that no more should be begun than must be. */
+    public boolean isStalled() {
+        return health.writeStall() != null;
+    }
+
+    /** Why a read is failing or takes far too long, or null. It is tried again for as long as it is wanted (S6). */
     public @Nullable String readTrouble() {
         return health.readFailure();
     }

@@ -76,6 +76,11 @@ public final class StoredCheckpoint {
         claimed = true;
     }
 
+    /** Its group will release it soon. */
+    void superseded() {
+        store.disk.mark(file.name(), MeteredDisk.Use.SUPERSEDED);
+    }
+
     void release() {
         if (--users == 0) store.files.giveBack(file.name(), group);
     }

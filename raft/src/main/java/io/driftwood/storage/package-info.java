@@ -16,10 +16,11 @@
  *   <li><b>S7.</b> The files of a copy that is damaged or set aside stay as they are, across restarts too, until the
  *       caller says that it has been replaced.
  *   <li><b>S8.</b> No write takes the files beyond the {@code disk} setting, not counting those that S7 keeps.
- *   <li><b>S9.</b> The log takes an entry only while there is room left for every group to checkpoint, and for the records
- *       that then let it be trimmed. Spare files or a file of zeros hold that room against others on the file system.
+ *   <li><b>S9.</b> A node takes an entry or a copy only while there is room left for every group to checkpoint what it
+ *       will then hold, and for the records that let the log be trimmed. Spare files or a file of zeros hold that room against others on the file system.
  *   <li><b>S10.</b> All that a restart would need is read back in the background. A file that fails is replaced from
  *       memory: a record by writing it again, a checkpoint by another, and a segment by checkpoints that make it needless.
+ *   <li><b>S11.</b> Work that takes far longer than on a busy disk is reported as a failure is, until it is quick again.
  * </ul>
  */
 package io.driftwood.storage;

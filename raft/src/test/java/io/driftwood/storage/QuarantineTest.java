@@ -8,9 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.wire.Reader;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** S6 and S7: a read that fails is not damage, and a copy that is out of use is kept until it has been replaced. */
@@ -50,6 +52,22 @@ class QuarantineTest {
         rig.settle();
         assertArrayEquals(Rig.content(1, 1), (byte[]) answers.getFirst());
         assertNull(rig.storage.trouble());
+    }
+
+    @Test
+    void manyGroupsThatKeepManyFilesFitOneRecord() {
+        List<String> files =
+                IntStream.range(0, 30_000).mapToObj(number -> "log-" + number).toList();
+        Quarantine written = new Quarantine();
+        for (int group = 0; group < 40; group++) written.add(group, "damaged", files.subList(group, files.size()));
+        byte[] bytes = written.encode();
+        assertTrue(bytes.length < LogFormat.MAX_PAYLOAD_BYTES / 8);
+        Quarantine read = new Quarantine();
+        read.decode(Reader.of(bytes));
+        for (int group = 0; group < 40; group++) assertEquals(written.of(group), read.of(group));
+        assertTrue(read.holds("log-0"));
+        read.remove(0);
+        assertFalse(read.holds("log-0"));
     }
 
     @Test

@@ -231,6 +231,11 @@ public final class ShardCollector {
         return true;
     }
 
+    /** The most that a checkpoint would have of the cycle's bitmaps and queue. It only reads counters. */
+    public long cycleBytes() {
+        return state.checkpointBytes(heap.words());
+    }
+
     public ShardStats stats(long requests, long refusedAllocations) {
         long residentBytes = heap.residentBytes() + state.residentBytes();
         if (leader != null) residentBytes += leader.marker.residentBytes() + leader.local.residentBytes();

@@ -328,6 +328,11 @@ public final class RaftLog {
         for (int i = 0; i < handles.length; i++) entries.handle(baseIndex() + i + 1, handles[i]);
     }
 
+    /** Whether a checkpoint as of that entry would let this log give up its oldest segment. */
+    public boolean wouldFreeSegment(long index) {
+        return index >= stored.oldestSegmentEnd();
+    }
+
     public boolean holdsUpTrimming() {
         return storage.oldestGroup() == stored;
     }

@@ -8,10 +8,13 @@ import io.driftwood.raft.message.InstallSnapshotMessage;
 import io.driftwood.raft.message.MemberSender;
 import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.storage.CheckpointWriter;
+import io.driftwood.storage.Disk;
 import io.driftwood.storage.StoredCheckpoint;
+import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** InstallSnapshot, on the follower. What the member had before stays until all of the new one is on the disk (R8). */
@@ -24,11 +27,22 @@ public final class SnapshotReceiver {
         ABANDONED
     }
 
+    private record Opening(LogPosition position, long bytes) {
+        static Opening of(byte[] chunk) {
+            Reader in = Reader.of(chunk);
+            var opening = new Opening(LogPosition.read(in), in.i64());
+            if (opening.bytes < 0 || opening.bytes > Disk.Space.UNLIMITED_BYTES)
+                throw new MalformedException("a snapshot of " + opening.bytes + " bytes");
+            return opening;
+        }
+    }
+
     private final RaftLog log;
     private final MemberSender sender;
     private final Identity leader;
     private final long term;
     private final long transfer;
+    private final LongPredicate admits;
     private final Consumer<StoredCheckpoint> install;
 
     /** Chunks that have come out of order, or ahead of the disk. At most a window. */
@@ -38,9 +52,17 @@ public final class SnapshotReceiver {
     private @Nullable CheckpointWriter writer;
     private int lastNumber = -1;
     private int nextNumber;
+    private long bytes;
 
+    /** @param admits says whether the disk has room for a copy of so many bytes (S9) */
     public SnapshotReceiver(
-            RaftLog log, MemberSender sender, RaftHeader header, long transfer, Consumer<StoredCheckpoint> install) {
+            RaftLog log,
+            MemberSender sender,
+            RaftHeader header,
+            long transfer,
+            LongPredicate admits,
+            Consumer<StoredCheckpoint> install) {
+        this.admits = admits;
         this.log = log;
         this.sender = sender;
         this.transfer = transfer;
@@ -57,6 +79,11 @@ public final class SnapshotReceiver {
         return transfer;
     }
 
+    /** The size of the copy while it is being written, and otherwise 0. */
+    public long incomingBytes() {
+        return writer == null ? 0 : bytes;
+    }
+
     public void receive(InstallSnapshotMessage chunk) {
         if (state == State.ABANDONED || chunk.number() < nextNumber) {
             acknowledge();
@@ -66,7 +93,7 @@ public final class SnapshotReceiver {
             lastNumber = chunk.number();
         } else {
             // A malformed one is refused now, while that can only cost its sender the connection.
-            if (chunk.number() == 0) LogPosition.read(Reader.of(chunk.bytes()));
+            if (chunk.number() == 0) Opening.of(chunk.bytes());
             waiting.put(chunk.number(), chunk.bytes());
         }
     }
@@ -82,13 +109,23 @@ public final class SnapshotReceiver {
             state = State.SYNCING;
             writer.finish(this::finished);
         }
-        byte[] bytes = state == State.RECEIVING ? waiting.remove(nextNumber) : null;
-        if (bytes == null) return false;
-        if (writer == null) writer = log.beginCheckpoint(LogPosition.read(Reader.of(bytes)));
-        else writer.write(bytes, 0, bytes.length);
+        byte[] chunk = state == State.RECEIVING ? waiting.remove(nextNumber) : null;
+        if (chunk == null) return false;
+        if (writer == null) begin(Opening.of(chunk));
+        else writer.write(chunk, 0, chunk.length);
         nextNumber++;
         acknowledge();
         return true;
+    }
+
+    private void begin(Opening opening) {
+        bytes = opening.bytes;
+        if (!admits.test(bytes)) {
+            close();
+            return;
+        }
+        writer = log.beginCheckpoint(opening.position);
+        writer.expect(bytes);
     }
 
     private void finished(@Nullable StoredCheckpoint checkpoint) {

@@ -10,6 +10,7 @@ import io.driftwood.raft.pacing.TurnClock;
 import io.driftwood.storage.CheckpointReader;
 import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
 import java.util.Objects;
 
@@ -24,7 +25,8 @@ public final class SnapshotSender {
     /** And how many bytes, but for one chunk more. A chunk may be megabytes long, and both ends hold the window. */
     private static final int WINDOW_BYTES = 1 << 20;
 
-    private static final int PATIENCE_ELECTIONS = 20;
+    /** How long either end waits for the other. */
+    public static final int PATIENCE_ELECTIONS = 20;
 
     private enum State {
         READING,
@@ -59,7 +61,13 @@ public final class SnapshotSender {
         index = checkpoint.index();
         reader = checkpoint.read();
         progressNs = clock.nowNs();
-        add(checkpoint.metadata(), false);
+        byte[] position = checkpoint.metadata();
+        add(
+                new Writer()
+                        .raw(position, 0, position.length)
+                        .i64(checkpoint.unpackedBytes())
+                        .toArray(),
+                false);
     }
 
     public long index() {

@@ -8,7 +8,10 @@ import io.driftwood.storage.Quarantine;
 import io.driftwood.storage.Storage;
 import java.util.Objects;
 
-/** S8, for one life of one node, by the disk's own count: its files never grow to more than its setting. */
+/**
+ * S8 and S9, for one life of one node. By the disk's own count its files never grow to more than its setting. And it never
+ * accepts so much that the setting has to stop a write of its log or of a checkpoint.
+ */
 public final class DiskBoundCheck {
     private final World world;
     private final String machine;
@@ -41,6 +44,8 @@ public final class DiskBoundCheck {
         if (bytes > lastBytes && bytes > Math.max(startBytes, limitBytes + setAsideBytes))
             world.fail("a node takes more disk than it may", machine + ": " + bytes + " bytes of " + limitBytes);
         lastBytes = bytes;
+        if (storage.budget().refusedWrites() > 0)
+            world.fail("a node has no room to checkpoint and trim", machine + ": " + bytes + " bytes of " + limitBytes);
         boolean isPressed = storage.budget().pressure() != DiskBudget.Pressure.NONE;
         if (isPressed && !wasPressed) world.count("disks: short of room for the log");
         wasPressed = isPressed;

@@ -11,6 +11,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -22,6 +23,8 @@ public final class SimulatedDisk {
     /** Small, so that short writes can tear and a thousand nodes fit in memory. */
     private static final int BLOCK_BYTES = 64;
 
+    private static final long HUNG_POLL_NS = 50_000_000;
+
     private final RandomGenerator random;
     private final TreeMap<String, SimulatedFile> files = new TreeMap<>();
     private @Nullable Mount mounted;
@@ -29,6 +32,7 @@ public final class SimulatedDisk {
     private long maxLatencyNs = 1_000_000;
     private Consumer<String> destroyed = _ -> {};
     private long roomBytes = Disk.Space.UNLIMITED_BYTES;
+    private Set<Disk.IoQueue> hung = Set.of();
     private boolean full;
     private boolean failing;
     private int readErrorPercent;
@@ -159,6 +163,11 @@ public final class SimulatedDisk {
         failing = isFailing;
     }
 
+    /** No operation in these queues ends or fails, until this is called without them. */
+    public void setHung(Set<Disk.IoQueue> queues) {
+        hung = queues;
+    }
+
     /** Each later operation takes a time drawn from this range, ends included. */
     public void setLatencyNs(long min, long max) {
         minLatencyNs = min;
@@ -267,19 +276,26 @@ public final class SimulatedDisk {
         private void submit(IoQueue kind, Operation operation) {
             ArrayDeque<Operation> queue = queues.get(kind.ordinal());
             queue.addLast(operation);
-            if (queue.size() == 1) begin(queue);
+            if (queue.size() == 1) begin(kind);
         }
 
-        private void begin(ArrayDeque<Operation> queue) {
+        private void begin(IoQueue kind) {
             if (mounted != this) return;
-            queue.getFirst().begin().run();
-            loop.schedule(random.nextLong(minLatencyNs, maxLatencyNs + 1), () -> {
-                if (mounted != this) return;
-                Operation operation = queue.removeFirst();
-                String failure = operation.end().get();
-                if (!queue.isEmpty()) begin(queue);
-                operation.completion().completed(failure);
-            });
+            queues.get(kind.ordinal()).getFirst().begin().run();
+            loop.schedule(random.nextLong(minLatencyNs, maxLatencyNs + 1), () -> end(kind));
+        }
+
+        private void end(IoQueue kind) {
+            if (mounted != this) return;
+            if (hung.contains(kind)) {
+                loop.schedule(HUNG_POLL_NS, () -> end(kind));
+                return;
+            }
+            ArrayDeque<Operation> queue = queues.get(kind.ordinal());
+            Operation operation = queue.removeFirst();
+            String failure = operation.end().get();
+            if (!queue.isEmpty()) begin(kind);
+            operation.completion().completed(failure);
         }
 
         private static void checkAligned(long offset, int length) {
