@@ -16,8 +16,12 @@ The simulator now fails a run in which the setting stops any write of the log or
 
 - A checkpoint began while its predecessor, or a copy, still took the reserve. It now waits for them.
 - A group with no leader could not repeat its last few entries, for want of slack, and so held the whole log.
+- An append or an entry could be larger than the slack, since only some room was asked for. A follower now takes as much of an append as fits, and a large
+  entry waits while the log is trimmed.
+- A leader that was sending an old checkpoint took that for pressure, and trimmed the log that its follower needed next, again and again.
+- A leader kept an old checkpoint for a follower whose disk hung, and so had no room itself. It now gives that transfer up.
 - The reserve file could be cut to make room for its own next page, which left it miscounted.
 
-**Tests.** `StuckDisksTest.aMemberThatCouldNotReadForAWhileCatchesUp` fails without the fix. Seeds have shifted, so 950105 is no longer that run.
+**Tests.** `StuckDisksTest.aMemberThatCouldNotReadForAWhileCatchesUp` and `anEntryThatIsLargeForTheDiskWaitsForRoom` fail without the fix. Seeds have shifted, so 950105 is no longer that run.
 
 **Cost.** On a tight disk a burst is held back sooner, and a member that can't apply stops logging sooner. Speed was not measured.

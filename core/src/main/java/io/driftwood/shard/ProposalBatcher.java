@@ -148,14 +148,16 @@ final class ProposalBatcher implements GcLog {
 
     /** Proposes as much as the log will take. Returns whether nothing is left. */
     boolean flush() {
-        while (!closed.isEmpty() && group.canProposeFull()) {
+        while (!closed.isEmpty()
+                && group.canProposeFull()
+                && group.hasRoomFor(closed.element().length())) {
             Writer next = closed.remove();
             closedBytes -= next.length();
             propose(next);
             if (spare.size() < MAX_SPARE_ENTRIES && next.array().length <= 2 * TARGET_BYTES)
                 spare.push(next.truncate(HEADER_BYTES));
         }
-        if (closed.isEmpty() && !isEmpty() && group.canPropose()) {
+        if (closed.isEmpty() && !isEmpty() && group.canPropose() && group.hasRoomFor(entry.length())) {
             propose(entry);
             entry = entry.array().length > 4 * TARGET_BYTES ? newEntry() : entry.truncate(HEADER_BYTES);
         }

@@ -43,6 +43,11 @@ final class Checkpointer {
     private boolean isWanted;
     private long retryAtNs;
 
+    /** When the checkpoint under way was first and last found to be far behind, or 0. */
+    private long firstBehindNs;
+
+    private long lastBehindNs;
+
     /** The machine's own idea of its size when the latest checkpoint began, and how much larger than that it came out. */
     private long beganAtBytes;
 
@@ -141,6 +146,8 @@ final class Checkpointer {
             source = machine.beginCheckpoint();
             beganAtBytes = machine.sizeBytes() + machine.unlimitedBytes();
             isWanted = false;
+            firstBehindNs = 0;
+            lastBehindNs = 0;
             hasBegunOne = true;
             wasRehearsal = isRehearsal;
             spread = context.random().nextDouble(1, 1.25);
@@ -217,7 +224,16 @@ final class Checkpointer {
 
     /** Not while the machine is on another thread. */
     boolean isFarBehind() {
-        return source != null && source.backlogBytes() > MAX_BACKLOG_BYTES;
+        if (source == null || source.backlogBytes() <= MAX_BACKLOG_BYTES) return false;
+        lastBehindNs = context.nowNs();
+        if (firstBehindNs == 0) firstBehindNs = lastBehindNs;
+        return true;
+    }
+
+    /** Whether applying has gone at the pace of this checkpoint for more than a moment. Another member should then lead. */
+    boolean isHoldingUpApplying() {
+        return source != null
+                && lastBehindNs - firstBehindNs > context.settings().heartbeatNs();
     }
 
     /** Writes a chunk if it may, and says whether it did. */

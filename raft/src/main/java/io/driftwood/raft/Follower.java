@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The role of a voter or learner that does not lead. It installs snapshots, and a voter campaigns when its leader falls
  * silent. Raft's candidates are followers here: {@link Consensus} counts their votes, and nothing else about them differs.
  */
-final class Follower implements Role {
+final class Follower implements Role, SnapshotReceiver.Host {
     private final MemberContext member;
     private final RaftLog log;
     private final RaftPeer peer;
@@ -49,8 +49,7 @@ final class Follower implements Role {
             // Each try would leave more pages waiting in memory for the disk.
             if (member.context().storage().isStalled()) return;
             closeSnapshot();
-            snapshot =
-                    new SnapshotReceiver(log, member.sender(), header, chunk.transfer(), this::admits, this::install);
+            snapshot = new SnapshotReceiver(log, member.sender(), header, chunk.transfer(), this);
         }
         if (snapshot.transfer() != chunk.transfer()) return;
         chunkNs = member.context().nowNs();
@@ -63,12 +62,21 @@ final class Follower implements Role {
                 && clock.silenceNs(chunkNs) > SnapshotSender.PATIENCE_ELECTIONS * clock.electionNs();
     }
 
-    private boolean admits(long copyBytes) {
+    @Override
+    public boolean admits(long copyBytes) {
         DiskBudget budget = member.context().storage().budget();
         boolean fits = budget.admitCopy(member.applier().checkpointBytes(), copyBytes);
         if (!fits && refusedBytes == 0) member.note("has no room yet for a copy of " + copyBytes + " bytes");
         refusedBytes = fits ? 0 : copyBytes;
-        return fits && budget.mayBeginCheckpoint(copyBytes);
+        return fits;
+    }
+
+    /** A copy that is waiting counts in the reserve, so the log is trimmed for it. One that would make room is worth a try. */
+    @Override
+    public boolean mayBegin(long copyBytes) {
+        DiskBudget budget = member.context().storage().budget();
+        boolean isSmaller = copyBytes < member.applier().checkpointer().currentBytes();
+        return isSmaller ? budget.mayBeginCheckpoint(copyBytes) : budget.hasRoomForFile(copyBytes);
     }
 
     /** The size of a copy that it needs and has no room for, or 0. */
@@ -80,7 +88,8 @@ final class Follower implements Role {
         return snapshot == null ? 0 : snapshot.incomingBytes();
     }
 
-    private void install(StoredCheckpoint checkpoint) {
+    @Override
+    public void install(StoredCheckpoint checkpoint) {
         check(!peer.consensus().isLeader(), "a leader's log is never replaced");
         long index = checkpoint.index();
         if (index <= log.commitIndex()) {

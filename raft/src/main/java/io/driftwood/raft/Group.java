@@ -31,6 +31,11 @@ public interface Group {
         return canPropose();
     }
 
+    /** S9. Whether the disk has room for an entry of this size. If not it is making some, so ask again. */
+    default boolean hasRoomFor(int entryBytes) {
+        return true;
+    }
+
     /** How large the state machine may grow before the members' disks are too small for it. Only a leader knows. */
     default long stateLimitBytes() {
         return Long.MAX_VALUE;

@@ -340,9 +340,8 @@ final class Leader implements Role {
             transferee = null;
             return true;
         }
-        // One whose disk is in trouble may never apply the rest, and would keep the group waiting for as long.
-        boolean isDone =
-                member.applier().appliedIndex() == last || context.storage().trouble() != null;
+        // One that its disk holds up may never apply the rest, and would keep the group waiting for as long.
+        boolean isDone = member.applier().appliedIndex() == last || member.isHeldUpByDisk();
         if (voter.matchIndex() == last
                 && isDone
                 && context.clock().reached(timeoutNowSentNs + settings.heartbeatNs() / 2)) {

@@ -513,6 +513,11 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     }
 
     @Override
+    public boolean hasRoomFor(int entryBytes) {
+        return context.storage().admitsEntry(entryBytes);
+    }
+
+    @Override
     public long stateLimitBytes() {
         return role instanceof Leader leader ? leader.stateLimitBytes() : Long.MAX_VALUE;
     }

@@ -92,7 +92,11 @@ final class MemberContext {
     }
 
     boolean isWillingToLead() {
-        return !avoidsLeading && context.storage().trouble() == null;
+        return !avoidsLeading && !isHeldUpByDisk();
+    }
+
+    boolean isHeldUpByDisk() {
+        return context.storage().trouble() != null || applier.checkpointer().isHoldingUpApplying();
     }
 
     void note(String event) {

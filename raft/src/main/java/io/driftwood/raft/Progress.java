@@ -264,7 +264,12 @@ final class Progress {
     }
 
     private boolean advanceSnapshot(SnapshotSender running) {
-        if (!running.isOver()) return running.advance();
+        // S9. A checkpoint that has a successor takes the room of the next. One bad follower must not stop its leader
+        // so.
+        boolean isInTheWay = running.isStuck()
+                && running.index() < log.checkpointIndex()
+                && context.storage().budget().logRoomBytes() <= 0;
+        if (!running.isOver() && !isInTheWay) return running.advance();
         close();
         goBackTo(Math.max(running.index(), log.baseIndex()));
         return true;

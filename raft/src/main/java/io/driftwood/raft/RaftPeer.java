@@ -16,6 +16,7 @@ import io.driftwood.raft.message.TimeoutNowMessage;
 import io.driftwood.raft.message.VoteMessage;
 import io.driftwood.raft.message.VoteReplyMessage;
 import io.driftwood.raft.microraft.Consensus;
+import io.driftwood.storage.Storage;
 import io.driftwood.wire.Reader;
 import java.util.List;
 
@@ -35,6 +36,7 @@ final class RaftPeer implements Consensus.Output {
     /** The latest that was received. */
     private final AppendMessage append = new AppendMessage();
 
+    private final Reader admitted = new Reader();
     private final ReadIndexMessage readIndex = new ReadIndexMessage();
     private final ReadIndexAckMessage readIndexAck = new ReadIndexAckMessage();
     private boolean grantedPreVote;
@@ -92,18 +94,26 @@ final class RaftPeer implements Consensus.Output {
             timer.heard(header.from());
             sampleCommitIndex(append.commitIndex());
         }
-        // With a disk that is behind, full or failing, it falls silent. A later heartbeat finds the gap.
-        leftEntriesOut = in.hasMore() && !context.storage().hasRoom();
-        if (!leftEntriesOut) {
-            consensus.append(header, append, in);
-        } else if (context.storage().isOutOfRoom()) {
-            // S9. It must still learn what is committed, so as to checkpoint that; and the leader, what copy it needs.
-            in.skip(in.remaining());
-            consensus.append(header, append, in);
+        int bytes = in.hasMore() ? admittedBytes(in) : 0;
+        leftEntriesOut = in.hasMore() && bytes == 0;
+        // With a disk that is behind or failing, or full for a moment, it falls silent. A later heartbeat finds the
+        // gap.
+        if (leftEntriesOut && !context.storage().isOutOfRoom()) return;
+        // S9. With no room it must still learn what is committed, so as to checkpoint that; and the leader, what it
+        // needs.
+        consensus.append(header, append, admitted.slice(in, bytes));
+        if (leftEntriesOut)
             sender.send(
                     header.from(),
                     new NoRoomMessage(log.commitIndex(), member.applier().checkpointBytes()));
-        }
+    }
+
+    /** How much of an append's entries the disk has room for. Any prefix of them is an append too. */
+    private int admittedBytes(Reader entries) {
+        Storage storage = context.storage();
+        if (!storage.hasRoom()) return 0;
+        int bytes = AppendMessage.prefixBytes(entries, storage.entryRoomBytes());
+        return storage.admitsEntry(bytes) ? bytes : 0;
     }
 
     private void sampleCommitIndex(long commitIndex) {

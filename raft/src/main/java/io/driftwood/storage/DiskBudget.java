@@ -80,6 +80,9 @@ public final class DiskBudget {
     private long unappliedBytes;
     private long measuredNs;
     private long hadRoomNs;
+    private long largeEntrySinceNs;
+    private long largeEntryAskedNs;
+    private boolean hasLargeEntryWaiting;
     private boolean isMeasuring;
     private boolean isFull;
 
@@ -212,6 +215,30 @@ public final class DiskBudget {
         return freeBytes() - forCheckpointsBytes - slackBytes() - ROOM_PER_UNAPPLIED_BYTE * unappliedBytes;
     }
 
+    /** How many bytes of entries can be taken at once, with half of the slack still left when they have been applied. */
+    long entryRoomBytes() {
+        return (logRoomBytes() + slackBytes() / 2 - pendingLogBytes.getAsLong()) / (1 + ROOM_PER_UNAPPLIED_BYTE);
+    }
+
+    /**
+     * S9. An entry that is larger than that waits while the log is trimmed. Then it only has to fit, since there may never be
+     * more room. One that doesn't fit would keep every later record from the disk, so it waits on, and the disk counts as full.
+     */
+    boolean admitsEntry(int bytes) {
+        if (bytes <= entryRoomBytes()) return true;
+        largeEntryAskedNs = loop.nanoTime();
+        if (!hasLargeEntryWaiting) largeEntrySinceNs = largeEntryAskedNs;
+        boolean hasWaited = disk.bytes(Use.LOG) <= MIN_LOG_SEGMENTS * segmentBytes
+                || largeEntryAskedNs - largeEntrySinceNs > FULL_AFTER_NS;
+        hasLargeEntryWaiting = !hasWaited || !fits(pendingLogBytes.getAsLong() + bytes);
+        return !hasLargeEntryWaiting;
+    }
+
+    /** Whether the log could take so much at the cost of the reserve, and then still the records that free it. */
+    private boolean fits(long bytes) {
+        return bytes <= freeBytes() - disk.promisedBytes() - slackBytes() / 4;
+    }
+
     /** A burst can be far larger than the room, so an entry counts at once, and not only from the next review. */
     void appended(int entryBytes) {
         unappliedBytes += entryBytes;
@@ -227,12 +254,17 @@ public final class DiskBudget {
      */
     public boolean mayBeginCheckpoint(long bytes) {
         long passingBytes = disk.promisedBytes() + disk.bytes(Use.UNFINISHED) + disk.bytes(Use.SUPERSEDED);
-        long spokenForBytes = disk.promisedBytes() + pendingLogBytes.getAsLong() + slackBytes() / 2;
-        return passingBytes == 0 || bytes <= freeBytes() - spokenForBytes;
+        return passingBytes == 0 || hasRoomForFile(bytes);
+    }
+
+    public boolean hasRoomForFile(long bytes) {
+        return fits(pendingLogBytes.getAsLong() + bytes + slackBytes() / 4);
     }
 
     public Pressure pressure() {
-        long roomBytes = logRoomBytes();
+        if (hasLargeEntryWaiting) return Pressure.URGENT;
+        // No haste frees a checkpoint that a follower is being sent, and that follower needs the log after it.
+        long roomBytes = logRoomBytes() + disk.bytes(Use.SUPERSEDED);
         long logBytes = disk.bytes(Use.LOG);
         return roomBytes >= logBytes
                 ? Pressure.NONE
@@ -246,8 +278,7 @@ public final class DiskBudget {
 
     /** Whether the slack can take a write that lets the log be trimmed. A small one may even borrow from the reserve. */
     boolean hasSlackFor(long bytes) {
-        return bytes <= logRoomBytes() + slackBytes() / 2
-                || bytes <= Math.min(segmentBytes, freeBytes() - disk.promisedBytes() - slackBytes() / 4);
+        return bytes <= logRoomBytes() + slackBytes() / 2 || (bytes <= segmentBytes && fits(bytes));
     }
 
     /** Whether the log has had no room for some time. */
@@ -272,7 +303,8 @@ public final class DiskBudget {
         reserveBytes = needs.reserveBytes;
         unappliedBytes = needs.unappliedBytes;
         long nowNs = loop.nanoTime();
-        boolean hasRoom = logRoomBytes() > 0;
+        if (nowNs - largeEntryAskedNs > FULL_AFTER_NS / 2) hasLargeEntryWaiting = false;
+        boolean hasRoom = logRoomBytes() > 0 && !(hasLargeEntryWaiting && nowNs - largeEntrySinceNs > FULL_AFTER_NS);
         if (hasRoom) hadRoomNs = nowNs;
         isFull = nowNs - hadRoomNs > FULL_AFTER_NS;
         if (pressure() == Pressure.NONE && stateBytes > 0) inheritedBytes = 0;

@@ -189,6 +189,16 @@ public final class Storage {
         return keepsUp() && log.pendingBytes() < budget.logRoomBytes(); // S9
     }
 
+    /** Given {@link #hasRoom}: whether an entry of this size may be appended. Ask again until it may. */
+    public boolean admitsEntry(int bytes) {
+        return budget.admitsEntry(bytes);
+    }
+
+    /** So many bytes of entries are sure to be admitted. */
+    public long entryRoomBytes() {
+        return budget.entryRoomBytes();
+    }
+
     /** Whether the disk works, but has had no room for entries for some time. */
     public boolean isOutOfRoom() {
         return budget.isFull() && keepsUp() && !isStalled();

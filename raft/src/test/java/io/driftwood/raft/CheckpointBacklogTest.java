@@ -1,6 +1,8 @@
 package io.driftwood.raft;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,23 @@ class CheckpointBacklogTest {
         assertTrue(cluster.history.checkpoints > 10);
         assertEquals(0, cluster.history.appliedUnderCheckpoints);
         cluster.settle();
+    }
+
+    @Test
+    void aLeaderThatWaitsForItsCheckpointHandsOver() {
+        cluster.awaitWrite();
+        cluster.run(4000);
+        TestNode slow = requireNonNull(cluster.leader());
+        cluster.history.stalled = slow.machine();
+        cluster.await("a checkpoint holds it up", () -> unapplied(slow) > 8 || !slow.isLeading());
+        cluster.run(300);
+        assertNotSame(slow, cluster.leader());
+        cluster.awaitWrite();
+    }
+
+    private static long unapplied(TestNode node) {
+        MemberStatus status = requireNonNull(node.status());
+        return status.lastIndex() - status.appliedIndex();
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The one sequence of entries that every member must apply, and state machines that check themselves against it. */
 final class History {
@@ -31,6 +32,10 @@ final class History {
 
     /** What every unfinished checkpoint says that it has copied on write. */
     int backlogBytes;
+
+    /** A machine whose checkpoints are far behind, and never end. */
+    @Nullable
+    Machine stalled;
 
     int appliedUnderCheckpoints;
     int interruptions;
@@ -132,13 +137,13 @@ final class History {
                 @Override
                 public boolean writeChunk(Writer out, int targetBytes) {
                     out.i32(written).longs(state).reserve(300);
-                    isInCheckpoint = ++written < CHUNKS;
+                    isInCheckpoint = ++written < CHUNKS || stalled == Machine.this;
                     return isInCheckpoint;
                 }
 
                 @Override
                 public int backlogBytes() {
-                    return backlogBytes;
+                    return stalled == Machine.this ? Integer.MAX_VALUE : backlogBytes;
                 }
 
                 @Override

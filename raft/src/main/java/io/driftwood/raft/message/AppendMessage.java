@@ -72,6 +72,21 @@ public final class AppendMessage implements RaftMessageBody {
         if (previousIndex < 0 || lastTerm > leaderTerm) throw new MalformedException("an append is from nowhere");
     }
 
+    /** The length of as many whole entries as fit in so many bytes, but of at least one. It leaves the reader as it is. */
+    public static int prefixBytes(Reader entries, long maxBytes) {
+        if (entries.remaining() <= maxBytes) return entries.remaining();
+        Reader in = new Reader().wrap(entries.array(), entries.position(), entries.remaining());
+        int bytes = 0;
+        while (in.hasMore()) {
+            in.skip(Integer.BYTES + Byte.BYTES);
+            in.skip(in.count(1));
+            int end = in.position() - entries.position();
+            if (bytes > 0 && end > maxBytes) break;
+            bytes = end;
+        }
+        return bytes;
+    }
+
     public long previousIndex() {
         return previousIndex;
     }

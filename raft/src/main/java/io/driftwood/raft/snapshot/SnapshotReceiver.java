@@ -13,12 +13,21 @@ import io.driftwood.storage.StoredCheckpoint;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.Reader;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** InstallSnapshot, on the follower. What the member had before stays until all of the new one is on the disk (R8). */
 public final class SnapshotReceiver {
+    /** The member that it is for. */
+    public interface Host {
+        /** S9. Whether the node could go on with a state of this size. If so, it counts from now. */
+        boolean admits(long copyBytes);
+
+        /** Whether the file has room just now. */
+        boolean mayBegin(long copyBytes);
+
+        void install(StoredCheckpoint checkpoint);
+    }
+
     private enum State {
         RECEIVING,
         /** Every chunk is written. The last is acknowledged when they are durable. */
@@ -42,8 +51,7 @@ public final class SnapshotReceiver {
     private final Identity leader;
     private final long term;
     private final long transfer;
-    private final LongPredicate admits;
-    private final Consumer<StoredCheckpoint> install;
+    private final Host host;
 
     /** Chunks that have come out of order, or ahead of the disk. At most a window. */
     private final TreeMap<Integer, byte[]> waiting = new TreeMap<>();
@@ -52,21 +60,14 @@ public final class SnapshotReceiver {
     private @Nullable CheckpointWriter writer;
     private int lastNumber = -1;
     private int nextNumber;
-    private long bytes;
+    private boolean isAdmitted;
+    private long incomingBytes;
 
-    /** @param admits says whether the disk has room for a copy of so many bytes (S9) */
-    public SnapshotReceiver(
-            RaftLog log,
-            MemberSender sender,
-            RaftHeader header,
-            long transfer,
-            LongPredicate admits,
-            Consumer<StoredCheckpoint> install) {
-        this.admits = admits;
+    public SnapshotReceiver(RaftLog log, MemberSender sender, RaftHeader header, long transfer, Host host) {
         this.log = log;
         this.sender = sender;
         this.transfer = transfer;
-        this.install = install;
+        this.host = host;
         leader = header.from();
         term = header.term();
     }
@@ -79,9 +80,9 @@ public final class SnapshotReceiver {
         return transfer;
     }
 
-    /** The size of the copy while it is being written, and otherwise 0. */
+    /** The size of the copy from when it is admitted until it is installed or given up, and otherwise 0. */
     public long incomingBytes() {
-        return writer == null ? 0 : bytes;
+        return state == State.RECEIVING || state == State.SYNCING ? incomingBytes : 0;
     }
 
     public void receive(InstallSnapshotMessage chunk) {
@@ -109,30 +110,33 @@ public final class SnapshotReceiver {
             state = State.SYNCING;
             writer.finish(this::finished);
         }
-        byte[] chunk = state == State.RECEIVING ? waiting.remove(nextNumber) : null;
+        byte[] chunk = state == State.RECEIVING ? waiting.get(nextNumber) : null;
         if (chunk == null) return false;
-        if (writer == null) begin(Opening.of(chunk));
-        else writer.write(chunk, 0, chunk.length);
-        nextNumber++;
+        if (writer != null) writer.write(chunk, 0, chunk.length);
+        else if (!begin(Opening.of(chunk))) return false;
+        waiting.remove(nextNumber++);
         acknowledge();
         return true;
     }
 
-    private void begin(Opening opening) {
-        bytes = opening.bytes;
-        if (!admits.test(bytes)) {
-            close();
-            return;
+    private boolean begin(Opening opening) {
+        if (!isAdmitted && !host.admits(opening.bytes)) {
+            giveUp();
+            return false;
         }
+        isAdmitted = true;
+        incomingBytes = opening.bytes;
+        if (!host.mayBegin(opening.bytes)) return false;
         writer = log.beginCheckpoint(opening.position);
-        writer.expect(bytes);
+        writer.expect(opening.bytes);
+        return true;
     }
 
     private void finished(@Nullable StoredCheckpoint checkpoint) {
         writer = null;
         state = checkpoint == null ? State.ABANDONED : State.INSTALLED;
         nextNumber++;
-        if (checkpoint != null) install.accept(checkpoint);
+        if (checkpoint != null) host.install(checkpoint);
         acknowledge();
     }
 

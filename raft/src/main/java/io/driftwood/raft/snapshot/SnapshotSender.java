@@ -81,6 +81,11 @@ public final class SnapshotSender {
                 || clock.silenceNs(progressNs) > PATIENCE_ELECTIONS * clock.electionNs();
     }
 
+    /** Whether the member has taken nothing for an election timeout. */
+    public boolean isStuck() {
+        return clock.silenceNs(progressNs) > clock.electionNs();
+    }
+
     /** Sends a chunk if it can, and says whether it did. */
     public boolean advance() {
         if (sender.isBusy(to)) return false;
