@@ -75,6 +75,14 @@ final class ElectionTimer {
         if (leader == null) campaignAtNs = Math.max(campaignAtNs, context.nowNs() + jittered(electionNs / 3));
     }
 
+    /**
+     * It has given way to another's pre-vote. Were it to ask again before that one's request for votes came, a late answer to
+     * its first try would make it a candidate too. It waits only after a first try, since the other may not be hearing it.
+     */
+    void withdrew() {
+        if (campaigns == 1) campaignAtNs = Math.max(campaignAtNs, context.nowNs() + electionNs / 5);
+    }
+
     /** A pre-vote disturbs nobody, so it is soon tried again. */
     void campaigned() {
         campaignIn(jittered(Math.min(++campaigns, 10) * electionNs / 10));

@@ -141,7 +141,10 @@ final class RaftPeer implements Consensus.Output {
         receiveBallot(header, request);
         List<Identity> voters = log.configuration().voters();
         boolean isLater = voters.indexOf(header.from()) < voters.indexOf(member.identity());
-        if (grantedPreVote && consensus.isPreCandidate() && isLater) consensus.follow(0);
+        if (grantedPreVote && consensus.isPreCandidate() && isLater) {
+            consensus.follow(0);
+            timer.withdrew();
+        }
     }
 
     /** MicroRaft ignores the term of a refused pre-vote, and two survivors could then refuse each other for ever. */
