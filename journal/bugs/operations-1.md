@@ -13,6 +13,7 @@ the fifth's later logs. Reachable objects were freed.
 which also says what can still not be seen: snapshots of whole volumes, and copies of killed nodes, that are started without the command.
 
 **Tests.** `BackupTest`, and `RestoreTest` on real processes. Torture and the outside check restore in the new way.
+On real nodes, the script that found it showed the bug on the old build, and passed on the new, once each.
 
 **Cost.** A restore needs the whole backup in one place, with room for a copy, and a new name in every node's settings. A clean stop
 writes one small file, and a start one record. Nodes whose directories have all been moved wait until a file is removed.

@@ -13,5 +13,6 @@ command reached another cluster.
 can't be given with `--seeds`.
 
 **Tests.** `FoundingTest`.
+On real nodes, the script that found it showed the bug on the old build, and passed on the new, once each.
 
 **Cost.** None.

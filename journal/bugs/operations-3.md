@@ -14,5 +14,6 @@ cluster that it was begun for.
 join no other (F2). See [cluster-formation.md](../cluster-formation.md).
 
 **Tests.** `BlankSeedsTest`, `BootstrapTest` (restarts on empty disks and in mid-founding, and an order given by mistake), and `FoundingTest` on real processes.
+Both scripts showed the bug on the old build, and passed on the new, once each. One loses a disk in a power cut, so it first needed the manual's steps for that.
 
 **Cost.** One more step in a deployment. The saved record and three membership messages have changed.

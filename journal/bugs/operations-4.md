@@ -12,5 +12,6 @@
 clusters draw a name at random.
 
 **Tests.** `BootstrapTest` (a neighbour, foreign seeds, a foreign disk), and `FoundingTest` on real processes.
+On real nodes, the script that found it showed the bug on the old build, and passed on the new, once each.
 
 **Cost.** `cluster` is a setting that every node needs. There is a new membership message.

@@ -12,5 +12,6 @@
 backup. It writes only into an empty directory.
 
 **Tests.** `RestoreTest`.
+On real nodes, the script that found it showed the bug on the old build, and passed on the new, once each. There the nodes refuse, and the script empties them and copies again.
 
 **Cost.** One small file at each clean stop.
