@@ -79,6 +79,7 @@ that, and the state was allowed no growth at all. The same sum would have stoppe
 ## What it does not do
 
 - A program that takes each byte as the node frees it defeats the reserve, and so may a file system that copies on write.
+- Each leader goes by a majority of its own. By reasoning, two nodes that each lag in another shard could let the heap outgrow every disk, if much of it is free slots. That would need more `disk`.
 - The reserve is written at 50 MB/s, and three times as fast as the state grows. A disk that is filled before it holds the first checkpoints may need an operator.
 - A lone member whose disk has become too small for its state takes no entries. It is sent a copy if the state shrinks ([storage-5](bugs/storage-5.md)), and otherwise needs room, or to be moved.
 

@@ -20,8 +20,10 @@ The simulator now fails a run in which the setting stops any write of the log or
   entry waits while the log is trimmed.
 - A leader that was sending an old checkpoint took that for pressure, and trimmed the log that its follower needed next, again and again.
 - A leader kept an old checkpoint for a follower whose disk hung, and so had no room itself. It now gives that transfer up.
+- The newest segment could be in a file that a large entry had once stretched, and so take all of the log's room for good. On a tight disk such files now go.
 - The reserve file could be cut to make room for its own next page, which left it miscounted.
 
-**Tests.** `StuckDisksTest.aMemberThatCouldNotReadForAWhileCatchesUp` and `anEntryThatIsLargeForTheDiskWaitsForRoom` fail without the fix. Seeds have shifted, so 950105 is no longer that run.
+**Tests.** `StuckDisksTest.aMemberThatCouldNotReadForAWhileCatchesUp` and `anEntryThatIsLargeForTheDiskWaitsForRoom` fail without the fix, and so does
+`StorageTest.aFileThatALargeEntryHasStretchedDoesNotKeepTheRoomOfTheLog`. Seeds have shifted, so 950105 is no longer that run.
 
 **Cost.** On a tight disk a burst is held back sooner, and a member that can't apply stops logging sooner. Speed was not measured.

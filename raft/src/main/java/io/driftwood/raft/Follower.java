@@ -75,7 +75,8 @@ final class Follower implements Role, SnapshotReceiver.Host {
     @Override
     public boolean mayBegin(long copyBytes) {
         DiskBudget budget = member.context().storage().budget();
-        boolean isSmaller = copyBytes < member.applier().checkpointer().currentBytes();
+        Applier applier = member.applier();
+        boolean isSmaller = copyBytes < Math.min(applier.checkpointer().currentBytes(), applier.checkpointBytes());
         return isSmaller ? budget.mayBeginCheckpoint(copyBytes) : budget.hasRoomForFile(copyBytes);
     }
 

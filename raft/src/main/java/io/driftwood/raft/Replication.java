@@ -258,6 +258,7 @@ public final class Replication {
     private void reviewLogs() {
         reviewedNs = context.nowNs();
         DiskShares.review(context.storage().budget(), members);
+        context.storage().endOversizedSegment();
         // Busy groups checkpoint by themselves within this. Beyond it, an idle one is holding old segments.
         long expectedBytes = 2 * context.settings().checkpointLogBytes();
         for (Member member : members)

@@ -129,9 +129,9 @@ public final class DiskBudget {
             segmentBytes = (int) Math.min(settings.segmentBytes(), 2L * segmentBytes);
     }
 
-    /** Whether a file that the log has used dates from when segments were larger, so that another would waste most of it. */
+    /** Whether a file that the log has used held a larger segment or a large entry, so that another would waste scarce room. */
     boolean isOversized(String segmentFile) {
-        return segmentBytes < settings.segmentBytes() && disk.bytes(segmentFile) > 3L * segmentBytes / 2;
+        return (segmentBytes < settings.segmentBytes() || isTight()) && disk.bytes(segmentFile) > 3L * segmentBytes / 2;
     }
 
     /** @param remover starts removing one spare file, and says whether there was any */

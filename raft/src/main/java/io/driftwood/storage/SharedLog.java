@@ -249,6 +249,12 @@ final class SharedLog {
         throw new AssertionError("a handle names a record of this log");
     }
 
+    /** By what an earlier use left in its file. Its own records are no reason to begin another. */
+    boolean isHeadOversized() {
+        long unusedBytes = budget.disk().bytes(head.file()) - Segment.offsetOf(position);
+        return budget.isOversized(head.file()) && unusedBytes > budget.segmentBytes() / 2;
+    }
+
     long headSequence() {
         return head.sequence();
     }

@@ -229,6 +229,13 @@ public final class Storage {
         health.watch(loop.nanoTime(), log, budget.disk());
     }
 
+    /** S9. The newest segment is never trimmed, and with no room it would never end. So it must not be what takes the room. */
+    public void endOversizedSegment() {
+        if (!isOutOfRoom() || !log.isHeadOversized()) return;
+        log.endSegment();
+        openSegment();
+    }
+
     /** Whether writes take so long that no more should be begun than must be. */
     public boolean isStalled() {
         return health.writeStall() != null;

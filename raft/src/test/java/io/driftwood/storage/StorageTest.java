@@ -15,6 +15,7 @@ import io.driftwood.wire.Bytes;
 import io.driftwood.wire.Reader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,29 @@ class StorageTest {
         assertTrue(log.lastIndex() * 100 <= Rig.TINY.pendingBytes());
         rig.settle();
         assertTrue(storage.hasRoom());
+    }
+
+    @Test
+    void aFileThatALargeEntryHasStretchedDoesNotKeepTheRoomOfTheLog() {
+        SteppedLoop loop = new SteppedLoop(0);
+        Storage small = Storage.open(new MemoryDisk(loop), loop, Rig.TINY.withDiskBytes(128 << 10));
+        GroupLog log = small.group(1);
+        byte[] bytes = new byte[40 << 10];
+        Arrays.fill(bytes, (byte) 1);
+        while (small.log().headSequence() < 3) {
+            log.append(1, 1, 0, bytes, 0, small.log().headSequence() == 1 ? bytes.length : 100);
+            log.resetTo(null);
+            small.budget().review(new DiskBudget.Needs(0, 0, 0, 0, 0));
+            loop.run(100_000_000, small::flush);
+        }
+        assertTrue(small.budget().disk().bytes(MeteredDisk.Use.LOG) > bytes.length, "its file is in use again");
+
+        for (int review = 0; review < 20; review++) {
+            small.budget().review(new DiskBudget.Needs(0, 0, 0, 100 << 10, 0));
+            small.endOversizedSegment();
+            loop.run(100_000_000, small::flush);
+        }
+        assertTrue(small.hasRoom());
     }
 
     @Test
