@@ -68,7 +68,7 @@ record RunLog(PrintStream out, Path file) {
                                 + summary.asMap().get("promise_5") + ".";
                     case INCONCLUSIVE ->
                         "INCONCLUSIVE: " + clean + ", but not all of the timing could be judged."
-                                + " See promise_5_doubts and pauses_inconclusive.";
+                                + " See promise_5_doubts, pauses_inconclusive and waits_inconclusive.";
                     case BROKEN ->
                         "FAILED: " + summary.violations() + " violations. The record and this account are in "
                                 + file.getParent();

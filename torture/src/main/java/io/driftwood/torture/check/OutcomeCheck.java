@@ -94,10 +94,15 @@ public final class OutcomeCheck {
             add(Promise.MAINTENANCE, "a call failed while nodes were being restarted in turn, or drained", call);
     }
 
-    /** A lost race and a spent ticket are refusals that need no fault. */
     private static boolean failed(Call call) {
-        boolean refused = call.outcome() == CallOutcome.REFUSED && call.note().startsWith("RefusedException");
+        boolean refused = call.outcome() == CallOutcome.REFUSED && !needsNoFault(call);
         return refused || call.outcome() == CallOutcome.UNKNOWN || call.waited() < call.end() - call.start();
+    }
+
+    /** A lost race and a spent ticket. Any other refusal counts, whatever its kind. */
+    private static boolean needsNoFault(Call refused) {
+        return !refused.note().matches("(?s)\\w+Exception\\b.*")
+                || refused.note().startsWith("NoTicketException");
     }
 
     private void add(Promise promise, String what, Call... witnesses) {

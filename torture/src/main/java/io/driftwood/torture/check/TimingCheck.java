@@ -5,7 +5,6 @@ import io.driftwood.torture.record.CallOutcome;
 import io.driftwood.torture.record.History;
 import io.driftwood.torture.record.LoadNames;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +30,7 @@ public final class TimingCheck {
     private int strikes;
     private int pauses;
     private int pausesInconclusive;
+    private int waitsInconclusive;
 
     public List<Violation> check(History history) {
         HostStalls stalls = new HostStalls(history);
@@ -49,12 +49,11 @@ public final class TimingCheck {
     /** Every call counts here, to whichever shard. One that can meet a lock may have to wait that out after the election. */
     private void checkFreeze(History history, Call pause, HostStalls stalls, List<Violation> violations) {
         for (boolean meetsLocks : List.of(false, true)) {
-            Call worst = slowest(history, pause, call -> call.load().equals(LoadNames.TRANSACTION) == meetsLocks);
-            if (worst == null) continue;
-            if (meetsLocks) longestLockedWaitUs = Math.max(longestLockedWaitUs, worst.waited());
-            else longestWaitUs = Math.max(longestWaitUs, worst.waited());
-            long limitUs = meetsLocks ? LOCKED_FREEZE_LIMIT_US : FREEZE_LIMIT_US;
-            if (worst.waited() > limitUs + stalls.eitherUs(worst.start(), worst.end()))
+            List<Call> waits = waits(history, pause, call -> call.load().equals(LoadNames.TRANSACTION) == meetsLocks);
+            if (meetsLocks) longestLockedWaitUs = Math.max(longestLockedWaitUs, longestUs(waits));
+            else longestWaitUs = Math.max(longestWaitUs, longestUs(waits));
+            Call worst = worstUnexcused(waits, meetsLocks ? LOCKED_FREEZE_LIMIT_US : FREEZE_LIMIT_US, stalls);
+            if (worst != null)
                 violations.add(new Violation(
                         Promise.NO_FREEZE,
                         "with one node paused, a call waited " + worst.waited() / 1000 + " ms",
@@ -66,16 +65,17 @@ public final class TimingCheck {
     /** Every call counts, unless its own program was struck while it waited. */
     private void checkMidCommit(History history, Call strike, HostStalls stalls, List<Violation> violations) {
         List<Call> faults = history.of(LoadNames.FAULT);
-        Call worst = slowest(
+        List<Call> waits = waits(
                 history,
                 strike,
                 call -> faults.stream()
                         .noneMatch(fault ->
                                 fault.key().equals(call.who()) && call.waitedDuring(fault.start(), fault.end())));
-        if (worst == null) return;
+        if (waits.isEmpty()) return;
         strikes++;
-        longestMidCommitWaitUs = Math.max(longestMidCommitWaitUs, worst.waited());
-        if (worst.waited() > FREEZE_LIMIT_US + stalls.eitherUs(worst.start(), worst.end()))
+        longestMidCommitWaitUs = Math.max(longestMidCommitWaitUs, longestUs(waits));
+        Call worst = worstUnexcused(waits, FREEZE_LIMIT_US, stalls);
+        if (worst != null)
             violations.add(new Violation(
                     Promise.MID_COMMIT,
                     "another program's call waited " + worst.waited() / 1000 + " ms",
@@ -84,13 +84,27 @@ public final class TimingCheck {
     }
 
     /** A refusal or an "unknown" is a wait too. */
-    private static @Nullable Call slowest(History history, Call during, Predicate<Call> counts) {
+    private static List<Call> waits(History history, Call during, Predicate<Call> counts) {
         return history.calls().stream()
                 .filter(call -> call.waitedDuring(during.start(), during.end()))
                 .filter(call -> LoadNames.isOneCall(call.load()) && call.outcome() != CallOutcome.PENDING)
                 .filter(counts)
-                .max(Comparator.comparingLong(Call::waited))
-                .orElse(null);
+                .toList();
+    }
+
+    private static long longestUs(List<Call> calls) {
+        return calls.stream().mapToLong(Call::waited).max().orElse(0);
+    }
+
+    /** Each call is excused only by the stalls during its own wait. Those that are excused are counted. */
+    private @Nullable Call worstUnexcused(List<Call> calls, long limitUs, HostStalls stalls) {
+        Call worst = null;
+        for (Call call : calls) {
+            if (call.waited() <= limitUs) continue;
+            if (call.waited() <= limitUs + stalls.eitherUs(call.start(), call.end())) waitsInconclusive++;
+            else if (worst == null || call.waited() > worst.waited()) worst = call;
+        }
+        return worst;
     }
 
     /** The pause's note lists the shards that the node led. */
@@ -123,11 +137,11 @@ public final class TimingCheck {
                     pause));
     }
 
-    /** Of promise 5, if it was measured, and inconclusive at best if a measured pause was. */
+    /** Of promise 5, if it was measured, and inconclusive at best if a measured pause or wait was. */
     public Verdict verdict() {
         return probes.verdict()
                 .orElse(Verdict.KEPT)
-                .worse(pausesInconclusive > 0 ? Verdict.INCONCLUSIVE : Verdict.KEPT);
+                .worse(pausesInconclusive + waitsInconclusive > 0 ? Verdict.INCONCLUSIVE : Verdict.KEPT);
     }
 
     /** A figure that this run could not measure is left out. */
@@ -146,6 +160,7 @@ public final class TimingCheck {
             summary.put("strikes_in_mid_commit", strikes);
             summary.put("longest_wait_mid_commit_ms", ms(longestMidCommitWaitUs));
         }
+        if (waitsInconclusive > 0) summary.put("waits_inconclusive", waitsInconclusive);
         summary.putAll(probes.report());
         return summary;
     }
