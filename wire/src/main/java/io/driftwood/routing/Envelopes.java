@@ -28,6 +28,10 @@ final class Envelopes {
         return self;
     }
 
+    boolean isNode() {
+        return self > 0;
+    }
+
     boolean sendThrough(Neighbor relay, int to, byte[] frame, int offset, int length) {
         return length <= MAX_INNER_BYTES
                 && send(relay, new RelayMessage(self, to, key, inner.wrap(frame, offset, length)));

@@ -28,6 +28,11 @@ final class RouteTable {
     /** When many links are silent, the network is more likely overloaded than cut, and searching adds to that. */
     private static final int PROBES_PER_TICK = 8;
 
+    /** A direct link that relay groups avoid is pinged seldom, and few at a time, or the groups would save no packets. */
+    private static final long MIN_CHECK_GAP_NS = 2_000_000_000L;
+
+    private static final int CHECKS_PER_REVIEW = 4;
+
     private static final int SLOW_ROUND_TRIPS = 2;
     private static final long IN_USE_NS = 3_000_000_000L;
 
@@ -45,6 +50,7 @@ final class RouteTable {
     private List<NodeEntry> nodes = List.of();
     private @Nullable RelayGroups groups;
     private int relayedRoutes;
+    private int lastChecked;
 
     RouteTable(Loop loop, Network network, Neighbors neighbors, Envelopes envelopes, Consumer<Link> rerouted) {
         this.loop = loop;
@@ -120,6 +126,19 @@ final class RouteTable {
             route.frames = 0;
             route.bytes = 0;
         }
+        if (envelopes.isNode()) checkAvoidedLinks(nowNs);
+    }
+
+    /** N6. Replication takes no relay, so a link between nodes matters even while all their other frames go round it. */
+    private void checkAvoidedLinks(long nowNs) {
+        for (int left = routes.size(), checks = 0; left > 0 && checks < CHECKS_PER_REVIEW; left--) {
+            lastChecked = (lastChecked + 1) % routes.size();
+            RoutedLink route = routes.get(lastChecked);
+            if (route.relay() == null || nowNs - route.checkedNs < MIN_CHECK_GAP_NS) continue;
+            route.checkedNs = nowNs;
+            route.direct.use();
+            checks++;
+        }
     }
 
     private void review(RoutedLink route, long nowNs) {
@@ -172,7 +191,7 @@ final class RouteTable {
     private boolean detour(RoutedLink route, long nowNs) {
         Neighbor relay = route.relay();
         if (relay == null && route.frames == 0 && nowNs - route.usedNs > IN_USE_NS) return false;
-        if (relay != null && relay == route.wanted) return false;
+        if (relay != null && relay == route.wanted && !envelopes.isNode()) return false;
         route.direct.use();
         // One that has found its way goes on saying so, for the status.
         Neighbor through = relay != null ? relay : candidate(route);

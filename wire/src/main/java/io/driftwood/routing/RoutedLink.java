@@ -24,6 +24,9 @@ final class RoutedLink implements ForwardingLink {
 
     long doubtedNs;
     long probedNs;
+    /** When the direct link was last pinged only to see that it is up. */
+    long checkedNs;
+
     int probes;
 
     private final Envelopes envelopes;
@@ -37,6 +40,7 @@ final class RoutedLink implements ForwardingLink {
         answeredNs = nowNs;
         doubtedNs = nowNs - 1;
         probedNs = nowNs;
+        checkedNs = nowNs;
     }
 
     int node() {
