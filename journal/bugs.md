@@ -738,7 +738,7 @@ A program's pings wait at a node behind its own requests. After 200 ms it took t
 Each change of route sends all that is unanswered again (N5): in the seed that was traced, about 4,000 requests, six times in 0.7 s, as the route went back and forth. Now a program takes no detour within 200 ms of an answer on the direct link
 (`CrowdedRelayTest.aLinkThatBringsAnswersIsNotTakenForCut`). That cured two of the three seeds, and spoiled none.
 
-**The third (19) is not cured.** A backlog of 3,600 requests left in one packet, and the node served it in one turn of 366 ms. It was deposed, the program sent the backlog to the next leader, and that was deposed in turn.
+**The third (19) was cured only later, as [timing-7](bugs/timing-7.md).** A backlog of 3,600 requests left in one packet, and the node served it in one turn of 366 ms. It was deposed, the program sent the backlog to the next leader, and that was deposed in turn.
 These simulated nodes take 100 µs for a request, and serve a packet whole. A real one drops a program's frames once they have had 50 ms of a turn (M4), but counts at most 2 ms for each, so one as slow would probably do the same.
 
 | tried, and not kept | bad seeds |
@@ -796,8 +796,8 @@ and no node's. Since c28172f it does without the id, and all ten pass.
 
 ## The status did not name a cut link
 
-**Open.** Torture's seed 185003 at e98137f, with `--grouping always`, broke promise 16. By reading, `RouteTable.detour` claims no detour for a route that already goes through the relay that its group wants, and the status names
-only links with a detour. So a cut link that relay groups already avoid would go unreported. No test has shown that yet. Calls and cycles went on.
+**Fixed since, as [timing-9](bugs/timing-9.md).** Torture's seed 185003 at e98137f, with `--grouping always`, broke promise 16. By reading, `RouteTable.detour` claims no detour for a route that already goes through the relay that its group wants, and the status names
+only links with a detour. So a cut link that relay groups already avoid would go unreported. Calls and cycles went on.
 
 ## The bench's slowest 1% could be empty
 

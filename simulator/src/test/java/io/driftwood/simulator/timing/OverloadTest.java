@@ -13,7 +13,10 @@ import io.driftwood.wire.Refs;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A1 to A3, in virtual time. The machines are made slow, so that a few thousand replans a second fill them. */
 class OverloadTest {
@@ -94,17 +97,47 @@ class OverloadTest {
     }
 
     /** Their queue stands for over a second, for as long as they go on. */
-    @Test
-    void tenThousandCallersWhoWaitForTheirAnswersAreNeverRefused() {
-        try (var timed = new TimedCluster(4, 1, 4096, SLOW_NODES, 1)) {
-            TimedPlanner planner = timed.planners.getFirst();
-            planner.process.run(() -> {
-                for (int i = 0; i < 10_000; i++) replanForEver(planner);
-            });
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void tenThousandCallersWhoWaitForTheirAnswersAreNeverRefused(long seed) {
+        try (var timed = new TimedCluster(4, 1, 4096, SLOW_NODES, seed)) {
+            startTenThousandCallers(timed.planners.getFirst());
             ReplanTimes times = timed.run(8 * SECOND);
             assertEquals(0, times.refused() + times.failed());
             assertTrue(times.done() > 8 * 5000, () -> times.done() + " were done");
         }
+    }
+
+    /** All that they have unanswered goes to the next leader, and must not cost any other its place. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void aFailoverUnderTenThousandCallersDeposesNoOtherLeader(long seed) {
+        try (var timed = new TimedCluster(4, 1, 4096, SLOW_NODES, seed)) {
+            startTenThousandCallers(timed.planners.getFirst());
+            timed.run(2 * SECOND);
+            Machine victim = timed.cluster.machines().get((int) seed % 4);
+            int[] others = groups(timed)
+                    .filter(group -> timed.cluster.leaderOf(group) != victim)
+                    .toArray();
+            List<Long> terms = terms(timed, IntStream.of(others));
+            Objects.requireNonNull(victim.process()).pause();
+            timed.run(SECOND);
+            Objects.requireNonNull(victim.process()).resume();
+            timed.run(5 * SECOND);
+            assertEquals(terms, terms(timed, IntStream.of(others)));
+        }
+    }
+
+    /** {@code -Doverload.seeds=100} runs the first hundred. */
+    static LongStream seeds() {
+        Integer count = Integer.getInteger("overload.seeds");
+        return count == null ? LongStream.of(1, 2, 19) : LongStream.rangeClosed(1, count);
+    }
+
+    private static void startTenThousandCallers(TimedPlanner planner) {
+        planner.process.run(() -> {
+            for (int i = 0; i < 10_000; i++) replanForEver(planner);
+        });
     }
 
     private static void replanForEver(TimedPlanner planner) {
@@ -143,8 +176,15 @@ class OverloadTest {
     }
 
     private static List<Long> terms(TimedCluster timed) {
-        return IntStream.concat(IntStream.of(Refs.DIRECTORY), IntStream.of(timed.cluster.openShards()))
-                .mapToObj(group ->
+        return terms(timed, groups(timed));
+    }
+
+    private static IntStream groups(TimedCluster timed) {
+        return IntStream.concat(IntStream.of(Refs.DIRECTORY), IntStream.of(timed.cluster.openShards()));
+    }
+
+    private static List<Long> terms(TimedCluster timed, IntStream groups) {
+        return groups.mapToObj(group ->
                         Objects.requireNonNull(timed.cluster.leaderOf(group)).member(group))
                 .map(MemberStatus::term)
                 .toList();

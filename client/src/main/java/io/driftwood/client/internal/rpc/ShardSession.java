@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardSession implements LeaderLocator.Pinger {
     private static final int FRAME_BYTES = 64 << 10;
-    private static final int FRAME_REQUESTS = 512;
+    private static final int FRAME_REQUESTS = FrameWindow.FRAME_REQUESTS;
     private static final int READ_WINDOW = 24;
     private static final int WRITE_WINDOW = 32;
     private static final int MAX_QUEUED = Limit.QUEUED_REQUESTS.max();
@@ -72,7 +72,8 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private final AdmissionQueue admission;
     private final CallFailure overloaded;
     private long queuedBytes;
-    private int requestsInFlight;
+    private final FrameWindow readWindow = new FrameWindow(READ_WINDOW);
+    private final FrameWindow writeWindow = new FrameWindow(WRITE_WINDOW);
 
     private final AnswerProgress readProgress;
     private final AnswerProgress writeProgress;
@@ -89,7 +90,6 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private final Runnable hedge = this::hedge;
 
     private SessionListener[] listeners = {};
-    private int writesInFlight;
     private long lastNumber;
     private long lastWrite;
     private long nextDeadlineNs;
@@ -170,7 +170,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     }
 
     public boolean hasUnansweredWrites() {
-        return writesInFlight > 0;
+        return writeWindow.frames() > 0;
     }
 
     public boolean hasQueuedWrites() {
@@ -182,7 +182,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     }
 
     private int underWay() {
-        return queued() - admission.waiting.size() + requestsInFlight;
+        return queued() - admission.waiting.size() + readWindow.requests() + writeWindow.requests();
     }
 
     private boolean hasRequests() {
@@ -210,7 +210,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
         // R6: once a write has gone, it can no longer be refused. So it waits for a connection.
         if (!writes.isEmpty() && !leader.isConnected()) locator.check();
         else
-            while (!writes.isEmpty() && writesInFlight < WRITE_WINDOW && hasRoom(leader))
+            while (!writes.isEmpty() && writeWindow.hasRoomFor(writes.size()) && hasRoom(leader))
                 send(pack(writes, true), leader);
         if (lastNumber != before) for (SessionListener listener : listeners) listener.framesSent(leader);
     }
@@ -221,7 +221,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
      */
     private boolean isPaced() {
         long writeNs = writeProgress.roundTripNs;
-        if (writeNs < SLOW_WRITE_NS || writeNs < 8 * readProgress.roundTripNs || writesInFlight < PACED_WRITES)
+        if (writeNs < SLOW_WRITE_NS || writeNs < 8 * readProgress.roundTripNs || writeWindow.frames() < PACED_WRITES)
             return false;
         return loop.now() - frames.get(frames.size() - 1).firstSentNs < Math.min(writeNs, STALL_NS) / PACED_TURNS;
     }
@@ -237,7 +237,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     }
 
     private boolean hasRoomToRead(Link leader) {
-        return frames.size() - writesInFlight < READ_WINDOW && hasRoom(leader);
+        return readWindow.hasRoomFor(reads.size() + immutableReads.size()) && hasRoom(leader);
     }
 
     /** The shard keeps results until they are resolved, so one lost frame must not let others run far ahead. */
@@ -265,11 +265,8 @@ public final class ShardSession implements LeaderLocator.Pinger {
         queuedBytes -= bytes;
         frames.add(frame);
         sessions.inFlight.sent(frame.requests.size());
-        requestsInFlight += frame.requests.size();
-        if (writing) {
-            writesInFlight++;
-            lastWrite = frame.number;
-        }
+        (writing ? writeWindow : readWindow).sent(frame);
+        if (writing) lastWrite = frame.number;
         return frame;
     }
 
@@ -430,8 +427,7 @@ public final class ShardSession implements LeaderLocator.Pinger {
     private void remove(RequestFrame frame) {
         Invariants.check(frames.remove(frame), "R5: a frame is resolved once");
         sessions.inFlight.resolved(frame.requests.size());
-        requestsInFlight -= frame.requests.size();
-        if (frame.writes) writesInFlight--;
+        (frame.writes ? writeWindow : readWindow).resolved(frame);
     }
 
     public void fenced(Link from) {
