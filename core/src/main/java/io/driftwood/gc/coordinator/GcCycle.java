@@ -12,11 +12,8 @@ import io.driftwood.wire.message.RootsMessage;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,11 +59,10 @@ final class GcCycle {
     private boolean isOver;
     private @Nullable PollRound round;
 
-    /** The programs that have been asked for their roots and have not answered; null until the list has been read. */
-    private @Nullable TreeSet<Integer> unreported;
+    /** Null until the list of programs has been read. */
+    private @Nullable AwaitedReports unreported;
 
     private @Nullable OverdueReports overdue;
-    private long programsAskedAtNs;
     private final TerminationDetector termination = new TerminationDetector();
     private final Map<Integer, ShardGcStatus> swept = new TreeMap<>();
 
@@ -112,20 +108,17 @@ final class GcCycle {
         enter(Stage.ROOTS);
         // G2: only now. A program that joins later can hold only what it reads from shards whose barrier is on.
         confirm(() -> {
-            unreported = IntStream.of(directory.programs().live())
+            int[] programs = IntStream.of(directory.programs().live())
                     .filter(program -> !boundary.lacksProgram(program))
-                    .boxed()
-                    .collect(Collectors.toCollection(TreeSet::new));
+                    .toArray();
+            Writer question = new RootsMessage(number, boundary, shards).frame(new Writer(), Refs.DIRECTORY);
+            AwaitedReports reports =
+                    new AwaitedReports(programs, loop, program -> directory.sendToProgram(program, question));
+            unreported = reports;
             overdue = new OverdueReports(directory, tracker, loop, shards, resendNs);
-            askPrograms(unreported);
+            reports.askAll();
             traceIfAllReported();
         });
-    }
-
-    private void askPrograms(Set<Integer> programs) {
-        programsAskedAtNs = loop.nanoTime();
-        Writer question = new RootsMessage(number, boundary, shards).frame(new Writer(), Refs.DIRECTORY);
-        for (int program : programs) directory.sendToProgram(program, question);
     }
 
     void reported(int program, long cycle, long keptBoundary) {
@@ -144,7 +137,7 @@ final class GcCycle {
     private void traceIfAllReported() {
         if (isOver || stage != Stage.ROOTS || unreported == null) return;
         ExpiredPrograms fence = directory.programs();
-        unreported.removeIf(fence::excludes);
+        unreported.removeExpired(fence);
         if (!unreported.isEmpty()) return;
         // Q4. Those that the opening cycle fences can never see a new object, so only later departures matter.
         if (opensBoundary()) directory.forgetDepartures();
@@ -244,7 +237,7 @@ final class GcCycle {
     void tick() {
         long nowNs = loop.nanoTime();
         if (round != null) round.repeatIfOlder(resendNs, nowNs);
-        if (unreported != null && nowNs - programsAskedAtNs >= resendNs) askPrograms(unreported);
+        if (unreported != null) unreported.repeatIfOlder(resendNs, nowNs);
         if (overdue != null && stage == Stage.ROOTS) overdue.tick(nowNs);
         traceIfAllReported();
     }
@@ -265,9 +258,7 @@ final class GcCycle {
     }
 
     int[] waitingForPrograms() {
-        return unreported == null
-                ? new int[0]
-                : unreported.stream().mapToInt(Integer::intValue).toArray();
+        return unreported == null ? new int[0] : unreported.toArray();
     }
 
     private void fail(String why) {
@@ -279,6 +270,7 @@ final class GcCycle {
     void abandon() {
         isOver = true;
         if (round != null) round.cancel();
+        if (unreported != null) unreported.cancel();
         if (overdue != null) overdue.cancel();
     }
 }
