@@ -92,6 +92,11 @@ public final class SweepBatcher {
         return taken;
     }
 
+    /** Of the batch that is being cut. */
+    public int largeBytes() {
+        return largeBytes;
+    }
+
     /** Ends the batch, and the record that it was written to. */
     public void propose() {
         log.endRecord();

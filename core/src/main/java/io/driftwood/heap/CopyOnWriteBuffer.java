@@ -12,7 +12,7 @@ final class CopyOnWriteBuffer {
 
     private record Block(long address, int bytes) {}
 
-    private final ArrayDeque<Block> blocks = new ArrayDeque<>();
+    private ArrayDeque<Block> blocks = new ArrayDeque<>();
     private final Writer latest = new Writer(1024);
     private long blockBytes;
 
@@ -40,12 +40,14 @@ final class CopyOnWriteBuffer {
         }
         int at = out.reserve(block.bytes);
         Memory.copyOut(block.address, out.array(), at, block.bytes);
-        Memory.free(block.address);
+        FreedBlocks.free(block.address, block.bytes);
         blockBytes -= block.bytes;
     }
 
     void clear() {
-        while (!blocks.isEmpty()) Memory.free(blocks.remove().address);
+        ArrayDeque<Block> all = blocks;
+        blocks = new ArrayDeque<>();
+        FreedBlocks.freeAll(freer -> all.forEach(block -> freer.free(block.address, block.bytes)));
         blockBytes = 0;
         latest.truncate(0);
     }

@@ -60,11 +60,42 @@ final class Memory {
         return address;
     }
 
+    /** For {@link FreedBlocks} alone. */
     static void free(long address) {
         try {
             FREE.invokeExact(address);
         } catch (Throwable e) {
             throw new IllegalStateException("free failed", e);
+        }
+    }
+
+    /** Gives the kernel the pages that lie wholly in a block, which is still the caller's. Only on Linux. */
+    static void discard(long address, long bytes) {
+        long start = (address + Linux.PAGE_BYTES - 1) & -Linux.PAGE_BYTES;
+        long end = (address + bytes) & -Linux.PAGE_BYTES;
+        try {
+            // If it fails, the pages only stay.
+            if (start < end) Linux.MADVISE.invokeExact(start, end - start, Linux.MADV_DONTNEED);
+        } catch (Throwable e) {
+            throw new IllegalStateException("madvise failed", e);
+        }
+    }
+
+    /** Linked when it is first used. */
+    private static final class Linux {
+        static final int MADV_DONTNEED = 4;
+        static final MethodHandle MADVISE = link(
+                "madvise",
+                FunctionDescriptor.ofVoid(ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT));
+        static final long PAGE_BYTES = pageBytes();
+
+        private static int pageBytes() {
+            try {
+                return (int) link("getpagesize", FunctionDescriptor.of(ValueLayout.JAVA_INT))
+                        .invokeExact();
+            } catch (Throwable e) {
+                throw new IllegalStateException("getpagesize failed", e);
+            }
         }
     }
 

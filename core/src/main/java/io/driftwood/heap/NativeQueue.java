@@ -95,7 +95,7 @@ public final class NativeQueue {
             long block = first;
             first = next(block);
             bytes -= OVERHEAD_BYTES + length(block);
-            if (addOwners(block, -1) == 0) Memory.free(block);
+            if (addOwners(block, -1) == 0) FreedBlocks.free(block, (long) BODY + length(block));
         }
     }
 

@@ -128,7 +128,7 @@ final class Pages {
         pages[page.number] = null;
         spareNumbers.addInt(page.number);
         residentBytes -= page.sizeBytes();
-        Memory.free(page.address);
+        FreedBlocks.free(page.address, page.sizeBytes());
     }
 
     private void list(Page page) {
@@ -199,6 +199,12 @@ final class Pages {
     }
 
     void close() {
-        for (Page page : pages) if (page != null) removePage(page);
+        var all = pages;
+        pages = new Page[0];
+        Arrays.fill(withRoom, null);
+        residentBytes = 0;
+        FreedBlocks.freeAll(freer -> {
+            for (Page page : all) if (page != null) freer.free(page.address, page.sizeBytes());
+        });
     }
 }

@@ -35,7 +35,7 @@ public final class SlotWords {
 
     /** Gives the memory back. Its owner must do this before letting go of it. */
     public void clear() {
-        for (long chunk : chunks) if (chunk != 0) Memory.free(chunk);
+        FreedBlocks.freeAll(chunks, CHUNK_BYTES);
         chunks = new long[0];
         bytes = 0;
     }

@@ -140,7 +140,7 @@ final class Slots {
     }
 
     void close() {
-        for (long chunk : chunks) Memory.free(chunk);
+        FreedBlocks.freeAll(chunks, BYTES << CHUNK_BITS);
         chunks = new long[0];
         end = 0;
     }

@@ -3,10 +3,14 @@ package io.driftwood.shard;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.driftwood.gc.GcCommand;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Writer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The clock stands still here, so only allocation moves a sweep on. */
+/** The clock stands still here unless a test moves it, so only allocation moves a sweep on. */
 class SweepPaceTest {
     private static final int GARBAGE = 100_000;
     private static final int BORN_IN_SWEEP = 10_000;
@@ -29,6 +33,23 @@ class SweepPaceTest {
             int freed = GARBAGE + allocatedInMark + BORN_IN_SWEEP - rig.follower.objects().length;
             // A batch is whole words of slots, so it may overshoot by an eighth.
             assertEquals(1.1 * pace, (double) freed / BORN_IN_SWEEP, 0.15 * pace);
+        }
+    }
+
+    @Test
+    void largeObjectsGoAtHalfAGigabyteASecond() {
+        try (Rig rig = new Rig(1 << 30)) {
+            Writer request = new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, 6400, 0));
+            for (int i = 0; i < 6400; i++) request.i64(0);
+            for (int i = 0; i < 300; i++) rig.results(request);
+            rig.barrierOn(1);
+            rig.trace(1);
+            rig.command(new GcCommand.Sweep(1), rig.term);
+            for (int step = 0; step < 1000; step++) {
+                rig.nowNs += 10_000;
+                rig.settle();
+            }
+            assertEquals(100, 300 - rig.follower.objects().length, 10);
         }
     }
 

@@ -17,6 +17,8 @@ import io.driftwood.wire.Writer;
 public final class Sweeper {
     private static final int BATCHES_IN_FLIGHT = 16;
     private static final long NS_PER_OBJECT = 2000;
+    /** So much of a large object counts as one more, or a gigabyte would go in one burst that kept every member's cores busy. */
+    private static final int LARGE_BYTES_PER_OBJECT = 1024;
     /** In objects freed for each that is allocated. */
     private static final double SLOWEST_PACE = 2;
 
@@ -119,6 +121,7 @@ public final class Sweeper {
             record.i64(word);
             proposed += Long.bitCount(word);
         }
+        proposed += batcher.largeBytes() / LARGE_BYTES_PER_OBJECT;
         batcher.propose();
         return true;
     }

@@ -16,6 +16,7 @@ public final class JvmTuning {
                             MaxHeapSize.option(neededHeapBytes));
         var _ = new ThreadPriorities(loopCore);
         var _ = new SoftHeapLimit();
+        MemoryReturner.start();
         Preloader.start();
     }
 }

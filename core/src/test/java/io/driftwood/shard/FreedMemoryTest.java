@@ -1,0 +1,87 @@
+package io.driftwood.shard;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.gc.GcCommand;
+import io.driftwood.heap.FreedBlocks;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Op;
+import io.driftwood.wire.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+/** Promise 5: a member gives no memory back by itself, if its process has somebody to do that. */
+@EnabledOnOs(OS.LINUX)
+class FreedMemoryTest implements FreedBlocks.Helper {
+    private static final int OBJECTS = 200;
+    private static final int LONGS = 2500;
+
+    private final List<Runnable> left = new ArrayList<>();
+    private long offeredBytes;
+
+    @Override
+    public boolean offer(long bytes, Runnable work) {
+        offeredBytes += bytes;
+        return left.add(work);
+    }
+
+    @Override
+    public void add(Runnable work) {
+        left.add(work);
+    }
+
+    @BeforeEach
+    void appoint() {
+        FreedBlocks.leaveTo(this);
+    }
+
+    @AfterEach
+    void dismiss() {
+        FreedBlocks.leaveTo(null);
+        left.forEach(Runnable::run);
+    }
+
+    @Test
+    void aSweepLeavesItsPagesToTheHelperWhichSparesTheirNeighbours() {
+        try (Rig rig = new Rig(1 << 30)) {
+            long[] objects = fill(rig);
+            rig.setRoot(rig.allocate(LongStream.range(0, OBJECTS / 2)
+                    .map(i -> objects[2 * (int) i])
+                    .toArray()));
+            rig.barrierOn(1);
+            rig.trace(1);
+            rig.command(new GcCommand.Sweep(1), rig.term);
+            for (int i = 0; i < OBJECTS; i++) {
+                rig.nowNs += 1_000_000;
+                rig.settle();
+            }
+            assertTrue(offeredBytes >= 8L * LONGS * OBJECTS, offeredBytes + " bytes, of two members");
+
+            long digest = rig.leader.digest();
+            left.forEach(Runnable::run);
+            left.clear();
+            assertEquals(digest, rig.leader.digest());
+        }
+    }
+
+    @Test
+    void aMemberThatClosesHandsOverAllItsPagesAtOnce() {
+        try (Rig rig = new Rig(1 << 30)) {
+            fill(rig);
+        }
+        assertTrue(!left.isEmpty() && left.size() < 10, left.size() + " tasks");
+    }
+
+    private static long[] fill(Rig rig) {
+        Writer request = new Writer().code(Op.ALLOCATE).i64(ObjectLayout.header(0, 0, LONGS, 0));
+        for (int i = 0; i < LONGS; i++) request.i64(-1);
+        return LongStream.range(0, OBJECTS).map(_ -> rig.results(request).i64()).toArray();
+    }
+}

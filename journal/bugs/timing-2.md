@@ -1,0 +1,17 @@
+# timing-2: freeing garbage stopped a node's loop for tens of milliseconds
+
+**Status.** Fixed.
+
+**Found by** a tester, on real processes.
+
+**How it showed.** When 1.5 GB of objects lost their root, one read waited behind 50 to 60 ms of the loop's processor time. `status` showed a slice of 0.4 ms.
+
+**Cause.** When the last block of a free stretch goes, glibc's `free` gives the whole stretch back to the kernel in that call.
+
+**Fix.** A node turns that off (`MemoryReturner`). Every block that a shard frees goes through `FreedBlocks` to a thread that gives back its pages by `madvise`, which needs none of the allocator's locks, and then frees it. A member that closes hands over all its pages as one task. A sweep of large objects is paced by their bytes, at 500 MB a second: unpaced, it left that thread behind, and most of the memory stayed with the process.
+
+A node inside a program's JVM is not changed, since these settings are the whole process's.
+
+**Tests.** `FreedMemoryTest` and `SweepPaceTest.largeObjectsGoAtHalfAGigabyteASecond`.
+
+**Cost.** Large objects are swept more slowly. A page that was freed must be faulted in again; that was not measured. Up to 64 MiB may wait to be freed. What the JVM itself frees is no longer trimmed, and a node's address space is larger.
