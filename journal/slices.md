@@ -44,6 +44,8 @@ These were weighed on paper. Members of an earlier build apply ARM and TRACE dif
 
 ## What is left
 
+Slices were later [given one budget for the turn](bugs/timing-5.md), since their sum had no bound.
+
 - **First times.** A JVM's first checkpoint took 2 to 7 ms, and its first leadership up to 3, at any size. That is the linking of classes and
   lambdas, which is why slices now make none.
 - **Two slices of 7.5 and 9.5 ms** came in the same second of loading, on two nodes, in the second run. One marked and one applied marks, and nothing in

@@ -1,11 +1,9 @@
 package io.driftwood.gc;
 
-import io.driftwood.wire.RecentMax;
+import io.driftwood.wire.ShardStats;
 
 /** What the collector has done on this member, for {@link ShardStats}. */
 public final class GcCounters {
-    private static final long SLOW_SLICE_NS = 5_000_000;
-
     // Replicated.
     public long freedBySweeps;
     public long freedLocally;
@@ -13,15 +11,17 @@ public final class GcCounters {
     public long marksSent;
     public long marksReceived;
     public long collectorNs;
-    public final RecentMax slices = new RecentMax();
-    public final RecentMax sliceCpu = new RecentMax();
     public long slowSlices;
 
+    private final TurnBudget turn;
+
+    public GcCounters(TurnBudget turn) {
+        this.turn = turn;
+    }
+
+    /** Counts work that was done on the loop. */
     public void slice(long startNs, long endNs, long cpuNs) {
-        long tookNs = endNs - startNs;
-        collectorNs += tookNs;
-        slices.add(tookNs, endNs);
-        sliceCpu.add(Math.min(cpuNs, tookNs), endNs);
-        if (tookNs > SLOW_SLICE_NS) slowSlices++;
+        collectorNs += endNs - startNs;
+        if (turn.spend(startNs, endNs, cpuNs)) slowSlices++;
     }
 }

@@ -7,6 +7,7 @@ import io.driftwood.directory.coordinator.Coordinator;
 import io.driftwood.directory.coordinator.DirectoryHost;
 import io.driftwood.directory.coordinator.DirectoryMember;
 import io.driftwood.gc.ExpiredPrograms;
+import io.driftwood.gc.TurnBudget;
 import io.driftwood.gc.coordinator.BroadcastTree;
 import io.driftwood.gc.coordinator.DirectoryView;
 import io.driftwood.gc.coordinator.GcCoordinator;
@@ -44,13 +45,16 @@ final class HostedGroups {
     final Replication replication;
     final BroadcastTree broadcastTree;
     private final NodeContext self;
+    private final TurnBudget turn = new TurnBudget();
     private ClusterMap placed = ClusterMap.EMPTY;
+    /** The place, among the machines, of the first to be offered a slice. */
+    private int firstSliced;
 
     /** @param announce tells every node of the latest map, given this node's term as the coordinator */
     HostedGroups(NodeContext self, ShardObserver observer, MemoryBudget budget, LongConsumer announce) {
         this.self = self;
         NodeSettings settings = self.settings;
-        ShardContext context = new ShardContext(self.loop, self.routes, settings.collector(), observer, budget);
+        ShardContext context = new ShardContext(self.loop, self.routes, settings.collector(), observer, budget, turn);
         DirectoryHost host = new LocalDirectoryHost(announce);
         broadcastTree = new BroadcastTree(self.id(), self.loop, self.routes, settings.collector(), id -> {
             Shard shard = shard(id);
@@ -105,10 +109,26 @@ final class HostedGroups {
         // So that this turn's replies, appends and acknowledgements do not wait for the collector.
         self.router.flush();
         self.loop.sendNow();
-        machines = replication.machines();
-        for (int i = 0; i < machines.size(); i++) if (machines.get(i) instanceof Shard shard) busy |= shard.slice();
+        busy |= slice(replication.machines());
         DirectoryMember directory = directory();
-        return busy || placed != self.map() || (directory != null && directory.canPropose());
+        busy = busy || placed != self.map() || (directory != null && directory.canPropose());
+        turn.endTurn(self.loop.nanoTime(), busy);
+        return busy;
+    }
+
+    /** One shard always has its slice, and others while the turn has room. The first that has none is first next time. */
+    private boolean slice(List<StateMachine> machines) {
+        boolean worked = false;
+        for (int i = 0; i < machines.size(); i++) {
+            int place = (firstSliced + i) % machines.size();
+            if (!(machines.get(place) instanceof Shard shard)) continue;
+            if (worked && !turn.hasRoom()) {
+                firstSliced = place;
+                break;
+            }
+            worked |= shard.slice();
+        }
+        return worked;
     }
 
     private void place(ClusterMap map) {

@@ -54,7 +54,7 @@ public final class Shard implements StateMachine {
 
     /** Takes the body of a frame whose program and key have been checked. A member that does not lead ignores it. */
     public void fromProgram(MessageType type, int program, Link from, Reader body) {
-        if (leader != null) leader.handler.receive(type, program, from, body);
+        if (leader != null) leader.fromProgram(type, program, from, body);
     }
 
     /** T5: takes the fence that a program was given when it joined, whose seal has been checked. */
@@ -126,7 +126,7 @@ public final class Shard implements StateMachine {
     @Override
     public boolean applyUntil(Reader entry, long deadlineNs) {
         for (beginOrResume(entry); entry.hasMore(); ) {
-            if (context.loop().nanoTime() - deadlineNs > 0 && entry.remaining() != unappliedBytes) {
+            if (mustStopBefore(entry, deadlineNs) && entry.remaining() != unappliedBytes) {
                 unappliedBytes = entry.remaining();
                 return false;
             }
@@ -134,6 +134,14 @@ public final class Shard implements StateMachine {
         }
         endEntry();
         return true;
+    }
+
+    private boolean mustStopBefore(Reader entry, long deadlineNs) {
+        if (context.loop().nanoTime() - deadlineNs > 0) return true;
+        // Only a leader asks: a follower is on another thread, and the turn is the loop's.
+        return leader != null
+                && !context.turn().hasRoom()
+                && entry.array()[entry.position()] == RecordKind.COLLECTOR.code();
     }
 
     private void beginOrResume(Reader entry) {

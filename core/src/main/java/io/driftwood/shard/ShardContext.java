@@ -1,10 +1,22 @@
 package io.driftwood.shard;
 
 import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.TurnBudget;
 import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget;
 import io.driftwood.wire.Routes;
 
 /** What a node lends to its shards. */
 public record ShardContext(
-        Loop loop, Routes routes, CollectorSettings settings, ShardObserver observer, MemoryBudget budget) {}
+        Loop loop,
+        Routes routes,
+        CollectorSettings settings,
+        ShardObserver observer,
+        MemoryBudget budget,
+        TurnBudget turn) {
+    /** For shards that share no turn with any others. */
+    public ShardContext(
+            Loop loop, Routes routes, CollectorSettings settings, ShardObserver observer, MemoryBudget budget) {
+        this(loop, routes, settings, observer, budget, new TurnBudget());
+    }
+}

@@ -42,6 +42,7 @@ final class ShardLeader {
     private final long resendNs;
     private final Alarm alarm;
     private final Account clientRoots;
+    private final CollectorInbox inbox;
     private final DeliverySender deliveries;
     private final LockMonitor lockMonitor;
     private final StuckMoves stuckMoves;
@@ -71,6 +72,7 @@ final class ShardLeader {
         this.log = new ProposalBatcher(group, routes, this::clockMs, context.budget());
         this.clientRoots = context.budget().open(Use.CLIENT_ROOTS);
         this.collector = state.collector.startLeading(log, clientRoots);
+        this.inbox = new CollectorInbox(collector, context);
         this.handler = new RequestHandler(group, state, interpreter, log, collector, context);
         this.deliveries = new DeliverySender(group.id(), state.outbox, log, context);
         this.lockMonitor = new LockMonitor(group.id(), group.term(), state.locks, context);
@@ -84,6 +86,7 @@ final class ShardLeader {
         state.outbox.listen(null);
         log.close();
         handler.close();
+        inbox.close();
         clientRoots.giveBackAll();
     }
 
@@ -91,16 +94,23 @@ final class ShardLeader {
         return startClockMs + (loop.nanoTime() - startNs) / 1_000_000;
     }
 
+    void fromProgram(MessageType type, int program, Link from, Reader body) {
+        // G3: a frame that waits meets the fence when it is taken, and not before.
+        if (type == MessageType.MARK || type == MessageType.ROOT_UPDATE)
+            inbox.add(body, frame -> handler.receive(type, program, from, frame));
+        else handler.receive(type, program, from, body);
+    }
+
     void receive(MessageType type, Link from, Reader body) {
         // The body itself stays where it is, since a migration's goes into the log whole.
         peek.wrap(body.array(), body.position(), body.remaining());
         switch (type) {
-            case SHARD_MARK -> marked(from, marks.read(peek));
+            case SHARD_MARK -> inbox.add(body, frame -> marked(from, marks.read(frame)));
             case SHARD_MARK_ACK -> {
                 var ack = ShardMarkAckMessage.read(peek);
                 collector.marksAcknowledged(ack.destination(), ack.cycle(), ack.token());
             }
-            case SHORTCUT -> collector.receiveShortcuts(ShortcutMessage.read(peek), peek);
+            case SHORTCUT -> inbox.add(body, frame -> collector.receiveShortcuts(ShortcutMessage.read(frame), frame));
             case MOVE -> {
                 MoveMessage move = MoveMessage.read(peek);
                 move.checkRest(peek);
@@ -154,7 +164,8 @@ final class ShardLeader {
     }
 
     boolean slice() {
-        boolean worked = collector.slice();
+        boolean worked = inbox.slice();
+        worked |= collector.slice();
         return handler.referrers.slice() || worked || handler.isBehind();
     }
 

@@ -42,7 +42,8 @@ final class ShardState implements RootProvider {
     ShardState(int id, ShardContext context) {
         observer = context.observer();
         heap = new Heap(id);
-        collector = new ShardCollector(heap, this, new GcContext(context.loop(), context.routes(), context.settings()));
+        collector = new ShardCollector(
+                heap, this, new GcContext(context.loop(), context.routes(), context.settings(), context.turn()));
         mutator = new Mutator(heap, collector, locks);
         sessions = new ClientSessions(heap);
         prefetcher = new Prefetcher(heap);

@@ -51,7 +51,7 @@ final class Rig implements AutoCloseable {
     private long number;
     private long lastWrite;
     private long updates;
-    private final ShardContext context;
+    final ShardContext context;
     Shard leader;
     Shard follower;
 
@@ -117,6 +117,7 @@ final class Rig implements AutoCloseable {
             leader.endTurn();
             busy = collects && leader.slice() || !pending.isEmpty();
             while (!pending.isEmpty()) pending.remove().run();
+            context.turn().endTurn(nowNs, false);
         }
     }
 

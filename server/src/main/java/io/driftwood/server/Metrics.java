@@ -148,9 +148,12 @@ final class Metrics {
         counter("shard.sent.marks", stats.marksSent(), "Marks sent to other shards");
         counter("shard.received.marks", stats.marksReceived(), "Marks received");
         counter("shard.collector.seconds", stats.collectorNs() / 1e9, "Time in slices of collection");
-        gauge("shard.longest.slice.seconds", stats.longestSliceNs() / 1e9, "The longest slice of collection");
-        gauge("shard.longest.slice.cpu.seconds", stats.longestSliceCpuNs() / 1e9, "The most processor time in a slice");
-        counter("shard.slow.slices", stats.slowSlices(), "Slices of collection that took over 5 ms");
+        gauge(
+                "shard.longest.slice.seconds",
+                stats.longestSliceNs() / 1e9,
+                "The most collection in one turn of its node");
+        gauge("shard.longest.slice.cpu.seconds", stats.longestSliceCpuNs() / 1e9, "The same, in processor time");
+        counter("shard.slow.slices", stats.slowSlices(), "Slices that took a turn's collection past 5 ms");
     }
 
     private void gauge(String name, Number value, String help) {

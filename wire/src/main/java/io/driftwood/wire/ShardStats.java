@@ -9,11 +9,12 @@ package io.driftwood.wire;
  * @param residentBytes off-heap memory in use, with the collector's bitmaps
  * @param requests requests that it has answered as leader
  * @param collectorNs time spent in slices of collection
- * @param recentSliceNs the longest of the last few seconds
- * @param longestSliceCpuNs the most processor time that any slice has used; the rest of a slice is a wait for a core,
+ * @param longestSliceNs the most that collection has taken of one turn of this member's node, for all its shards together
+ * @param recentSliceNs the same, of the last few seconds
+ * @param longestSliceCpuNs the most processor time that it has used in one turn; the rest is a wait for a core,
  *     or for the JVM
  * @param recentSliceCpuNs the same, of the last few seconds
- * @param slowSlices slices that took over 5 ms
+ * @param slowSlices slices of this member's that took their turn's collection past 5 ms
  * @param refusedAllocations requests that found it full, since this member was loaded
  * @param blanks those of the objects that programs have reserved, and not yet filled
  */

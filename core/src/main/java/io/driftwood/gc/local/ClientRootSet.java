@@ -138,6 +138,10 @@ public final class ClientRootSet {
         if (account.isScarce()) release();
     }
 
+    int size() {
+        return heldCount + count;
+    }
+
     /** Exports all, and gives back its memory. */
     void clear() {
         exportAll();

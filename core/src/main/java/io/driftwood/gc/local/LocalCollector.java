@@ -15,8 +15,10 @@ import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
 
 /**
  * A leader collects its shard alone, with no message to anyone (L1 to L5). Like the global mark it traces a snapshot,
@@ -52,6 +54,11 @@ public final class LocalCollector implements Tracer.Policy {
 
     /** Those that this pass has yet to take as roots. */
     private final ArrayDeque<ClientRootSet> unshaded = new ArrayDeque<>();
+
+    /** The programs among {@link #clients} that have been fenced. */
+    private final IntArrayList departed = new IntArrayList();
+
+    private int fencedCount;
 
     private enum Stage {
         RESTING,
@@ -95,12 +102,23 @@ public final class LocalCollector implements Tracer.Policy {
                 : clients.computeIfAbsent(program, (int _) -> new ClientRootSet(heap, unexported, tracer, account));
     }
 
-    /** L2. An expired program will never say what it sent to other shards. */
+    /** L2. An expired program will never say what it sent to other shards, so all that it held is exported, in slices. */
     public void fenced(ExpiredPrograms fence) {
-        clients.forEach((program, client) -> {
-            if (fence.excludes(program)) client.clear();
+        if (fence.count() == fencedCount) return;
+        fencedCount = fence.count();
+        departed.clear();
+        clients.forEachInt((program, _) -> {
+            if (fence.excludes(program)) departed.addInt(program);
         });
-        clients.keySet().removeIfInt(fence::excludes);
+    }
+
+    /** A set leaves {@link #clients} only as it is exported. Were it neither, a pass would free what another shard points to. */
+    private void exportDeparted(int budget) {
+        while (budget > 0 && !departed.isEmpty()) {
+            ClientRootSet client = Objects.requireNonNull(clients.remove(departed.removeAt(departed.size() - 1)));
+            budget -= 1 + client.size();
+            client.clear();
+        }
     }
 
     public void export(long ref) {
@@ -132,6 +150,10 @@ public final class LocalCollector implements Tracer.Policy {
 
     /** Returns whether it did a slice. */
     public boolean slice(int budget, long nowNs, Alarm alarm) {
+        if (!departed.isEmpty()) {
+            exportDeparted(budget);
+            return true;
+        }
         return switch (stage) {
             case RESTING -> isDue(nowNs, alarm) && begin();
             case TRACING -> {

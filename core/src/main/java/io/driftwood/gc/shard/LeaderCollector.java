@@ -12,6 +12,7 @@ import io.driftwood.gc.Phase;
 import io.driftwood.gc.RootProvider;
 import io.driftwood.gc.SatbBarrier;
 import io.driftwood.gc.ShardGcStatus;
+import io.driftwood.gc.TurnBudget;
 import io.driftwood.gc.global.Marker;
 import io.driftwood.gc.global.Sweeper;
 import io.driftwood.gc.local.ClientRootSet;
@@ -50,6 +51,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     private final CycleState state;
     private final GcLog log;
     private final Loop loop;
+    private final TurnBudget turn;
     private final int sliceWork;
     private final GcCounters counters;
     private final Alarm alarm;
@@ -76,6 +78,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         this.state = state;
         this.log = log;
         this.loop = context.loop();
+        this.turn = context.turn();
         this.sliceWork = context.settings().sliceWork();
         this.counters = counters;
         this.alarm = new Alarm(loop);
@@ -211,14 +214,21 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         int slices = wasWorking ? Math.clamp((startNs - sliceEndNs) / TURN_NS_PER_SLICE, 1, MAX_SLICES_IN_ONE) : 1;
         int budget = Math.clamp(due, Math.ceilDiv(sliceWork, 32), slices * sliceWork);
         allocatedAtSlice = heap.allocated();
+        long untilNs = startNs + Math.clamp(turn.leftNs(), SLICE_NS, slices * SLICE_NS);
         boolean worked = step(budget, startNs);
         int left = budget - STEP_WORK;
-        for (; left > 0 && worked && goesOn(startNs + slices * SLICE_NS); left -= STEP_WORK) step(left, startNs);
+        for (; left > 0 && worked && goesOn(untilNs); left -= STEP_WORK) step(left, startNs);
         owed = state.phase() == Phase.TRACING ? Math.clamp(due - budget + left, 0, MAX_OWED_SLICES * sliceWork) : 0;
         wasWorking = worked;
         sliceEndNs = worked ? loop.nanoTime() : startNs;
         if (worked) counters.slice(startNs, sliceEndNs, loop.cpuTime(sliceEndNs) - startCpuNs);
         return worked;
+    }
+
+    /** Counts work for the collector that began then, and has just ended. */
+    public void countWork(long startNs, long startCpuNs) {
+        long endNs = loop.nanoTime();
+        counters.slice(startNs, endNs, loop.cpuTime(endNs) - startCpuNs);
     }
 
     private boolean step(int budget, long nowNs) {

@@ -27,20 +27,24 @@ import org.jspecify.annotations.Nullable;
  * tells its {@link #barrier} of every pin that goes, and passes it its records from the log. Only these ever free an object.
  */
 public final class ShardCollector {
+    private static final int MAX_COMPACTIONS_PUT_OFF = 16;
+
     private final Heap heap;
     private final RootProvider roots;
     private final GcContext context;
     private final CycleState state;
-    private final GcCounters counters = new GcCounters();
+    private final GcCounters counters;
     private final SatbBarrier barrier;
     private final EdgeWriter edges;
     private final Reader ahead = new Reader();
     private @Nullable LeaderCollector leader;
+    private int compactionsPutOff;
 
     public ShardCollector(Heap heap, RootProvider roots, GcContext context) {
         this.heap = heap;
         this.roots = roots;
         this.context = context;
+        this.counters = new GcCounters(context.turn());
         this.state = new CycleState(heap, context.settings().maxRemoteSatb());
         this.barrier = new SatbBarrier(heap, state);
         this.edges = new EdgeWriter(heap, barrier);
@@ -221,9 +225,12 @@ public final class ShardCollector {
             leader.local.swept(context.loop().nanoTime());
     }
 
-    /** Does a slice of compaction if there is call to, and returns whether it did. */
+    /** Does a slice of compaction if there is call to and the turn has room. Returns whether there was call to. */
     public boolean compact() {
         if (!heap.wantsCompaction()) return false;
+        // It is put off only so often, or a node that never stops marking would never compact.
+        if (!context.turn().hasRoom() && ++compactionsPutOff < MAX_COMPACTIONS_PUT_OFF) return true;
+        compactionsPutOff = 0;
         long startNs = context.loop().nanoTime();
         long startCpuNs = context.loop().cpuTime(startNs);
         heap.compact();
@@ -250,10 +257,10 @@ public final class ShardCollector {
                 counters.marksSent,
                 counters.marksReceived,
                 counters.collectorNs,
-                counters.slices.everNs(),
-                counters.slices.recentNs(context.loop().nanoTime()),
-                counters.sliceCpu.everNs(),
-                counters.sliceCpu.recentNs(context.loop().nanoTime()),
+                context.turn().longest.everNs(),
+                context.turn().longest.recentNs(context.loop().nanoTime()),
+                context.turn().longestCpu.everNs(),
+                context.turn().longestCpu.recentNs(context.loop().nanoTime()),
                 counters.slowSlices,
                 refusedAllocations,
                 heap.blanks());
