@@ -4,7 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.gc.GcCommand;
-import io.driftwood.heap.FreedBlocks;
+import io.driftwood.platform.MemoryHelper;
+import io.driftwood.platform.ProcessMemory;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Writer;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.condition.OS;
 
 /** Promise 5: a member gives no memory back by itself, if its process has somebody to do that. */
 @EnabledOnOs(OS.LINUX)
-class FreedMemoryTest implements FreedBlocks.Helper {
+class FreedMemoryTest implements MemoryHelper {
     private static final int OBJECTS = 200;
     private static final int LONGS = 2500;
 
@@ -39,12 +40,12 @@ class FreedMemoryTest implements FreedBlocks.Helper {
 
     @BeforeEach
     void appoint() {
-        FreedBlocks.leaveTo(this);
+        ProcessMemory.leaveTo(this);
     }
 
     @AfterEach
     void dismiss() {
-        FreedBlocks.leaveTo(null);
+        ProcessMemory.leaveTo(null);
         left.forEach(Runnable::run);
     }
 

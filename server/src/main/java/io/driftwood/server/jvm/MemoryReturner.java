@@ -2,7 +2,8 @@ package io.driftwood.server.jvm;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import io.driftwood.heap.FreedBlocks;
+import io.driftwood.platform.MemoryHelper;
+import io.driftwood.platform.ProcessMemory;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -17,7 +18,7 @@ import java.util.concurrent.locks.LockSupport;
  * Stops glibc from giving memory back to the kernel, and does that on a thread of its own, a block at a time. To call
  * {@code free} on that thread would not be enough: it would hold the allocator's lock, which the loop needs, for as long.
  */
-final class MemoryReturner implements FreedBlocks.Helper {
+final class MemoryReturner implements MemoryHelper {
     private static final int M_TRIM_THRESHOLD = -1;
     private static final int M_TOP_PAD = -2;
     private static final int M_MMAP_THRESHOLD = -3;
@@ -42,7 +43,7 @@ final class MemoryReturner implements FreedBlocks.Helper {
         if (!stopTrimming()) return;
         MemoryReturner returner = new MemoryReturner();
         Thread.ofPlatform().name("memory-return").daemon().start(returner::run);
-        FreedBlocks.leaveTo(returner);
+        ProcessMemory.leaveTo(returner);
     }
 
     private static boolean stopTrimming() {
@@ -77,7 +78,7 @@ final class MemoryReturner implements FreedBlocks.Helper {
     }
 
     /** Does all that is waiting, and returns whether there was any. */
-    boolean catchUp() {
+    private boolean catchUp() {
         boolean worked = false;
         for (Runnable work; (work = waiting.poll()) != null; worked = true) work.run();
         return worked;
