@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link.Role;
 import io.driftwood.raft.MemberStatus;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Reader;
@@ -73,7 +72,6 @@ class RefilledDiskTest {
 
     /** docs/operations.md: to move a file out of the directory "counts as one lost disk". */
     @Test
-    @KnownBug("tester-ops-3")
     void norDoesOneThatHasLostTheNewestPartOfItsLog() {
         cluster.kill("n2");
         Map<String, byte[]> files = new TreeMap<>();

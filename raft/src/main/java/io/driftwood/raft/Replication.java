@@ -82,7 +82,11 @@ public final class Replication {
                 new CheckpointPace(clock, storage, settings.copyBytesPerSecond() / 3),
                 new Writer());
         newMachine = machines;
-        for (GroupLog stored : storage.groups()) add(stored.id());
+        for (GroupLog stored : storage.groups()) {
+            Member member = add(stored.id());
+            // R4. What is left may yet be the best copy, but it is no witness of what this node has acknowledged.
+            if (storage.hasLostItsEnd()) member.log().refillFor(self.incarnation());
+        }
     }
 
     /** Call it before the first turn, if the node has less memory than when it wrote its disk. See {@link RestoreLimit}. */

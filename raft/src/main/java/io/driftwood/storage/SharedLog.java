@@ -64,7 +64,8 @@ final class SharedLog {
     private boolean hasAlarm;
 
     /** Goes on in a new segment, so that a torn tail is never written over. */
-    SharedLog(DiskBudget budget, Loop loop, FilePool files, DiskHealth health, LogRecovery.Result found) {
+    SharedLog(
+            DiskBudget budget, Loop loop, FilePool files, DiskHealth health, LogRecovery.Result found, long sequence) {
         disk = budget.disk();
         this.loop = loop;
         this.budget = budget;
@@ -75,7 +76,7 @@ final class SharedLog {
         for (Segment segment : found.segments()) segments.put(segment.sequence(), segment);
         position = found.end();
         durable = found.end();
-        head = beginSegment(found.highestSequence() + 1, found.end());
+        head = beginSegment(sequence, found.end());
     }
 
     private Segment beginSegment(long sequence, long previousEnd) {

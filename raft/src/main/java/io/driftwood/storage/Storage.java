@@ -1,6 +1,8 @@
 package io.driftwood.storage;
 
 import io.driftwood.platform.Loop;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,8 +19,12 @@ import org.slf4j.LoggerFactory;
 public final class Storage {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
+    /** The record of the newest segment's sequence number. It follows that segment's first sync. */
+    private static final String HEAD_RECORD = "head";
+
     private final Loop loop;
     private final StorageSettings settings;
+    private final boolean hasLostItsEnd;
     private final DiskBudget budget;
     private final DiskHealth health = new DiskHealth();
     private final TreeMap<Integer, GroupLog> groups = new TreeMap<>();
@@ -46,6 +52,7 @@ public final class Storage {
     public static Storage open(Disk disk, Loop loop, StorageSettings settings) {
         var storage = new Storage(disk, loop, settings);
         storage.summarise();
+        storage.noteHead();
         storage.quarantine.groups().forEach(storage::announce);
         storage.trim();
         return storage;
@@ -75,7 +82,12 @@ public final class Storage {
             disk.mark(segment.file(), MeteredDisk.Use.LOG);
         }
         unusedSegments.forEach(file -> segmentFiles.giveBack(file, FilePool.ANYONE));
-        log = new SharedLog(budget, loop, segmentFiles, health, found);
+        byte[] head = records.get(HEAD_RECORD);
+        long noted = head == null ? 0 : Reader.of(head).i64();
+        hasLostItsEnd = noted
+                > (found.segments().isEmpty() ? 0 : found.segments().getLast().sequence());
+        if (hasLostItsEnd) LOG.error("The newest part of the log is missing. This counts as a lost disk");
+        log = new SharedLog(budget, loop, segmentFiles, health, found, Math.max(noted, found.highestSequence()) + 1);
         budget.leaveRoomFor(log::pendingBytes);
         reader = new LogReader(disk, loop, log, health, settings.pageBytes(), this::giveUp);
         scrubber = new Scrubber(disk, loop, settings.pageBytes(), this::checks);
@@ -105,6 +117,11 @@ public final class Storage {
     /** Groups that {@link #open} found damaged, with why. They start empty, and their files are in quarantine. */
     public SortedMap<Integer, String> lost() {
         return lost;
+    }
+
+    /** Whether {@link #open} found a newest segment missing, so that any group may lack what was once durable. */
+    public boolean hasLostItsEnd() {
+        return hasLostItsEnd;
     }
 
     public Quarantine quarantine() {
@@ -340,7 +357,13 @@ public final class Storage {
     private void openSegment() {
         summarise();
         log.opened();
+        noteHead();
         trim();
+    }
+
+    private void noteHead() {
+        byte[] sequence = new Writer().i64(log.headSequence()).toArray();
+        log.whenDurable(log.position(), () -> records.put(HEAD_RECORD, sequence, () -> {}));
     }
 
     /** S3. */

@@ -125,7 +125,10 @@ class StorageTest {
             assertTrue(rig.usedBytes() < 20_000, () -> rig.disk.list().toString());
         }
         rig.loop.run(200_000_000_000L, storage::flush);
-        assertEquals(2, rig.disk.list().size(), () -> rig.disk.list().toString());
+        assertEquals(
+                4,
+                rig.disk.list().size(),
+                () -> "a segment, a checkpoint, and the record of the head twice: " + rig.disk.list());
     }
 
     @Test

@@ -80,7 +80,7 @@ public final class Restore {
         List<Path> entries = list(directory);
         if (entries.stream()
                 .anyMatch(entry -> Files.isRegularFile(entry)
-                        && String.valueOf(entry.getFileName()).startsWith("record-"))) found.add(directory);
+                        && String.valueOf(entry.getFileName()).startsWith("record-cluster"))) found.add(directory);
         for (Path entry : entries) {
             if (depth > 0 && Files.isDirectory(entry)) search(entry, depth - 1, found);
         }
