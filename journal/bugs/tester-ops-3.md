@@ -14,6 +14,8 @@ counts as not whole until it has rejoined, like one that is being refilled. It i
 waits for the record, so a crash within moments of a new segment, and then the loss of just that file, still goes unseen.
 
 **Tests.** `RefilledDiskTest.norDoesOneThatHasLostTheNewestPartOfItsLog`. `StorageTest.diskUseIsBoundedAndSparesAreShed` now counts the
-record's two files.
+record's two files. The record's writes shift every simulated run. On the commit where this fix was first tried, `OverloadTest.soDoPlanners` then
+had refusals take 66 ms, against its limit of 50, and two changes to `AdmissionQueue` did not cure that. It passes on the commit where the fix landed, with nothing
+done for it, so the weakness is still there: a planner's turns can grow that long as an overload begins.
 
 **Cost.** Two small syncs for each segment, off the log's queue; not measured. Format: the record `head`.

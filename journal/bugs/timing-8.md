@@ -9,8 +9,8 @@ s from the second time on.
 
 **Cause.** Patience was halved only after a commit that took under an eighth of it, and on a slow network none does.
 
-**Fix.** Any good commit brings it down to twice what that commit took.
+**Fix.** Any good commit brings it down to one and a half times what that commit took. The least patience is three rounds, not four, since with four the wait on such a network still passed a second now and then.
 
 **Tests.** `PatienceTest`.
 
-**Cost.** None.
+**Cost.** On a slow network a commit that is held up is aborted a round sooner.

@@ -35,6 +35,10 @@ import org.jspecify.annotations.Nullable;
 public final class Committer {
     private static final int MIN_PATIENCE_MS = 250;
     private static final int MAX_PATIENCE_MS = Limit.PATIENCE_MS.max();
+
+    /** On a slow network, enough for the second round, and for two more tries at it behind another's locks. */
+    private static final int ROUNDS_OF_PATIENCE = 3;
+
     private static final long ABORT_NS = 5000 * MS;
     private static final CallFailure CLOSED = new CallFailure(Kind.CLOSED, "the transaction's scope has closed");
 
@@ -94,9 +98,9 @@ public final class Committer {
         else new Commit(changes, rootSet, contender, deadlineNs, trace, caller).start(true);
     }
 
-    /** On a slow network, enough for the second round, and for two more tries at it behind another's locks. */
     private int patienceMs() {
-        return (int) Math.min(MAX_PATIENCE_MS, Math.max(patienceMs, 4 * Math.min(roundNs[0], roundNs[1]) / MS));
+        return (int) Math.min(
+                MAX_PATIENCE_MS, Math.max(patienceMs, ROUNDS_OF_PATIENCE * Math.min(roundNs[0], roundNs[1]) / MS));
     }
 
     private void noteRound(long tookNs) {
@@ -398,8 +402,8 @@ public final class Committer {
             @Override
             protected void onReply(Reader in) {
                 holdAllocated(in);
-                // Twice what has just been enough. Others would otherwise pay for an abort long ago.
-                long enoughMs = Math.max(MIN_PATIENCE_MS, 2 * (loop.now() - startNs) / MS);
+                // By the two rounds that it has just taken. Others would otherwise pay for an abort long ago.
+                long enoughMs = Math.max(MIN_PATIENCE_MS, ROUNDS_OF_PATIENCE * (loop.now() - startNs) / 2 / MS);
                 if (plan.takesLocks()) patienceMs = (int) Math.min(patienceMs, enoughMs);
                 caller.done(plan.refs);
             }
