@@ -1,0 +1,149 @@
+# The bugs of the last round
+
+One file for each: how it showed, what caused it, how it was fixed, which test shows it, who found it, and what the fix cost.
+Those that are open are in the [README's known issues](../../README.md#known-issues) too. [bugs.md](../bugs.md) has the earlier ones, and
+[results/known-bugs.md](../../results/known-bugs.md) the reruns on real processes. `KnownIssuesTest` checks that all of these agree.
+
+## Found by review: lost data and wrong answers, in plain use or by the manual
+
+| id | what went wrong | |
+|---|---|---|
+| [collector-1](collector-1.md) | live objects were freed, with no fault | fixed |
+| [client-14](client-14.md) | a write landed after its program had been told that it expired | fixed |
+| [shards-1](shards-1.md) | an expired program's write landed after its successor had read that it did not | fixed |
+| [client-4](client-4.md) | an interrupted receive took a message, which was lost at close | fixed |
+| [collections-17](collections-17.md) | `update` stored nothing if its function changed its copy and returned it | fixed |
+| [collections-1](collections-1.md) | a stream in a transaction showed some of the body's later changes | fixed |
+| [client-1](client-1.md) | a typed receive destroyed a message that it could not decode | fixed |
+| [client-2](client-2.md) | a blocking call on a ForkJoinPool threw, and took effect | fixed |
+| [collections-20](collections-20.md) | appends by several threads of one transaction overwrote each other | fixed |
+| [client-5](client-5.md) | a transaction's message overtook an earlier send | fixed |
+| [operations-1](operations-1.md) | a restore after the cluster had grown freed reachable objects | fixed |
+| [operations-3](operations-3.md) | seeds that had lost their disks founded a second, empty cluster | fixed |
+| [operations-5](operations-5.md) | forcing the directory made nodes delete whole shards | fixed |
+| [operations-6](operations-6.md) | a forced map that arrived late replaced the cluster's | fixed |
+| [operations-2](operations-2.md) | after a restore, one old disk undid confirmed writes | fixed |
+| [operations-4](operations-4.md) | a new cluster joined its neighbour, and wiping it lost the neighbour's objects | fixed |
+| [collections-3](collections-3.md) | a map opened with a reordered key record, or any enum | fixed |
+| [shards-2](shards-2.md) | `get` showed values that were never committed | fixed |
+| [client-8](client-8.md) | a compare-and-set with a looked-up handle wrote, and returned false | fixed |
+| [client-9](client-9.md) | a stale attempt was an error, and was not run again | fixed |
+
+## Found by review: lost data and wrong answers that take more to bring on
+
+| id | what went wrong | |
+|---|---|---|
+| [storage-1](storage-1.md) | a term that only one disk knew was used again, and an old disk undid confirmed writes | fixed |
+| [operations-7](operations-7.md) | a disk that was still being refilled counted as a whole one | fixed |
+| [consensus-2](consensus-2.md) | a recovery did not count an empty learner that may have been promoted | fixed |
+| [consensus-1](consensus-1.md) | one old disk and two former members recovered an old past, and served it | fixed |
+| [storage-4](storage-4.md) | a running node never noticed that its copy was damaged | fixed |
+| [collector-2](collector-2.md) | a transaction's view gave out handles that nobody held | fixed |
+| [client-11](client-11.md) | a receive that was cancelled as it fell overdue lost its message | fixed |
+| [collections-4](collections-4.md) | an expired client joined another cluster, and wrote there | fixed |
+| [collections-18](collections-18.md) | the registry of types could be removed like any root | fixed |
+| [operations-8](operations-8.md) | a backup that was unpacked over live directories restored nothing | fixed |
+| [operations-15](operations-15.md) | `why` called a live object garbage | fixed |
+| [collections-7](collections-7.md) | the example brought back a cancelled booking | fixed |
+| [collections-19](collections-19.md) | the example's history stopped at 4,097 scans, and dropped those that came late | fixed |
+
+## Found by review: crashes, hangs and security
+
+| id | what went wrong | |
+|---|---|---|
+| [security-1](security-1.md) | strangers with no credentials ended secured nodes | fixed |
+| [security-2](security-2.md) | small writes to large objects during a checkpoint doubled a node's memory | fixed |
+| [storage-2](storage-2.md) | a heap that once held small objects filled every disk | fixed |
+| [storage-3](storage-3.md) | a leader whose disk hung stopped its shard | fixed |
+| [timing-1](timing-1.md) | transactions that only read kept out the only writer | fixed |
+| [shards-3](shards-3.md) | two-round commits on a wide object made every cycle give up | fixed |
+| [collector-5](collector-5.md) | transactions on a wide object made three cycles in four fail | fixed |
+| [security-3](security-3.md) | one burst blocked a shard for minutes, even through a restart | fixed |
+| [security-4](security-4.md) | one frame with chosen keys stopped a node for seconds | fixed |
+| [storage-5](storage-5.md) | a member with no room was never sent the copy that would make some | fixed |
+| [storage-6](storage-6.md) | a member that had logged far more than it had applied ran out of disk | fixed |
+| [client-6](client-6.md) | an expired client could not join again while its seeds were down | fixed |
+| [client-3](client-3.md) | a transaction that waited for room never ended after a close or an expiry | fixed |
+| [collections-5](collections-5.md) | an index with many keys for each value could never be built, and an entry could not be removed | fixed |
+| [operations-9](operations-9.md) | the directory's majority could stay on one host | fixed |
+
+## Found by review: other broken promises
+
+| id | what went wrong | |
+|---|---|---|
+| [timing-2](timing-2.md) | freeing garbage stopped a node's loop for tens of milliseconds | fixed |
+| [timing-3](timing-3.md) | the coordinator asked every program for its roots in one turn | fixed |
+| [timing-4](timing-4.md) | programs that left together had all their client roots exported in one record | fixed |
+| [timing-5](timing-5.md) | the sum of collection in a turn had no bound, and arriving marks were not counted | fixed |
+| [timing-10](timing-10.md) | torture called some records kept that broke promises 7, 13 and 19 | fixed |
+| [timing-6](timing-6.md) | a contended transaction used up its deadline before it could queue | fixed |
+| [collector-3](collector-3.md) | a pause of the nodes expired a program that never stopped renewing | fixed |
+| [collector-4](collector-4.md) | a channel whose last receive was given up was never collected | fixed |
+| [client-7](client-7.md) | a connection that gave up while it joined left a program behind | fixed |
+| [collections-2](collections-2.md) | a scope's stream showed a value in a state that its key never had | fixed |
+| [collections-8](collections-8.md) | a Spring test that asked for an embedded cluster wrote to the real one | fixed |
+| [operations-10](operations-10.md) | `drain` and `forget` let go of a node that was still needed | fixed |
+| [operations-13](operations-13.md) | `cluster up` and `down` said what was not so, and `--dir` was ignored | fixed |
+| [operations-11](operations-11.md) | a drain put two voters of a shard on one host | fixed |
+| [operations-12](operations-12.md) | `recover --gone` warned of a loss that could not happen | fixed |
+| [operations-14](operations-14.md) | the balancers copied one member to and fro for ever | fixed |
+| [timing-7](timing-7.md) | a backlog deposed one leader after another | fixed |
+| [timing-8](timing-8.md) | one old abort doubled a program's patience for good | fixed |
+| [timing-9](timing-9.md) | the status did not name a cut link that relay groups already avoided | fixed |
+| [shards-4](shards-4.md) | migration made objects of a healthy shard depend on one that was down | **open** |
+| [shards-5](shards-5.md) | a transaction on many migrated objects ran out of time | fixed |
+| [shards-6](shards-6.md) | the order of a transaction's writes decided whether it was an error | fixed |
+| [collections-6](collections-6.md) | a map whose root was on a full shard stopped at 64 keys | fixed |
+| [collections-9](collections-9.md) | a watch of over 1 MiB ran its query for ever | fixed |
+| [collections-10](collections-10.md) | an expiry in mid-stream gave `ClosedException`, and ended a watch | fixed |
+| [collections-11](collections-11.md) | three rules for changing a record failed | fixed |
+| [collections-12](collections-12.md) | a half-dropped index was called ready, and one that was built again was called dropped | fixed |
+| [collections-13](collections-13.md) | a record that had been stored could not be read | fixed |
+| [collections-14](collections-14.md) | a transaction could not read a set of its own new objects | fixed |
+| [collections-15](collections-15.md) | closing a map did not end its watches | fixed |
+| [collections-16](collections-16.md) | calls on collections overran their deadlines | fixed |
+| [client-12](client-12.md) | a transaction that only read said that it might have taken effect | fixed |
+| [client-13](client-13.md) | a migration near an object went to where that used to be | fixed |
+| [client-15](client-15.md) | a `tx.create` that met a limit spoiled its transaction | fixed |
+| [security-5](security-5.md) | an absent program's reads were all served in one turn | fixed |
+| [security-6](security-6.md) | tickets that never ended took all of a shard's places | fixed |
+| [security-7](security-7.md) | a root on another shard could not be listed or removed | fixed |
+| [security-8](security-8.md) | programs that never expired took every place, or filled the heap with replies | fixed |
+| [client-10](client-10.md) | an altered ticket left a search that never ended | fixed |
+
+## Found by testers
+
+| id | what went wrong | |
+|---|---|---|
+| [tester-client-1](tester-client-1.md) | a collection's iterator that was asked again after a refusal skipped entries | fixed |
+| [tester-client-2](tester-client-2.md) | a typed receive took a message, and then claimed no effect when its client closed or expired | fixed |
+| [tester-client-3](tester-client-3.md) | changing the programs' token as the manual says locked every running program out | fixed |
+| [tester-client-4](tester-client-4.md) | one read in a transaction froze the whole client | fixed |
+| [tester-client-5](tester-client-5.md) | a `tx.set` that met a limit was half made | fixed |
+| [tester-client-6](tester-client-6.md) | a list's `readAsync` blocked on the loop, and a map that a body had closed could not split | fixed |
+| [tester-client-7](tester-client-7.md) | the example confirmed a scan with no time, and then failed every later one | fixed |
+| [tester-client-8](tester-client-8.md) | on a full heap, a transaction could not read a list whose last page was full | fixed |
+| [tester-core-1](tester-core-1.md) | one lost disk and a restart together stop a group until an operator speaks | **open** |
+| [tester-ops-1](tester-ops-1.md) | nodes that restarted on each other's IP addresses stopped the cluster for good | fixed |
+| [tester-ops-2](tester-ops-2.md) | `why` said that no named root led to an object, though one always did | fixed |
+| [tester-ops-3](tester-ops-3.md) | a node that had lost its newest log file counted as a witness | fixed |
+| [tester-ops-4](tester-ops-4.md) | after a recovery with a loss, new transactions were confirmed and their objects did not exist | fixed |
+| [tester-ops-6](tester-ops-6.md) | in a secured cluster, one wrong clock kept everything down | fixed |
+| [tester-ops-7](tester-ops-7.md) | `recover --gone` waited in silence when no spare had room | fixed |
+| [tester-ops-failing-disk](tester-ops-failing-disk.md) | `recover SHARD` could start a shard empty over a good copy | fixed |
+| [tester-shard-1](tester-shard-1.md) | a write that waited for one locked object held up transactions on all that it named | fixed |
+| [tester-shard-2](tester-shard-2.md) | readers still kept out a writer that found its object by a key | fixed |
+| [tester-shard-3](tester-shard-3.md) | a leader whose checkpoint was far behind held up every write of its shard | fixed |
+| [tester-shard-4](tester-shard-4.md) | a transaction could still freeze its client, in two other ways | fixed |
+
+## Found while fixing the others
+
+| id | what went wrong | |
+|---|---|---|
+| [collections-21](collections-21.md) | a program went on writing to a collection whose root had gone | **open** |
+| [collections-22](collections-22.md) | a watch missed a change if its caller had changed the last value | fixed |
+| [collections-23](collections-23.md) | a `BigDecimal` key of 100 came back as 1E+2 | fixed |
+| [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
+| [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
+| [starved-reader](starved-reader.md) | a leader never got to read its log for its followers | fixed |
+| [withdrawn-pre-vote](withdrawn-pre-vote.md) | a member that had given way still split the vote | fixed |

@@ -1,0 +1,72 @@
+package io.driftwood.system;
+
+import static java.util.stream.Collectors.toCollection;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The journal, the README and the tests agree on which bugs are open. */
+class KnownIssuesTest {
+    private static final Path ROOT = Path.of("..");
+    private static final Path BUGS = ROOT.resolve("journal/bugs");
+
+    @Test
+    void theIndexHasEveryBug() throws IOException {
+        assertEquals(bugsThatSay(""), matches("(?m)^\\| \\[([\\w-]+)]", Files.readString(BUGS.resolve("README.md"))));
+    }
+
+    @Test
+    void theReadmeHasJustThoseThatAreOpen() throws IOException {
+        String readme = Files.readString(ROOT.resolve("README.md"));
+        assertEquals(open(), matches("(?m)^\\| \\[[\\w-]+]\\(journal/bugs/([\\w-]+)\\.md\\)", readme));
+    }
+
+    @Test
+    void eachOfThoseHasATestThatIsExpectedToFail() throws IOException {
+        Set<String> marked = new TreeSet<>();
+        for (Path module : filesIn(ROOT)) {
+            Path tests = module.resolve("src/test/java");
+            if (!Files.isDirectory(tests) || module.endsWith("testing")) continue;
+            try (Stream<Path> files = Files.walk(tests)) {
+                for (Path file : files.filter(Files::isRegularFile).toList())
+                    marked.addAll(matches("@KnownBug\\(\"([\\w-]+)\"\\)", Files.readString(file)));
+            }
+        }
+        assertEquals(open(), marked);
+    }
+
+    private static Set<String> open() throws IOException {
+        return bugsThatSay("**Status.** Open");
+    }
+
+    private static Set<String> bugsThatSay(String text) throws IOException {
+        Set<String> ids = new TreeSet<>();
+        for (Path file : filesIn(BUGS)) {
+            String id = file.getFileName().toString().replace(".md", "");
+            if (!id.equals("README") && Files.readString(file).contains(text)) ids.add(id);
+        }
+        return ids;
+    }
+
+    private static List<Path> filesIn(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.toList();
+        }
+    }
+
+    private static Set<String> matches(String pattern, String text) {
+        return Pattern.compile(pattern)
+                .matcher(text)
+                .results()
+                .map(match -> match.group(1))
+                .collect(toCollection(TreeSet::new));
+    }
+}
