@@ -1,11 +1,16 @@
 package io.driftwood.client;
 
+import io.driftwood.client.UnreturnedMessagesException.Unreturned;
+import io.driftwood.client.internal.channels.StrandedMessage;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.EventLoop;
+import io.driftwood.wire.Refs;
 import java.lang.ref.Cleaner;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +25,8 @@ final class Connection {
     final Engine engine;
     private final @Nullable EventLoop ownLoop;
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
+    private final AtomicReference<List<StrandedMessage>> stranded = new AtomicReference<>(List.of());
+    private boolean hasLeft;
 
     /** Starts its thread only when a client first needs it. */
     private static final class Shared {
@@ -92,10 +99,26 @@ final class Connection {
         return closed.copy();
     }
 
-    private void left() {
+    private void left(List<StrandedMessage> messages) {
+        if (!hasLeft) stranded.set(messages);
+        hasLeft = true;
         engine.stop();
         if (ownLoop == null) closed.complete(null);
         else ownLoop.close();
+    }
+
+    /** T2: once it has closed, throws the messages that it could not put back. Only the first caller gets them. */
+    void handOverStranded() {
+        List<StrandedMessage> messages = stranded.getAndSet(List.of());
+        if (messages.isEmpty()) return;
+        HandleOwner owner = HandleOwner.scoped(engine);
+        owner.close();
+        throw new UnreturnedMessagesException(messages.stream()
+                .map(each -> new Unreturned(
+                        each.channel(),
+                        new Message(new View(owner, Refs.NULL, 0, each.image(), 0, ReadPath.NONE)),
+                        each.mayBeBack()))
+                .toList());
     }
 
     void close() {

@@ -185,13 +185,18 @@ public final class Driftwood implements AutoCloseable {
      * Lets go of every handle and leaves the cluster, after up to three seconds for putting back messages that it has
      * taken for nobody. Calls in flight fail with {@link ClosedException}. This also
      * happens when the JVM exits, unless it is killed or {@link Options#stayOpenAtExit} was asked for.
+     *
+     * @throws UnreturnedMessagesException with the messages that it could not put back. It has closed all the same
      */
     @Override
     public void close() {
-        membership.close().close();
+        Connection connection = membership.close();
+        connection.close();
+        connection.handOverStranded();
     }
 
     public CompletableFuture<Void> closeAsync() {
-        return membership.close().closeAsync();
+        Connection connection = membership.close();
+        return connection.closeAsync().thenRun(connection::handOverStranded);
     }
 }

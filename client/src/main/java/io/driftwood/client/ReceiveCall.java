@@ -72,27 +72,24 @@ final class ReceiveCall<T> implements Caller<TakenMessage> {
 
     private void follow(CompletableFuture<T> whole, TakenMessage taken, Message message) {
         var unused = whole.whenComplete((value, failure) -> engine.post(() -> {
-            if (failure == null) taken.settle(give(value));
+            if (failure == null) taken.settle(this, give(value));
             else notRead(taken, message, failure instanceof CompletionException ? failure.getCause() : failure);
         }));
     }
 
     private boolean give(T value) {
-        // Its handles would be void.
-        if (owner.isClosed()) promise.failed(HandleOwner.CLOSED);
-        return promise.done(Optional.of(value));
+        return !hasGivenUp() && promise.done(Optional.of(value));
     }
 
     private void notRead(TakenMessage taken, Message message, @Nullable Throwable why) {
-        if (owner.isClosed()) promise.failed(HandleOwner.CLOSED);
-        if (promise.hasGivenUp()) {
-            taken.settle(false);
+        if (hasGivenUp()) {
+            taken.settle(this, false);
         } else if (why instanceof RefusedException) {
             // A refusal would say that the message was still in the channel.
             promise.overdue("a message was taken, but the rest of it has yet to be read: " + why.getMessage());
             engine.loop.schedule(RETRY_NS, () -> follow(read(message), taken, message));
         } else {
-            taken.settle(promise.fail(new UnreadableMessageException(message, why)));
+            taken.settle(this, promise.fail(new UnreadableMessageException(message, why)));
         }
     }
 
@@ -108,6 +105,8 @@ final class ReceiveCall<T> implements Caller<TakenMessage> {
 
     @Override
     public boolean hasGivenUp() {
+        // A message's handles would be void.
+        if (owner.isClosed()) promise.failed(HandleOwner.CLOSED);
         return promise.hasGivenUp();
     }
 }

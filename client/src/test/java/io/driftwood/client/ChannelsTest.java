@@ -17,11 +17,11 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Stage.Sent;
+import io.driftwood.client.UnreturnedMessagesException.Unreturned;
 import io.driftwood.wire.Bytes;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Outcome;
-import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 /** T2: order, and that no message is lost. */
 class ChannelsTest {
     private static final Writer MESSAGE = ok(found(id(1, 2), image(id(2, 9))));
+    private static final Writer NEXT_MESSAGE = ok(found(id(1, 3), image(id(2, 10))));
     private static final Writer EMPTY = ok(absent(0));
 
     private final Stage stage = new Stage();
@@ -160,7 +161,7 @@ class ChannelsTest {
 
         Sent putBack = stage.one(MessageType.WRITE);
         assertArrayEquals(putBack(id(2, 10), id(2, 9)), putBack.requests().get(0));
-        stage.reply(putBack, ok(new Writer().i64(id(1, 4)).i64(id(1, 5))));
+        stage.reply(putBack, ok());
         stage.pass(1);
         stage.last(MessageType.LEAVE);
     }
@@ -181,6 +182,72 @@ class ChannelsTest {
         stage.last(MessageType.LEAVE);
         assertTrue(failure(ClosedException.class, unanswered).mayHaveTakenEffect());
         assertFalse(failure(ClosedException.class, waiting).mayHaveTakenEffect());
+    }
+
+    @Test
+    void messagesThatCannotGoBackAreHandedToWhoeverClosesTheClient() {
+        var unreturned = closeWithTwoKept(() -> {
+            for (Sent putBack : stage.take(MessageType.WRITE)) stage.reply(putBack, outcome(Outcome.HEAP_FULL));
+        });
+        assertEquals(
+                List.of(id(2, 9), id(2, 10)),
+                unreturned.stream().map(each -> each.message().view().getId(0)).toList());
+        assertTrue(unreturned.stream().allMatch(each -> each.channelId() == channel.id() && !each.mayBeBack()));
+        assertNull(result(stage.heap.closeAsync()), "only once");
+    }
+
+    @Test
+    void thoseWhoseWayBackIsNotAnsweredAreHandedOverAsInDoubt() {
+        var unreturned = closeWithTwoKept(() -> {});
+        assertEquals(
+                List.of(true, true),
+                unreturned.stream().map(Unreturned::mayBeBack).toList());
+    }
+
+    private List<Unreturned> closeWithTwoKept(Runnable shard) {
+        var cancelled = List.of(receive(), receive());
+        Sent takes = stage.one(MessageType.WRITE);
+        cancelled.forEach(receive -> receive.cancel(false));
+        stage.reply(takes, MESSAGE, NEXT_MESSAGE);
+        var closed = stage.heap.closeAsync();
+        for (int ms = 0; ms < 7000 && !closed.isDone(); ms++, stage.pass(1)) shard.run();
+        return failure(UnreturnedMessagesException.class, closed).messages();
+    }
+
+    @Test
+    void messagesThatWereBeingReadGoBackInOrderWhicheverIsGivenUpFirst() {
+        var rests = List.of(new CompletableFuture<Message>(), new CompletableFuture<Message>());
+        var calls = rests.stream()
+                .map(rest -> scope.async().startReceive(channel, Duration.ZERO, message -> rest))
+                .toList();
+        stage.reply(stage.one(MessageType.WRITE), MESSAGE, NEXT_MESSAGE);
+        var unused = stage.heap.closeAsync();
+        for (int i = 0; i < 2; i++) {
+            stage.none(MessageType.WRITE);
+            calls.get(i).promise.cancel(false);
+            rests.get(i).cancel(false);
+            stage.turn();
+        }
+        assertArrayEquals(
+                putBack(id(2, 10), id(2, 9)),
+                stage.one(MessageType.WRITE).requests().get(0));
+    }
+
+    @Test
+    void aMessageThatIsStillBeingReadForACancelledReceiveIsNotOvertaken() {
+        var rest = new CompletableFuture<Message>();
+        var cancelled = scope.async().startReceive(channel, Duration.ZERO, message -> rest);
+        stage.reply(stage.one(MessageType.WRITE), MESSAGE);
+        cancelled.promise.cancel(false);
+        var next = scope.async().startReceive(channel, Duration.ZERO, message -> rest.handle((a, b) -> message));
+        stage.none(MessageType.WRITE);
+        rest.cancel(false);
+        stage.turn();
+        assertEquals(id(2, 9), result(next.promise).orElseThrow().view().getId(0));
+
+        var third = receive();
+        stage.one(MessageType.WRITE);
+        assertFalse(third.isDone(), "nor is it given twice");
     }
 
     private CompletableFuture<Optional<Message>> receive() {
@@ -304,10 +371,9 @@ class ChannelsTest {
     /** The request that puts back messages with these references. */
     private byte[] putBack(long... refs) {
         Writer request = new Writer();
-        for (int name = 0; name < refs.length; name++) {
-            Writer image = image(refs[name]);
-            request.code(Op.ALLOCATE).raw(image.array(), 0, image.length());
-            request.code(Op.PUT_BACK).i64(channel.id()).i64(Refs.name(name));
+        for (long ref : refs) {
+            Writer image = image(ref);
+            request.code(Op.PUT_BACK).i64(channel.id()).raw(image.array(), 0, image.length());
         }
         return request.toArray();
     }

@@ -240,7 +240,7 @@ final class Interpreter {
                 results.ref(ref);
             }
             case SEND -> state.channels.send(operands.target(in), operands.own(in));
-            case PUT_BACK -> state.channels.putBack(operands.target(in), operands.own(in));
+            case PUT_BACK -> putBack(operands.target(in));
             case TAKE -> take(operands.target(in));
             case ISSUE_TICKET -> issueTicket(operands.target(in));
             case REDEEM_TICKET -> redeemTicket(in.i64());
@@ -335,6 +335,15 @@ final class Interpreter {
 
     PassedOn passedOn() {
         return walker.passedOn;
+    }
+
+    /** T2: others may have used the room that the take freed. */
+    private void putBack(long channel) {
+        mutator.withOverdraft(() -> {
+            long message = mutator.create();
+            operands.fill(Refs.slot(message), in);
+            state.channels.putBack(channel, message);
+        });
     }
 
     private void take(long channel) {

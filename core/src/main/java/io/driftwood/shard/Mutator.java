@@ -21,11 +21,15 @@ final class Mutator {
 
     private static final int WORK_BYTES_PER_UNDO = 16;
 
+    private static final int OVERDRAFT_PART = 16;
+    private static final long MAX_OVERDRAFT_BYTES = 16 << 20;
+
     private final Heap heap;
     private final ShardCollector collector;
     private final UndoLog undo;
     private final LockTable locks;
     private long limitBytes;
+    private long overdraftBytes;
 
     /** An object that is being rewritten, before and after. */
     private Writer before = new Writer();
@@ -51,6 +55,16 @@ final class Mutator {
 
     long limitBytes() {
         return limitBytes;
+    }
+
+    /** Lets a change pass the limit. Only by so much, since any program can ask for one, as often as it likes. */
+    void withOverdraft(Runnable change) {
+        overdraftBytes = Math.min(limitBytes / OVERDRAFT_PART, MAX_OVERDRAFT_BYTES);
+        try {
+            change.run();
+        } finally {
+            overdraftBytes = 0;
+        }
     }
 
     /** The slot of an object that a program may read. T2: references can be guessed, so a channel's parts are refused. */
@@ -93,7 +107,7 @@ final class Mutator {
     }
 
     long create() {
-        if (!heap.hasRoomToCreate(limitBytes)) throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
+        if (!heap.hasRoomToCreate(limitBytes + overdraftBytes)) throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
         long ref = undo.create();
         collector.onAllocate(Refs.slot(ref));
         return ref;
@@ -107,7 +121,8 @@ final class Mutator {
     }
 
     private void replace(int slot, byte[] image, int at, int size) {
-        if (!heap.hasRoomToReplace(slot, size, limitBytes)) throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
+        if (!heap.hasRoomToReplace(slot, size, limitBytes + overdraftBytes))
+            throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
         collector.edges().replace(undo, slot, image, at, size);
     }
 

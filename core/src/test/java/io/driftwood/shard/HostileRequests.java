@@ -87,7 +87,7 @@ final class HostileRequests {
             add(Op.OPEN_CHANNEL);
             out.code(Op.SWAP_ROOT).string("channel").i64(Refs.name(allocated - 1));
         }
-        if (op == Op.SEND || op == Op.PUT_BACK) add(Op.ALLOCATE);
+        if (op == Op.SEND) add(Op.ALLOCATE);
     }
 
     private void add(Op op) {
@@ -116,7 +116,8 @@ final class HostileRequests {
             case FILL -> this::fill;
             case GROW -> () -> userObject().i32(number(6)).i32(number(6)).i32(number(4));
             case OPEN_CHANNEL -> this::openChannel;
-            case SEND, PUT_BACK -> () -> channel().i64(isWild() ? anyRef() : Refs.name(Math.max(0, allocated - 1)));
+            case PUT_BACK -> () -> object(allocated).write(channel());
+            case SEND -> () -> channel().i64(isWild() ? anyRef() : Refs.name(Math.max(0, allocated - 1)));
             case TAKE -> this::channel;
             case ISSUE_TICKET -> () -> target(_ -> true).i64(number(6)).i64(number(3000));
             case REDEEM_TICKET -> () -> out.i64(number(6));

@@ -42,6 +42,7 @@ final class ModelState {
     final List<Long> posted = new ArrayList<>();
 
     private final BitSet liveSlots = new BitSet();
+    boolean isPuttingBack;
     long departures;
     long clockMs;
     private long bytes;
@@ -134,7 +135,8 @@ final class ModelState {
     }
 
     private void charge(int more) {
-        if (more > 0 && bytes + more > limitBytes) throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
+        if (more > 0 && bytes + more > limitBytes + (isPuttingBack ? limitBytes / 16 : 0))
+            throw new RequestFailure(Outcome.HEAP_FULL, limitBytes);
         bytes += more;
     }
 

@@ -87,6 +87,24 @@ class RequestsTest {
     }
 
     @Test
+    void t2AMessageGoesBackToAFullShardWhichPassesItsLimitOnlyByALittle() {
+        long channel = rig.results(new Writer().code(Op.OPEN_CHANNEL).i32(4)).i64();
+        rig.setRoot(channel);
+        rig.setLimit(4096);
+        while (Outcome.read(rig.write(Rig.allocation(new Writer()))) == Outcome.OK) {}
+
+        Writer putBack = new Writer().code(Op.PUT_BACK).i64(channel);
+        putBack.i64(ObjectLayout.header(0, 0, 1, 0)).i64(7);
+        int back = 0;
+        while (back < 100 && Outcome.read(rig.write(putBack)) == Outcome.OK) back++;
+        assertTrue(back > 0 && back < 10, back + " went back");
+        assertEquals(Outcome.HEAP_FULL, Outcome.read(rig.write(Rig.allocation(new Writer()))));
+        Reader taken = rig.results(new Writer().code(Op.TAKE).i64(channel));
+        taken.skip(8 + 1 + 8);
+        assertEquals(7, taken.i64());
+    }
+
+    @Test
     void aNameThatIsNotUtf8IsRefusedRatherThanTakenForAnother() {
         Writer request = new Writer().code(Op.SWAP_ROOT).bytes(new byte[] {-1}).i64(Rig.REMOTE);
         assertEquals(Outcome.BAD_ARGUMENT, Outcome.read(rig.write(request)));

@@ -114,7 +114,8 @@ final class ShardModel {
             case SET_BYTES, SWAP_BYTES, CAS_BYTES -> writeBytes(op, writable());
             case SWAP_ROOT, CAS_ROOT -> writeRoot(op, rootName());
             case OPEN_CHANNEL -> openChannel(make(allocated++), in.i32());
-            case SEND, PUT_BACK -> send(target(), in.i64(), op == Op.PUT_BACK);
+            case SEND -> send(target(), in.i64());
+            case PUT_BACK -> putBack(target());
             case TAKE -> take(channel(target()));
             case ISSUE_TICKET -> issueTicket(target(), in.i64(), in.i64());
             case REDEEM_TICKET -> redeemTicket(in.i64());
@@ -438,9 +439,19 @@ final class ShardModel {
         return ref;
     }
 
-    private long send(long target, long name, boolean first) {
+    private long send(long target, long name) {
         require(Refs.isName(name) && name != Refs.FOUND);
-        long message = target(name);
+        return enqueue(target, target(name), false);
+    }
+
+    private long putBack(long target) {
+        state.isPuttingBack = true;
+        long channel = enqueue(target, fill(state.create()), true);
+        state.isPuttingBack = false;
+        return channel;
+    }
+
+    private long enqueue(long target, long message, boolean first) {
         long channel = channel(target);
         ModelObject body = state.get(message);
         checkSettled(message);

@@ -100,7 +100,10 @@ public enum Op implements Coded {
      * can read it, change it or move it.
      */
     SEND(28, Access.WRITES),
-    /** As SEND, for a message that was taken and that nobody wants. It goes ahead of the others, even if the channel is full. */
+    /**
+     * {@code target image ->}. For a message that was taken and that nobody wants. It goes ahead of the others, even if the
+     * channel is full, and may take the shard a little past its limit.
+     */
     PUT_BACK(47, Access.WRITES),
     /** {@code target -> ref present:bool [image]}. The ref is null if the channel is empty. */
     TAKE(29, Access.WRITES),

@@ -1,6 +1,7 @@
 package io.driftwood.client.internal;
 
 import io.driftwood.client.internal.channels.ChannelTable;
+import io.driftwood.client.internal.channels.StrandedMessage;
 import io.driftwood.client.internal.channels.TakenMessage;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
@@ -143,9 +144,9 @@ public final class ProgramProtocol implements Actor {
         lease.leave(why, boundary, then);
     }
 
-    /** The same, once it has put back the messages that it has taken for nobody (T2). */
-    public void closeInOrder(CallFailure why, Runnable then) {
-        channels.close(why, () -> close(why, then));
+    /** The same, once it has put back the messages that it has taken for nobody (T2). The task is given those that it could not. */
+    public void closeInOrder(CallFailure why, Consumer<List<StrandedMessage>> then) {
+        channels.close(why, () -> close(why, () -> then.accept(channels.stranded())));
     }
 
     /** The time when the current piece of the turn began. */

@@ -158,7 +158,7 @@ final class HostileProgram implements Actor {
             case LIST_ROOTS -> "si";
             case ALLOCATE -> "o";
             case RESERVE -> "h";
-            case FILL, POST, EXPECT_IMAGE, SET_IMAGE -> "ro";
+            case FILL, POST, EXPECT_IMAGE, SET_IMAGE, PUT_BACK -> "ro";
             case GET_ENTRY -> "rsp";
             case EXPECT_ENTRY -> "rsr";
             case SET_ENTRY, SWAP_ENTRY -> "rszr";
@@ -170,7 +170,7 @@ final class HostileProgram implements Actor {
             case SWAP_ROOT -> "sr";
             case CAS_ROOT -> "srr";
             case OPEN_CHANNEL -> "i";
-            case SEND, PUT_BACK -> "rr";
+            case SEND -> "rr";
             case ISSUE_TICKET -> "rnn";
             case REDEEM_TICKET, ABORT -> "n";
             case MIGRATE -> "mh";

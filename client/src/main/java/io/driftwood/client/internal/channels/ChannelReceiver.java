@@ -293,18 +293,20 @@ final class ChannelReceiver {
         advance();
     }
 
-    void failAll(CallFailure failure) {
+    /** Returns the messages that it still had. */
+    List<StrandedMessage> failAll(CallFailure failure) {
         int inDoubt = takes.size() + kept.count();
         if (inDoubt > 0)
             LOG.warn(
-                    "Up to {} messages from channel {} reach nobody: {}",
+                    "Up to {} messages from channel {} have reached no receive, and are not back: {}",
                     inDoubt,
                     Refs.format(channel),
                     failure.message());
-        kept.failBorrowers(failure.afterSending());
+        List<StrandedMessage> stranded = kept.end(failure);
         waiters.removeIf(this::isGone);
         for (Waiter waiter : waiters) waiter.caller.failed(inDoubt-- > 0 ? failure.afterSending() : failure);
         waiters.clear();
+        return stranded;
     }
 
     private final class Take extends Request {

@@ -35,6 +35,7 @@ public final class ChannelTable {
     private final List<ChannelReceiver> lively = new ArrayList<>();
 
     private final ArrayDeque<Runnable> afterClose = new ArrayDeque<>();
+    private final List<StrandedMessage> stranded = new ArrayList<>();
     private @Nullable CallFailure closing;
 
     public ChannelTable(ProgramLoop loop, Dispatcher dispatcher, ShardSessions sessions, ProgramRoots roots) {
@@ -111,6 +112,11 @@ public final class ChannelTable {
         if (loop.ended() != null || isSettled()) closed();
     }
 
+    /** The messages that the program had taken for nobody, and had not put back, when it ended. */
+    public List<StrandedMessage> stranded() {
+        return stranded;
+    }
+
     boolean isClosing() {
         return closing != null;
     }
@@ -149,7 +155,7 @@ public final class ChannelTable {
     public void end(CallFailure why) {
         for (ChannelSender sender : senders.values()) sender.failLaterSends(why);
         senders.clear();
-        for (ChannelReceiver receiver : List.copyOf(receivers.values())) receiver.failAll(why);
+        for (ChannelReceiver receiver : List.copyOf(receivers.values())) stranded.addAll(receiver.failAll(why));
         if (closing != null) loop.afterEvenIfEnded(0, this::closed);
     }
 }

@@ -9,29 +9,35 @@ import io.driftwood.client.internal.rpc.Request;
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Refs;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The messages that the program has taken from one channel, and that no caller has yet (T2). It holds their references. */
 final class KeptMessages {
     private static final int PUT_BACK_BYTES = 64 << 10;
+    private static final Comparator<TakenMessage> OLDEST_FIRST = Comparator.comparingLong(message -> message.number);
 
     private final Dispatcher dispatcher;
     private final ProgramRoots roots;
     private final long channel;
     private final Runnable changed;
 
-    /** Oldest first. */
-    private final ArrayDeque<TakenMessage> unclaimed = new ArrayDeque<>();
+    private final TreeSet<TakenMessage> unclaimed = new TreeSet<>(OLDEST_FIRST);
 
     /** Those in the one request that is putting some back. They are newer than the unclaimed, and come newest first. */
     private final List<TakenMessage> returning = new ArrayList<>();
 
     private final List<TakenMessage> lent = new ArrayList<>();
+
+    private @Nullable PutBack putBack;
+    private long lastNumber;
 
     KeptMessages(Dispatcher dispatcher, ProgramRoots roots, long channel, Runnable changed) {
         this.dispatcher = dispatcher;
@@ -51,7 +57,8 @@ final class KeptMessages {
 
     /** Takes the image from the reply that is being read. */
     void add(byte[] image, Predicate<TakenMessage> deliver) {
-        TakenMessage message = new TakenMessage(this, image);
+        TakenMessage message = new TakenMessage(this, ++lastNumber, image);
+        reclaim();
         if (unclaimed.isEmpty() && deliver.test(message)) return;
         hold(message);
         unclaimed.add(message);
@@ -59,9 +66,21 @@ final class KeptMessages {
 
     /** Offers them in order, until one finds no caller. */
     void offer(Predicate<TakenMessage> deliver) {
-        while (!unclaimed.isEmpty() && deliver.test(unclaimed.element())) {
-            TakenMessage message = unclaimed.remove();
+        reclaim();
+        while (!unclaimed.isEmpty() && deliver.test(unclaimed.first())) {
+            TakenMessage message = unclaimed.first();
+            unclaimed.remove(message);
             if (message.borrower == null) release(message);
+        }
+    }
+
+    /** Were a borrower that has given up left to finish reading, its thread's next receive could get a later message first. */
+    private void reclaim() {
+        for (int i = lent.size() - 1; i >= 0; i--) {
+            TakenMessage message = lent.get(i);
+            if (message.borrower == null || !message.borrower.hasGivenUp()) continue;
+            message.borrower = null;
+            unclaimed.add(lent.remove(i));
         }
     }
 
@@ -75,24 +94,40 @@ final class KeptMessages {
         if (!lent.remove(message)) return;
         message.borrower = null;
         if (hasArrived) release(message);
-        else unclaimed.addFirst(message);
+        else unclaimed.add(message);
         changed.run();
     }
 
     /** Begins to put back the unclaimed. The newest go first, since each goes ahead of all that the channel has. */
     void putBack(long deadlineNs) {
-        if (unclaimed.isEmpty() || isPuttingBack()) return;
+        if (isPuttingBack()) return;
+        // One that is lent may yet have to go back, and so the older ones wait for it.
+        long newestLent =
+                lent.stream().mapToLong(message -> message.number).max().orElse(0);
         int bytes = 0;
-        do {
-            returning.add(unclaimed.getLast());
-            bytes += unclaimed.removeLast().image().length;
-        } while (!unclaimed.isEmpty() && bytes + unclaimed.getLast().image().length <= PUT_BACK_BYTES);
-        dispatcher.submit(new PutBack(bytes), deadlineNs);
+        while (!unclaimed.isEmpty() && unclaimed.last().number > newestLent) {
+            TakenMessage message = unclaimed.last();
+            if (isPuttingBack() && bytes + message.image().length > PUT_BACK_BYTES) break;
+            bytes += message.image().length;
+            unclaimed.remove(message);
+            returning.add(message);
+        }
+        if (!isPuttingBack()) return;
+        putBack = new PutBack(bytes);
+        dispatcher.submit(putBack, deadlineNs);
     }
 
-    void failBorrowers(CallFailure failure) {
-        for (TakenMessage message : lent) if (message.borrower != null) message.borrower.failed(failure);
+    /** The program has ended. Returns all that it had, oldest first. */
+    List<StrandedMessage> end(CallFailure why) {
+        boolean hasLeft = putBack != null && putBack.hasLeft();
+        List<StrandedMessage> stranded = Stream.of(unclaimed, lent, returning)
+                .flatMap(Collection::stream)
+                .sorted(OLDEST_FIRST)
+                .map(message -> new StrandedMessage(channel, message.image(), hasLeft && returning.contains(message)))
+                .toList();
+        for (TakenMessage message : lent) if (message.borrower != null) message.borrower.failed(why.afterSending());
         lent.clear();
+        return stranded;
     }
 
     private void hold(TakenMessage message) {
@@ -107,13 +142,11 @@ final class KeptMessages {
 
     private final class PutBack extends Request {
         PutBack(int imageBytes) {
-            super(imageBytes + 18 * returning.size());
-            for (int name = 0; name < returning.size(); name++) {
-                op(Op.ALLOCATE);
-                Access.storeImage(this, returning.get(name).image(), LongUnaryOperator.identity());
+            super(imageBytes + 9 * returning.size());
+            for (TakenMessage message : returning) {
                 op(Op.PUT_BACK);
                 ref(channel, Use.TARGET);
-                ops.i64(Refs.name(name));
+                Access.storeImage(this, message.image(), LongUnaryOperator.identity());
             }
         }
 
@@ -127,10 +160,8 @@ final class KeptMessages {
         /** Unless it may have run, they are kept, and the receiver's next look tries again. */
         @Override
         protected void onFailure(CallFailure failure) {
-            for (int i = returning.size() - 1; i >= 0; i--) {
-                if (failure.mayHaveRun()) release(returning.get(i));
-                else unclaimed.add(returning.get(i));
-            }
+            if (failure.mayHaveRun()) returning.forEach(KeptMessages.this::release);
+            else unclaimed.addAll(returning);
             returning.clear();
         }
     }

@@ -9,6 +9,9 @@ public final class TakenMessage {
     private final KeptMessages keeper;
     private final byte[] image;
 
+    /** Its place in the order of taking. */
+    final long number;
+
     /** What holds its references while it is kept. Most messages never are. */
     @Nullable
     RootSet rootSet;
@@ -17,8 +20,9 @@ public final class TakenMessage {
     @Nullable
     Caller<?> borrower;
 
-    TakenMessage(KeptMessages keeper, byte[] image) {
+    TakenMessage(KeptMessages keeper, long number, byte[] image) {
         this.keeper = keeper;
+        this.number = number;
         this.image = image;
     }
 
@@ -26,13 +30,14 @@ public final class TakenMessage {
         return image;
     }
 
-    /** For a caller that is being given it, and cannot end just yet. It must then {@link #settle}, or be failed when the program ends. */
+    /** For a caller that is being given it, and cannot end just yet. It must then {@link #settle}, or give up, or be failed when the program ends. */
     public void borrow(Caller<?> caller) {
         keeper.lend(this, caller);
     }
 
     /** @param hasArrived if not, it goes to the next receive */
-    public void settle(boolean hasArrived) {
-        keeper.settle(this, hasArrived);
+    public void settle(Caller<?> caller, boolean hasArrived) {
+        // If it has given up, the message may have gone to another since.
+        if (borrower == caller) keeper.settle(this, hasArrived);
     }
 }
