@@ -49,6 +49,10 @@ final class Move {
     /** Not replicated: whether this leader has asked, when first, and when and whom last. */
     boolean asked;
 
+    /** Nor is whether this member has noticed it as a leader, and when first. */
+    boolean seen;
+
+    long firstSeenAtNs;
     long firstAskedAtNs;
     long askedAtNs;
     final Recipient recipient = new Recipient();

@@ -37,10 +37,20 @@ final class StuckMoves {
         if (nowNs - nextLookNs < 0) return;
         nextLookNs = nowNs + LOOK_NS;
         BitSet silent = new BitSet();
-        for (Move move : state.outgoing.all()) if (isStuck(move, nowNs)) silent.set(move.destination);
+        for (Move move : state.outgoing.all()) {
+            if (!move.seen) move.firstSeenAtNs = nowNs;
+            move.seen = true;
+            if (isStuck(move, nowNs)) silent.set(move.destination);
+        }
         // With those that have not been sent yet, since they wait behind it.
         for (Move move : state.outgoing.all())
-            if (move.stage == Move.Stage.SAVE && silent.get(move.destination)) proposeToCallOff(move);
+            if (move.stage == Move.Stage.SAVE && silent.get(move.destination) && isOld(move, nowNs))
+                proposeToCallOff(move);
+    }
+
+    /** A program takes a move that ends sooner for one that found no room. */
+    private static boolean isOld(Move move, long nowNs) {
+        return nowNs - move.firstSeenAtNs > PATIENCE_NS || move.asked && nowNs - move.firstAskedAtNs > PATIENCE_NS;
     }
 
     private boolean isStuck(Move move, long nowNs) {

@@ -11,6 +11,7 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.OutageBoundary;
+import io.driftwood.wire.Presence;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
@@ -189,6 +190,30 @@ class RacesTest {
         collectTwice(3);
         assertArrayEquals(new long[] {parent}, rig.follower.objects());
         rig.setRef(parent, 0, parent);
+    }
+
+    @Test
+    void t4AYoungMoveIsNotCalledOffWithAnOldOneSinceItsProgramWouldTakeThatForAFullShard() {
+        long[] objects = {rig.allocate(), rig.allocate()};
+        for (long object : objects) {
+            rig.results(new Writer().code(Op.MIGRATE).i64(object).i64(object).u16(Rig.OTHER_SHARD));
+            passTwoSeconds();
+        }
+        assertEquals(List.of(Presence.HERE, Presence.MOVING), List.of(presence(objects[0]), presence(objects[1])));
+        passTwoSeconds();
+        assertEquals(Presence.HERE, presence(objects[1]));
+    }
+
+    private void passTwoSeconds() {
+        for (int step = 0; step < 4; step++) {
+            rig.nowNs += 500_000_000;
+            rig.settle();
+            rig.settle();
+        }
+    }
+
+    private Presence presence(long object) {
+        return Presence.read(rig.results(new Writer().code(Op.LOCATE).i64(object)));
     }
 
     @Test
