@@ -65,6 +65,24 @@ class DeletedCollectionTest {
     }
 
     @Test
+    void aCallThatNeedsNoAnswerDoesNotBlockTheLoopAfterARest(Driftwood heap) throws InterruptedException {
+        Schema schema = Schema.declare(heap, Crate.class);
+        try (TypedScope scope = schema.in(heap.scope(PATIENCE));
+                var list = HeapList.open(schema, "rested", Crate.class)) {
+            var crate = scope.allocate(Crate.class, new Crate(2));
+            list.add(scope, new Crate(1));
+            list.findPages();
+            Thread.sleep(1200);
+            heap.await(scope.transactAsync(
+                    tx -> heap.after(Duration.ofMillis(20)).thenApply(_ -> {
+                        list.set(tx, 0, crate);
+                        return true;
+                    })));
+            assertEquals(new Crate(2), list.get(scope, 0));
+        }
+    }
+
+    @Test
     @KnownBug("collections-21")
     void aWriteThatCommitsJustAfterTheRemovalIsNotConfirmed(Driftwood heap, Driftwood other) {
         Schema schema = Schema.declare(heap, Crate.class);

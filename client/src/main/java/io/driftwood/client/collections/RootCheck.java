@@ -45,11 +45,11 @@ final class RootCheck {
                     "the collection has been deleted: the root '" + name + "' no longer points to it", false);
     }
 
-    /** The wait is short, and only after a rest: the call goes on without an answer if the roots are out of reach. */
+    /** The wait is short, and only after a rest: the call goes on without an answer if the roots are out of reach, or it is on the client's loop. */
     void checkWithin(Source caller) {
         Look look = lookIfDue();
         long waitNs = look.asOfNs.isDone() ? 0 : look.awaitedUntilNs - System.nanoTime();
-        if (waitNs > 0) {
+        if (waitNs > 0 && !heap.isOnLoop()) {
             Duration share = caller.deadline().dividedBy(4);
             heap.await(
                     look.asOfNs.copy().completeOnTimeout(0L, Math.min(waitNs, share.toNanos()), TimeUnit.NANOSECONDS));
