@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** T2: order, and that no message is lost. */
@@ -361,9 +362,85 @@ class ChannelsTest {
         assertTrue(first.isDone() && result(second) && third.isCompletedExceptionally());
     }
 
+    @Test
+    void aMixOfPlainSendsAndTransactionsIsPipelinedInOrder() {
+        List<CompletableFuture<?>> calls = new ArrayList<>();
+        for (int number = 0; number < 100; number++) {
+            calls.add(number % 2 == 0 ? send(number) : sendInTransaction(number));
+            stage.turn();
+        }
+        List<Integer> delivered = new ArrayList<>();
+        for (int roundTrip = 0; roundTrip < 8; roundTrip++) delivered.addAll(acceptAll());
+        assertEquals(IntStream.range(0, 100).boxed().toList(), delivered);
+        calls.forEach(Stage::result);
+    }
+
+    @Test
+    void aTransactionThatIsTurnedDownWithAnEarlierSendGoesAgainBehindIt() {
+        for (Sent write : sendAndTransactionInFlight()) stage.reply(write, outcome(Outcome.CHANNEL_FULL));
+        for (int ms = 0; ms < 100; ms++, stage.pass(1)) {
+            for (Sent write : stage.take(MessageType.WRITE)) {
+                assertEquals(List.of(2), numbersIn(write));
+                stage.reply(write, outcome(Outcome.CHANNEL_FULL));
+            }
+        }
+        List<Integer> delivered = new ArrayList<>();
+        for (int ms = 0; ms < 200; ms++, stage.pass(1)) delivered.addAll(acceptAll());
+        assertEquals(List.of(2, 3), delivered);
+    }
+
+    @Test
+    void aSendThatATransactionHasOvertakenNeverGoesAgain() {
+        List<Sent> both = sendAndTransactionInFlight();
+        stage.reply(both.get(0), outcome(Outcome.CHANNEL_FULL));
+        stage.pass(20);
+        stage.none(MessageType.WRITE);
+        stage.reply(both.get(1), ok(new Writer().i64(id(1, 4))));
+        stage.pass(200);
+        stage.none(MessageType.WRITE);
+    }
+
+    /** Messages 2 and 3, once 0 and 1 have opened the window. */
+    private List<Sent> sendAndTransactionInFlight() {
+        var unused = send(0);
+        Sent first = stage.one(MessageType.WRITE);
+        unused = send(1);
+        Sent second = stage.one(MessageType.WRITE);
+        stage.reply(first, ok());
+        unused = send(2);
+        Sent plain = stage.one(MessageType.WRITE);
+        stage.reply(second, ok());
+        var committed = sendInTransaction(3);
+        Sent commit = stage.one(MessageType.WRITE);
+        assertFalse(committed.isDone());
+        return List.of(plain, commit);
+    }
+
+    /** Answers all that is on its way, and gives the messages' numbers. */
+    private List<Integer> acceptAll() {
+        List<Integer> numbers = new ArrayList<>();
+        for (Sent write : stage.take(MessageType.WRITE)) {
+            numbers.addAll(numbersIn(write));
+            stage.reply(
+                    write,
+                    write.requests().stream()
+                            .map(request -> ok(new Writer().i64(id(1, 4))))
+                            .toArray(Writer[]::new));
+        }
+        return numbers;
+    }
+
+    private static List<Integer> numbersIn(Sent write) {
+        return write.requests().stream().map(request -> (int) request[13]).toList();
+    }
+
     private CompletableFuture<Boolean> sendInTransaction() {
+        return sendInTransaction(0);
+    }
+
+    private CompletableFuture<Boolean> sendInTransaction(int number) {
         return scope.async().transact(tx -> {
-            tx.send(channel, Draft.of());
+            tx.send(channel, Draft.of().bytes(new byte[] {(byte) number}));
             return CompletableFuture.completedFuture(true);
         });
     }

@@ -235,9 +235,10 @@ public final class ProgramProtocol implements Actor {
             @Nullable SpanRecorder trace,
             Caller<long[]> caller) {
         if (!isRunning(caller)) return;
-        Runnable commit = () -> committer.commit(changes, rootSet, contender, deadlineNs, trace, caller);
+        Consumer<Consumer<Request>> commit =
+                order -> committer.commit(changes, order, rootSet, contender, deadlineNs, trace, caller);
         if (changes.sends()) channels.afterEarlierSends(changes.channels(), deadlineNs, caller, commit);
-        else commit.run();
+        else commit.accept(decision -> {});
     }
 
     /** For a transaction that has lost its first conflict. Any thread may call this. */

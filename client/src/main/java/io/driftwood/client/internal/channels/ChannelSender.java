@@ -11,20 +11,25 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 
 /**
  * Keeps the program's sends to one channel in order (T2). A session runs writes in order, so they are pipelined freely
  * until one is turned down. Then the rest wait, and it goes again only when nothing is in flight, and only if no later
  * message has got in ahead of it.
  *
- * <p>A commit that sends has its place in the order too. It begins when the earlier sends have ended, and before the later ones leave.
+ * <p>A commit that sends has its place in the order too. It begins when the earlier sends have left and the window has
+ * room, or when they have ended, and before the later ones leave. From then on {@link OrderedCommit} keeps it behind the earlier ones.
  */
 final class ChannelSender {
+    static final CallFailure HELD_UP = CallFailure.refused("earlier messages to the channel are held up");
+
     private static final int MAX_BACKLOG = Limit.WAITING_SENDS.max();
     private static final long POLL_NS = 50 * MS;
 
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
+    private final Consumer<ChannelSender> onIdle;
 
     private final PriorityQueue<OrderedSend> backlog = new PriorityQueue<>(Comparator.comparingLong(r -> r.sequence));
 
@@ -32,7 +37,7 @@ final class ChannelSender {
     private final ArrayDeque<OrderedSend> unfinished = new ArrayDeque<>();
 
     private final ArrayDeque<HeldUp> heldUp = new ArrayDeque<>();
-    private CallFailure stall = CallFailure.refused("earlier messages to the channel are held up");
+    private CallFailure stall = HELD_UP;
     private long lastSequence;
     private long lastDelivered;
     private int inFlight;
@@ -44,14 +49,23 @@ final class ChannelSender {
     /** @param behind the last send that it waits for */
     private record HeldUp(LaterSend commit, long behind) {}
 
-    ChannelSender(ProgramLoop loop, Dispatcher dispatcher) {
+    ChannelSender(ProgramLoop loop, Dispatcher dispatcher, Consumer<ChannelSender> onIdle) {
         this.loop = loop;
         this.dispatcher = dispatcher;
+        this.onIdle = onIdle;
         resumeNs = loop.now();
     }
 
-    boolean isIdle() {
-        return inFlight == 0 && backlog.isEmpty();
+    long lastSequence() {
+        return lastSequence;
+    }
+
+    boolean hasEndedThrough(long sequence) {
+        return unfinished.isEmpty() || unfinished.element().sequence > sequence;
+    }
+
+    boolean hasLaunchedThrough(long sequence) {
+        return backlog.isEmpty() || backlog.element().sequence > sequence;
     }
 
     void send(OrderedSend send) {
@@ -66,7 +80,7 @@ final class ChannelSender {
     }
 
     void holdUp(LaterSend commit) {
-        if (unfinished.isEmpty()) return;
+        if (unfinished.isEmpty() || backlog.isEmpty() && heldUp.isEmpty() && inFlight < window) return;
         commit.awaitOneMore();
         heldUp.add(new HeldUp(commit, lastSequence));
     }
@@ -78,7 +92,7 @@ final class ChannelSender {
     private void finished(OrderedSend send) {
         send.isOver = true;
         while (!unfinished.isEmpty() && unfinished.element().isOver) unfinished.remove();
-        while (!heldUp.isEmpty() && (unfinished.isEmpty() || unfinished.element().sequence > heldUp.element().behind))
+        while (!heldUp.isEmpty() && hasEndedThrough(heldUp.element().behind))
             heldUp.remove().commit.oneFewer();
     }
 
@@ -106,20 +120,46 @@ final class ChannelSender {
 
     void ended(OrderedSend send, boolean ran) {
         finished(send);
-        if (!send.launched) return;
+        if (send.launched) answered(send.sequence, ran);
+        checkIdle();
+    }
+
+    /** Until it is answered, a send that is turned down does not go again, since the commit may have got in ahead of it. */
+    void commitLaunched() {
+        inFlight++;
+    }
+
+    void commitAnswered(long behind, boolean ran) {
+        if (loop.ended() != null) return;
+        answered(behind + 1, ran);
+        if (inFlight == 0 && resumeNs - loop.now() > 0) loop.after(resumeNs - loop.now(), this::resume);
+        checkIdle();
+    }
+
+    /** @param sequence the sends before this one are overtaken, if it ran */
+    private void answered(long sequence, boolean ran) {
         Invariants.check(inFlight > 0, "T2: a send that ends was in flight");
         inFlight--;
         if (ran) {
-            lastDelivered = Math.max(lastDelivered, send.sequence);
+            lastDelivered = Math.max(lastDelivered, sequence);
             window = Math.min(window + 1, MAX_BACKLOG);
         }
         resume();
     }
 
+    private void checkIdle() {
+        if (inFlight == 0 && backlog.isEmpty()) onIdle.accept(this);
+    }
+
     private void resume() {
         if (inFlight > 0 || resuming || backlog.isEmpty() || loop.now() - resumeNs < 0) return;
         resuming = true;
-        while (!backlog.isEmpty() && inFlight < window && !isBehindCommit(backlog.element())) {
+        while (inFlight < window) {
+            if (!heldUp.isEmpty() && hasLaunchedThrough(heldUp.element().behind)) {
+                heldUp.remove().commit.oneFewer();
+                continue;
+            }
+            if (backlog.isEmpty()) break;
             OrderedSend next = backlog.remove();
             if (next.sequence < lastDelivered || isLate(next)) dispatcher.fail(next.request, stall);
             else launch(next);
@@ -134,10 +174,6 @@ final class ChannelSender {
         resume();
         polling = !backlog.isEmpty();
         if (polling) loop.after(POLL_NS, this::poll);
-    }
-
-    private boolean isBehindCommit(OrderedSend send) {
-        return !heldUp.isEmpty() && send.sequence > heldUp.element().behind;
     }
 
     private boolean isLate(OrderedSend send) {

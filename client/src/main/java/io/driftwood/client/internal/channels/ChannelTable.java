@@ -2,6 +2,7 @@ package io.driftwood.client.internal.channels;
 
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
+import io.driftwood.client.internal.channels.OrderedCommit.Position;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.ProgramLoop;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The channels that the program is sending to or waiting on at the moment (T2). */
@@ -51,7 +53,9 @@ public final class ChannelTable {
     }
 
     void send(OrderedSend send) {
-        senders.computeIfAbsent(send.channel, channel -> new ChannelSender(loop, dispatcher))
+        senders.computeIfAbsent(
+                        send.channel,
+                        channel -> new ChannelSender(loop, dispatcher, idle -> senders.remove(channel, idle)))
                 .send(send);
     }
 
@@ -62,22 +66,31 @@ public final class ChannelTable {
 
     void sent(OrderedSend send, boolean ran) {
         ChannelSender sender = senders.get(send.channel);
-        if (sender == null) return;
-        sender.ended(send, ran);
-        if (sender.isIdle()) senders.remove(send.channel, sender);
+        if (sender != null) sender.ended(send, ran);
     }
 
-    /** Runs the task once the sends that have been made so far to these channels have ended, so that it overtakes none. */
-    public void afterEarlierSends(long[] channels, long deadlineNs, Caller<?> caller, Runnable task) {
-        LaterSend later = new LaterSend(caller, task);
+    /**
+     * Begins a commit in its turn among the sends to these channels.
+     *
+     * @param commit is given what it must show each deciding write to, before it submits that
+     */
+    public void afterEarlierSends(
+            long[] channels, long deadlineNs, Caller<?> caller, Consumer<Consumer<Request>> commit) {
+        List<Position> positions = new ArrayList<>();
+        LaterSend later = new LaterSend(caller, () -> commit.accept(decision -> keepBehind(positions, decision)));
         for (long channel : channels) {
             ChannelSender sender = senders.get(channel);
-            if (sender != null) sender.holdUp(later);
+            if (sender == null) continue;
+            positions.add(new Position(sender, sender.lastSequence()));
+            sender.holdUp(later);
         }
-        if (later.start())
-            loop.after(
-                    deadlineNs - loop.now(),
-                    () -> later.fail(CallFailure.refused("earlier messages to the channel are held up")));
+        if (later.start()) loop.after(deadlineNs - loop.now(), () -> later.fail(ChannelSender.HELD_UP));
+    }
+
+    private void keepBehind(List<Position> positions, Request decision) {
+        List<Position> behind =
+                positions.stream().filter(Position::hasSendsAhead).toList();
+        if (!behind.isEmpty()) decision.orderBy(new OrderedCommit(loop, dispatcher, decision, behind));
     }
 
     /** @param holder holds the handle on the channel */

@@ -3,7 +3,7 @@ package io.driftwood.client.internal.channels;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 
-/** A commit that sends messages, and waits for the program's earlier sends to those channels to end (T2). */
+/** A commit that sends messages, and waits to begin until it has its turn at each of those channels (T2). */
 final class LaterSend {
     private final Caller<?> caller;
     private final Runnable commit;

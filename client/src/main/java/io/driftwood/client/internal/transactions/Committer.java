@@ -24,6 +24,7 @@ import io.driftwood.wire.Reader;
 import io.driftwood.wire.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -83,10 +84,12 @@ public final class Committer {
     /**
      * Gives the new objects, which go in the root set. It must hold every reference in the changes.
      *
+     * @param order is shown each deciding write just before it is submitted, to keep it behind earlier sends (T2)
      * @param contender null until the transaction has lost a conflict
      */
     public void commit(
             ChangeSet changes,
+            Consumer<Request> order,
             RootSet rootSet,
             @Nullable Contender contender,
             long deadlineNs,
@@ -95,7 +98,7 @@ public final class Committer {
         // R6: once the deciding write has left, it can no longer be refused.
         if (loop.now() - deadlineNs >= 0) caller.failed(CallFailure.refused("the transaction's body used up its time"));
         else if (contender != null && !contender.hasTimeAfter(0)) caller.failed(contender.outOfTime());
-        else new Commit(changes, rootSet, contender, deadlineNs, trace, caller).start(true);
+        else new Commit(changes, order, rootSet, contender, deadlineNs, trace, caller).start(true);
     }
 
     private int patienceMs() {
@@ -112,6 +115,7 @@ public final class Committer {
     /** One try with one plan. It is the caller of the pools. */
     private final class Commit implements Caller<long[]> {
         private final ChangeSet changes;
+        private final Consumer<Request> order;
         private final RootSet rootSet;
         private final @Nullable Contender contender;
         private final long deadlineNs;
@@ -136,12 +140,14 @@ public final class Committer {
 
         Commit(
                 ChangeSet changes,
+                Consumer<Request> order,
                 RootSet rootSet,
                 @Nullable Contender contender,
                 long deadlineNs,
                 @Nullable SpanRecorder trace,
                 Caller<long[]> caller) {
             this.changes = changes;
+            this.order = order;
             this.rootSet = rootSet;
             this.contender = contender;
             this.deadlineNs = deadlineNs;
@@ -180,7 +186,9 @@ public final class Committer {
         }
 
         private void decide() {
-            submit(requireNonNull(decision));
+            Request write = requireNonNull(decision);
+            order.accept(write);
+            submit(write);
             // X9. The withdrawal follows the decision into the home's log, and elsewhere locks have taken over.
             if (contender != null && !abandoned) contender.withdraw();
         }
@@ -261,7 +269,7 @@ public final class Committer {
         }
 
         private Commit next() {
-            Commit next = new Commit(changes, rootSet, contender, deadlineNs, trace, caller);
+            Commit next = new Commit(changes, order, rootSet, contender, deadlineNs, trace, caller);
             next.firstNs = firstNs;
             next.hasMetMove = hasMetMove;
             return next;

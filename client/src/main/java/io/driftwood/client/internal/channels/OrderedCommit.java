@@ -1,0 +1,74 @@
+package io.driftwood.client.internal.channels;
+
+import io.driftwood.client.internal.common.CallFailure;
+import io.driftwood.client.internal.common.ProgramLoop;
+import io.driftwood.client.internal.rpc.Dispatcher;
+import io.driftwood.client.internal.rpc.Request;
+import java.util.List;
+
+/**
+ * The deciding write of a commit that sends, while some earlier send to its channels has not ended (T2). It follows those
+ * that are in flight. If one of them has been turned down, or it has itself, it waits for them all to end.
+ *
+ * <p>It holds up no later send, nor is it refused when one passes it, since it may be waiting for any of its objects.
+ */
+final class OrderedCommit implements Request.Sequencer {
+    private static final long POLL_NS = 5 * ProgramLoop.MS;
+
+    private final ProgramLoop loop;
+    private final Dispatcher dispatcher;
+    private final Request request;
+    private final List<Position> positions;
+    private boolean isInFlight;
+    private boolean isOver;
+
+    /** @param behind the last send that was made before the commit */
+    record Position(ChannelSender sender, long behind) {
+        boolean hasSendsAhead() {
+            return !sender.hasEndedThrough(behind);
+        }
+    }
+
+    OrderedCommit(ProgramLoop loop, Dispatcher dispatcher, Request request, List<Position> positions) {
+        this.loop = loop;
+        this.dispatcher = dispatcher;
+        this.request = request;
+        this.positions = positions;
+    }
+
+    @Override
+    public void admit() {
+        if (positions.stream().allMatch(at -> at.sender.hasLaunchedThrough(at.behind))) {
+            isInFlight = true;
+            for (Position at : positions) at.sender.commitLaunched();
+            dispatcher.dispatch(request);
+        } else {
+            dispatchWhenFirst();
+        }
+    }
+
+    @Override
+    public void retryAfter(long delayNs, CallFailure ifTooLate) {
+        answered(false);
+        loop.after(delayNs, this::dispatchWhenFirst);
+    }
+
+    private void dispatchWhenFirst() {
+        if (isOver) return;
+        if (loop.now() - request.deadlineNs() >= 0) dispatcher.fail(request, ChannelSender.HELD_UP);
+        else if (positions.stream().noneMatch(Position::hasSendsAhead)) dispatcher.dispatch(request);
+        else loop.after(POLL_NS, this::dispatchWhenFirst);
+    }
+
+    @Override
+    public void ended(boolean ran) {
+        isOver = true;
+        answered(ran);
+    }
+
+    private void answered(boolean ran) {
+        if (!isInFlight) return;
+        isInFlight = false;
+        for (Position at : positions) at.sender.commitAnswered(at.behind, ran);
+    }
+}
