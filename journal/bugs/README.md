@@ -115,6 +115,11 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 
 | id | what went wrong | |
 |---|---|---|
+| [tester-calls-1](tester-calls-1.md) | a message that could not be put back was lost at an orderly close | fixed |
+| [tester-calls-2](tester-calls-2.md) | a mix of plain sends and transactions on one channel stalled | fixed |
+| [tester-calls-3](tester-calls-3.md) | messages whose lists were being read were put back in reverse order | fixed |
+| [tester-calls-4](tester-calls-4.md) | a move that was called off said that the heap was full | fixed |
+| [tester-calls-5](tester-calls-5.md) | a list's `set` on the client's loop threw after a second's rest | fixed |
 | [tester-client-1](tester-client-1.md) | a collection's iterator that was asked again after a refusal skipped entries | fixed |
 | [tester-client-2](tester-client-2.md) | a typed receive took a message, and then claimed no effect when its client closed or expired | fixed |
 | [tester-client-3](tester-client-3.md) | changing the programs' token as the manual says locked every running program out | fixed |

@@ -12,4 +12,4 @@
 
 **Tests.** `LostMessagesTest.aTransactionsMessage...`, `ChannelsTest.aTransactionThatSends...` and `aLaterSend...`. On real processes its script showed the bug on the old code, and not in one run on the new.
 
-**Cost.** Where one program mixes both kinds of send on a channel, each kind can wait a round trip for the other. Not measured.
+**Cost.** Where one program mixes both kinds of send on a channel, each kind waited a round trip for the other. That stalled, and was changed: see [tester-calls-2](tester-calls-2.md).
