@@ -28,6 +28,8 @@ final class Pages {
 
     static {
         Memory.putLong(BLANK_ADDRESS, ObjectLayout.header(ObjectLayout.BLANK, 0, 0, 0));
+        // The first to go back links the call, which takes milliseconds, and locks that the loop may want.
+        FreedBlocks.free(Memory.allocate(PAGE_BYTES), PAGE_BYTES);
     }
 
     private @Nullable Page[] pages = new Page[8];
