@@ -12,6 +12,6 @@
 
 A node inside a program's JVM is not changed, since these settings are the whole process's.
 
-**Tests.** `FreedMemoryTest` and `SweepPaceTest.largeObjectsGoAtHalfAGigabyteASecond`.
+**Tests.** `FreedMemoryTest` and `SweepPaceTest.largeObjectsGoAtHalfAGigabyteASecond`. The tester's script wants eight cores, and had four. There the most processor time of a loop during one read fell from 32 ms to 5.0 and 8.0, in two runs, and both **still failed**. With a core for the probe and one for the leader's loop it was 2.2 to 4.7 ms, and three runs of three passed. In a build that timed each turn, none in the sweep had used over 3.1 ms on the leader. Each member gave back 1.3 GB. But in each of those runs some read waited 21 to 32 ms by the clock, which is not explained: all the other threads shared two cores.
 
 **Cost.** Large objects are swept more slowly. A page that was freed must be faulted in again; that was not measured. Up to 64 MiB may wait to be freed. What the JVM itself frees is no longer trimmed, and a node's address space is larger.

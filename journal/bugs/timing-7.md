@@ -10,6 +10,6 @@
 
 **Fix.** `FrameWindow` also counts requests: about 1,024 reads and 1,024 writes at most. The rest wait in the client.
 
-**Tests.** `OverloadTest` runs that scene on three seeds, or on as many as `-Doverload.seeds` says. `aFailoverUnderTenThousandCallersDeposesNoOtherLeader` is new.
+**Tests.** `OverloadTest` runs that scene on three seeds, or on as many as `-Doverload.seeds` says. `aFailoverUnderTenThousandCallersDeposesNoOtherLeader` is new. It fails on all three seeds without the bound. With it, seeds 1 to 40 of the older scene passed.
 
 **Cost.** One program gets at most 1,024 writes done at one shard in a round trip: 10,000 a second if a commit takes 100 ms. Real processes were not measured.

@@ -10,6 +10,6 @@
 
 **Fix.** A node pings those links too, each at most every 2 s and 16 in a second, and claims a detour for one that is silent.
 
-**Tests.** `GroupedCutStatusTest`, whose fourth case failed before.
+**Tests.** `GroupedCutStatusTest`, whose fourth case failed before. Torture's `--seed 185003 --grouping always --only coordinator-cut` then passed, with three cuts.
 
 **Cost.** Up to 16 more pings a second from each node, while relay groups are on.
