@@ -149,6 +149,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [collections-22](collections-22.md) | a watch missed a change if its caller had changed the last value | fixed |
 | [collections-23](collections-23.md) | a `BigDecimal` key of 100 came back as 1E+2 | fixed |
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
+| [open-read-verdict](open-read-verdict.md) | The simulator took what an open read held for garbage | fixed |
 | [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
 | [starved-reader](starved-reader.md) | a leader never got to read its log for its followers | fixed |
 | [withdrawn-pre-vote](withdrawn-pre-vote.md) | a member that had given way still split the vote | fixed |

@@ -106,8 +106,9 @@ public final class Simulation {
             halfCut(FaultKind.PROGRAM_COORDINATOR_CUT, "the coordinator");
         if (plan.faults().contains(FaultKind.LINK_CUT)) cutOneLink();
         if (plan.faults().contains(FaultKind.DEPOSED_LEADER)) readFromDeposedLeader();
-        collectUnderLoad("cycles do not complete under load");
+        ReclamationCheck underLoad = collectUnderLoad("cycles do not complete under load");
         audit();
+        underLoad.judge(Set.of());
         if (world.violation() == null) workload.checkHistories();
         collectTheRest();
         await("placement never comes to rest", cluster::isAtRest);
@@ -218,12 +219,22 @@ public final class Simulation {
         staleRead.close();
     }
 
-    private void collectUnderLoad(String complaint) {
+    private ReclamationCheck collectUnderLoad(String complaint) {
         ReclamationCheck reclamation = new ReclamationCheck(world, oracle, "complete");
         cluster.onCycle(full -> {
-            if (full) reclamation.cycleCompleted(oracle.garbageButBlanks(new LongArrayList()));
+            if (full) reclamation.cycleCompleted(oracle.garbageButBlanks(new LongArrayList()), openReads());
         });
-        await(complaint, () -> evictTheDead() && reclamation.cycles() >= PROMISED_CYCLES);
+        await(
+                complaint,
+                () -> evictTheDead() && reclamation.cycles() >= PROMISED_CYCLES && reclamation.judge(openReads()));
+        return reclamation;
+    }
+
+    private Set<Object> openReads() {
+        Set<Object> reads = new HashSet<>();
+        for (SimulatedProgram program : workload.programs())
+            reads.addAll(program.pathReads().keySet());
+        return reads;
     }
 
     private void audit() {
