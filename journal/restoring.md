@@ -29,11 +29,15 @@ It was once the documented way, and operators will do it. The seal names its own
 go on by itself, as any old disk does. So it waits only until it hears from a majority of the directory's members, and answers nobody meanwhile (`CopyGate`). If all are
 copies, nobody hears anybody.
 
+The directory can be running while all of one shard's members are copies ([tester-manual-1](bugs/tester-manual-1.md)). So a node that is let in marks each of its logs as an old copy,
+and forgets that its disk is one only when those marks are durable. A mark lasts until a leader has caught that log up. A recovery counts marked logs among the lost, except that
+a minority of them alone needs no operator's word: they are the old disk that R4 allows for.
+
 ## Limits
 
 - A snapshot of a volume keeps its inodes, and a killed node leaves no seal. Nodes that are started on such copies can't tell. Only replication's own check for
   two pasts is left then, and it does not cover a shard that has only one of them.
-- If the directory has moved, and most of its members have joined since the backup and still run, they let the copies in.
+- If the directory has moved, and most of its members have joined since the backup and still run, they let the copies in. Groups that are mostly copies then wait for an operator.
 - What one restore has written can be deployed twice, which is the same as copying a backup back.
-- A file system that renumbers its inodes when it is mounted makes every node that stopped cleanly look like a copy. After a full stop, each then needs its `copied` removed.
+- A file system that renumbers its inodes when it is mounted makes every node that stopped cleanly look like a copy. After a full stop, each then needs its `copied` removed. Two that are stopped together need `stopped` removed before they start.
 - A node's list has its last 500 starts.

@@ -51,6 +51,7 @@ final class ClusterMembership {
     private final ShardObserver observer;
     private final long startedAtNs;
     private @Nullable HostedGroups groups;
+    private @Nullable Runnable whenCopyIsMarked;
     private @Nullable String refusal;
     private long nextIntroductionNs;
     private long nextUnsolicitedNs;
@@ -97,6 +98,14 @@ final class ClusterMembership {
         if (groups != null || self.id() == 0) return;
         LOG.info("{} is node {}", self.settings.address(), self.id());
         groups = new HostedGroups(self, observer, host.budget(), term -> broadcast(term, self.id(), -1));
+        if (whenCopyIsMarked == null) return;
+        groups.replication.markAsOldCopies();
+        self.storage.whenDurable(self.storage.position(), whenCopyIsMarked);
+    }
+
+    /** F5. Has the groups start as old copies, and runs the task once their logs say so durably. */
+    void expectCopy(Runnable marked) {
+        whenCopyIsMarked = marked;
     }
 
     NodeReport report() {

@@ -18,8 +18,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * F5: holds back a node whose directory was put back from a copy, until it finds the cluster running without it. Then it is
- * one old disk. If the others are copies too, somebody is restoring a backup by hand, and the cluster would go on under its
- * old identity, among nodes, disks and programs from later. A node that is held back answers no other, so then all wait.
+ * an old disk, and its logs are marked so until each is caught up. If the others are copies too, somebody is restoring
+ * a backup by hand, and the cluster would go on under its old identity, among nodes, disks and programs from later.
+ * A node that is held back answers no other, so then all wait.
  */
 final class CopyGate {
     static final String WHY = "This node's directory was put back from a copy, so it waits to hear from most of the"

@@ -76,17 +76,16 @@ public final class ServerNode implements Actor {
     /**
      * In place of {@link #start}, on a disk that is known to be a copy: see {@link CopyGate}.
      *
-     * @param accepted run when it goes on as any other node, and before it has written anything to its groups
+     * @param accepted run once each group's log says that it is an old copy, so that the disk need not say so any more
      */
     public void startOnCopy(Runnable accepted) {
+        membership.expectCopy(accepted);
         if (self.identity().isNone()) {
-            accepted.run();
             start();
             return;
         }
         gate = new CopyGate(self, () -> {
             gate = null;
-            accepted.run();
             membership.startGroups();
         });
         self.loop.schedule(0, this::tick);

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
+import io.driftwood.raft.MemberStatus;
 import io.driftwood.storage.MemoryDisk;
 import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageSettings;
@@ -17,6 +18,7 @@ import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -274,6 +276,49 @@ class BackupTest {
         }
         restore(stopAndCopy(5).without("n5"));
         cluster.awaitSettled(4);
+    }
+
+    @Test
+    void aShardWhoseMembersAreAllCopiesWaitsForAnOperatorEvenAfterARestart() {
+        ClusterStatus status = start(6);
+        int[] directory = cluster.node("n1").map().directory();
+        ClusterStatus.Group shard = status.shards().stream()
+                .filter(each -> Arrays.stream(each.nodes())
+                        .anyMatch(id -> Arrays.stream(directory).noneMatch(member -> member == id)))
+                .findFirst()
+                .orElseThrow();
+        List<String> members =
+                Arrays.stream(shard.nodes()).mapToObj(cluster::addressOf).toList();
+        Disks backup = stopAndCopy(6);
+        start(6);
+        members.forEach(cluster::kill);
+        members.forEach(node -> putBack(node, backup.of(node)));
+        cluster.knownCopies.addAll(members);
+        for (int start = 0; start < 2; start++) {
+            if (start > 0) members.forEach(cluster::kill);
+            members.forEach(cluster::start);
+            cluster.run(10_000 * MS);
+            assertEquals(Set.of(), cluster.knownCopies);
+            for (String node : members) {
+                MemberStatus member = cluster.node(node).members().stream()
+                        .filter(each -> each.group() == shard.id())
+                        .findFirst()
+                        .orElseThrow();
+                assertTrue(member.problem().contains("only an operator"), member.toString());
+            }
+        }
+
+        for (ClusterStatus.Group each : cluster.status().shards()) {
+            if (each.leader() != 0) continue;
+            assertTrue(
+                    cluster.command(AdminCommand.RECOVER, each.id() + " force").ok());
+            cluster.run(5000 * MS);
+        }
+        cluster.awaitSettled(6);
+        for (MemberStatus member : cluster.node(members.getFirst()).members()) {
+            assertTrue(member.whole());
+            if (member.group() == shard.id()) assertTrue(member.loss().contains("are lost"), member.loss());
+        }
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.driftwood.platform.Loop;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.log.EntryCache;
+import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.HeaderReader;
 import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.raft.message.RaftSender;
@@ -86,6 +87,14 @@ public final class Replication {
             Member member = add(stored.id());
             // R4. What is left may yet be the best copy, but it is no witness of what this node has acknowledged.
             if (storage.hasLostItsEnd()) member.log().refillFor(self.incarnation());
+        }
+    }
+
+    /** F5. Call it before the first turn, if the disk is a copy: no log on it shows all that the node has acknowledged. */
+    public void markAsOldCopies() {
+        for (Member member : members) {
+            RaftLog log = member.log();
+            log.refillFor(log.isWhole() ? RaftLog.OLD_COPY : context.process().incarnation());
         }
     }
 

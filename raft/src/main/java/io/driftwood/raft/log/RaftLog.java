@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * it outlasts the identities that use it (R4). Changes show at once, and are durable later: see {@link #durableIndex}.
  */
 public final class RaftLog {
+    /** For {@link #refillFor}: the disk was put back from a copy, and no leader has caught this log up since (F5). */
+    public static final long OLD_COPY = -1;
+
     public static final int MAX_ENTRY_BYTES = 4 << 20;
 
     private static final int RECENT_ENTRIES = 2048;
@@ -175,6 +178,8 @@ public final class RaftLog {
 
     /** Comes before the first entry that an incarnation adds to a copy that is not whole; and with 0, once it is. */
     public void refillFor(long incarnation) {
+        // An old copy that is being caught up is still no worse than an old disk.
+        if (refillingFor == OLD_COPY && incarnation != 0 && !isEmpty()) return;
         refillingFor = incarnation;
         saveState();
     }

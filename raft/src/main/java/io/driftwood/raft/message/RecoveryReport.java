@@ -4,6 +4,7 @@ import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.log.LogPosition;
+import io.driftwood.raft.log.RaftLog;
 import io.driftwood.wire.Coded;
 import io.driftwood.wire.Codes;
 import io.driftwood.wire.Reader;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param committed the latest place that it knows to be committed, even if it has since deleted its copy
  * @param possibleMembers the nodes that may have acknowledged entries which this log lacks
  * @param founder its placement names its process as a founder
- * @param keptSince 0 if its copy is whole. Otherwise an incarnation since whose start the node has lost nothing
+ * @param keptSince 0 if its copy is whole. Otherwise an incarnation since whose start the node has lost nothing, or
+ *     {@link RaftLog#OLD_COPY}
  * @param enteredEpoch the latest in which this disk has taken any part, but for this identity's votes in a recovery
  * @param vouchedFor see {@link VouchMessage}
  */
@@ -78,6 +80,10 @@ public record RecoveryReport(
 
     public boolean isWhole() {
         return keptSince == 0;
+    }
+
+    public boolean isOldCopy() {
+        return keptSince == RaftLog.OLD_COPY && !isEmpty();
     }
 
     public boolean isRecovering() {

@@ -24,6 +24,7 @@ record LostCopies(List<Integer> nodes, List<Configuration> configurations) {
     }
 
     private static boolean isLost(RecoveryReport report, Configuration committed) {
+        if (report.isOldCopy()) return true;
         GroupPlacement placement = report.placement();
         boolean isNew = placement != null && placement.isForming();
         return !report.isWhole() && !isNew && !hasNeverCounted(report, committed);
