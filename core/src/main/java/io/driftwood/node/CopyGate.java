@@ -40,6 +40,7 @@ final class CopyGate {
     private @Nullable Link caller;
     private long nextAskNs;
     private long nextWarningNs;
+    private boolean hasWarned;
 
     CopyGate(NodeContext self, Runnable opened) {
         this.self = self;
@@ -53,6 +54,7 @@ final class CopyGate {
         long now = self.loop.nanoTime();
         if (now - nextWarningNs >= 0) {
             nextWarningNs = now + 12 * WARN_AFTER_NS;
+            hasWarned = true;
             LOG.warn("{}", WHY);
         }
         if (now - nextAskNs < 0) return;
@@ -63,6 +65,11 @@ final class CopyGate {
         // The directory may have moved since the copy was made.
         self.settings.seeds().forEach(this::ask);
         ask(map.nodes().get(self.loop.random().nextInt(map.nodes().size())).address());
+    }
+
+    /** It has waited for longer than a running cluster takes to answer. */
+    boolean needsOperator() {
+        return hasWarned;
     }
 
     private void ask(String address) {

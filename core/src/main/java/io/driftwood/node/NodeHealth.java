@@ -6,7 +6,7 @@ import java.util.List;
  * How one node is doing, by its own account.
  *
  * @param node its id, or 0 until it has joined
- * @param healthy false if it needs an operator: its disk has failed or is full, or the cluster has refused it
+ * @param healthy false if it needs an operator: its disk has failed, is full or is a copy that waits, or the cluster has refused it
  * @param ready whether it has joined and each of its members has caught up, so that the next node may be restarted
  * @param problems in plain words
  */

@@ -317,7 +317,7 @@ public final class ServerNode implements Actor {
         if (trouble != null) problems.add("This node " + trouble);
         if (self.fault() != null) problems.add(self.fault());
         if (membership.refusal() != null) problems.add(membership.refusal());
-        boolean healthy = problems.isEmpty();
+        boolean healthy = problems.isEmpty() && (gate == null || !gate.needsOperator());
 
         HostedGroups groups = membership.groups();
         if (stopping) problems.add("This node is stopping.");

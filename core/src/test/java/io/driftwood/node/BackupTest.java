@@ -273,6 +273,7 @@ class BackupTest {
         for (String node : nodes(4)) {
             assertEquals(List.of(), cluster.node(node).members());
             assertTrue(cluster.node(node).health().problems().toString().contains("driftwood restore"));
+            assertFalse(cluster.node(node).health().healthy());
         }
         restore(stopAndCopy(5).without("n5"));
         cluster.awaitSettled(4);
