@@ -138,6 +138,8 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-ops-6](tester-ops-6.md) | in a secured cluster, one wrong clock kept everything down | fixed |
 | [tester-ops-7](tester-ops-7.md) | `recover --gone` waited in silence when no spare had room | fixed |
 | [tester-ops-failing-disk](tester-ops-failing-disk.md) | `recover SHARD` could start a shard empty over a good copy | fixed |
+| [tester-raft-2](tester-raft-2.md) | a power cut stopped a shard until an operator spoke, though no disk was lost | fixed |
+| [tester-raft-3](tester-raft-3.md) | the tests' operators helped any group that asked | fixed |
 | [tester-shard-1](tester-shard-1.md) | a write that waited for one locked object held up transactions on all that it named | fixed |
 | [tester-shard-2](tester-shard-2.md) | readers still kept out a writer that found its object by a key | fixed |
 | [tester-shard-3](tester-shard-3.md) | a leader whose checkpoint was far behind held up every write of its shard | fixed |
@@ -153,5 +155,6 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
 | [open-read-verdict](open-read-verdict.md) | The simulator took what an open read held for garbage | fixed |
 | [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
+| [recovery-1](recovery-1.md) | a forced recovery that a restart cuts short must be forced again | **open** |
 | [starved-reader](starved-reader.md) | a leader never got to read its log for its followers | fixed |
 | [withdrawn-pre-vote](withdrawn-pre-vote.md) | a member that had given way still split the vote | fixed |

@@ -148,7 +148,7 @@ class BackupTest {
         cluster.files("n2").clear();
         restore(all.without("n2"), "n2");
         startRestored("n2");
-        cluster.forceWhatAsks();
+        cluster.forceWhatWaitsFor("n2");
         cluster.awaitSettled(3);
     }
 

@@ -65,16 +65,18 @@ class BootstrapTest {
                 SEEDS.forEach(cluster::start);
                 String unlucky = SEEDS.get(cluster.random.nextInt(3));
                 Set<Long> ids = new HashSet<>(Set.of(0L));
+                boolean isDiskLost = false;
                 for (int crashes = cluster.random.nextInt(1, 8); crashes > 0; crashes--) {
                     cluster.run(cluster.random.nextLong(cluster.random.nextLong(1, 600) * MS));
                     cluster.nodes().forEach(node -> ids.add(node.map().cluster()));
                     String victim = SEEDS.get(cluster.random.nextInt(3));
+                    isDiskLost |= victim.equals(unlucky);
                     if (victim.equals(unlucky)) cluster.destroy(victim);
                     else cluster.kill(victim);
                     cluster.start(victim);
                 }
                 cluster.mostDelayNs = MS;
-                cluster.forceWhatAsks();
+                if (isDiskLost) cluster.forceWhatWaitsFor(unlucky);
                 cluster.awaitSettled(3);
                 cluster.nodes().forEach(node -> ids.add(node.map().cluster()));
                 assertEquals(2, ids.size(), "seed " + seed);

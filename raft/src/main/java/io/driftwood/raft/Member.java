@@ -112,7 +112,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
             if (!recovering.mayKeepLogIn(fenceEpoch))
                 setAside("it is of epoch " + epoch() + ", and an operator has begun epoch " + fenceEpoch);
             log.raiseTerm(Terms.of(fenceEpoch, 0));
-            if (!log.isWhole()) log.refillFor(identity().incarnation());
+            log.keepFor(identity().incarnation());
             become(new Follower(shared, new RaftPeer(shared)));
         }
         return Objects.requireNonNull(role.peer());
@@ -200,7 +200,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         RaftMessageType type = header.type();
         if (type == RaftMessageType.INCARNATION_QUERY || !isAddressee(header)) {
             if (type == RaftMessageType.INCARNATION_QUERY || type == RaftMessageType.APPEND)
-                shared.sender().send(header.from(), new IncarnationReplyMessage(header.to(), log.committed()));
+                introduce(header.from(), header.to());
         } else if (type == RaftMessageType.INCARNATION_REPLY) {
             IncarnationReplyMessage reply = IncarnationReplyMessage.read(in);
             comparePasts(header, reply.committed());
@@ -208,6 +208,21 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         } else if (header.epoch() == fenceEpoch && !isHalted()) {
             receiveInEpoch(header, in);
             if (isHalted()) halt();
+        }
+    }
+
+    /**
+     * R4. The leader may name whoever answers. So a copy that is not whole is marked on the disk first, or a power cut
+     * would leave a member that looks as if it had lost its disk. Meanwhile the leader goes on asking.
+     */
+    private void introduce(Identity leader, long addressed) {
+        Identity marked = identity();
+        if (log.keepFor(marked.incarnation())) {
+            context.storage().whenDurable(log.writtenPosition(), () -> {
+                if (!removed && marked.equals(identity())) introduce(leader, addressed);
+            });
+        } else if (log.isWhole() || log.isDurable()) {
+            shared.sender().send(leader, new IncarnationReplyMessage(addressed, log.committed()));
         }
     }
 
@@ -260,7 +275,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
             setAside(damage);
         }
         // R4. The entry that names this identity comes after all that the node acknowledged before it lost its copy.
-        if (log.refillingFor() != 0 && isNamedInLog()) log.refillFor(0);
+        if (!log.refillingFor().isEmpty() && isNamedInLog()) log.refillFor(List.of());
         boolean isTick = context.clock().isTick();
         if (isTick && log.whySetAside() != null && hasReplacement()) log.replaced();
         if (isTick && role instanceof Leader leader && !leader.checkQuorum()) {
@@ -289,6 +304,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         Configuration agreed = spell.won();
         if (agreed != null) {
             note("has the latest log, and recovers the group from entry " + log.lastIndex());
+            log.keepFor(identity().incarnation());
             RaftPeer peer = new RaftPeer(shared);
             peer.consensus().lead();
             become(new Leader(shared, peer, agreed));
@@ -361,7 +377,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         };
         GroupPlacement placement = placement();
         boolean founder = placement != null && placement.founders().contains(context.process());
-        boolean isUntouched = log.isEmpty() && log.refillingFor() == 0;
+        boolean isUntouched = log.isEmpty() && log.refillingFor().isEmpty();
         return new RecoveryReport(
                 identity(),
                 log.term(),
@@ -371,7 +387,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
                 log.possibleMembers(),
                 placement,
                 founder,
-                isUntouched ? identity().incarnation() : log.refillingFor(),
+                isUntouched ? List.of(identity().incarnation()) : log.refillingFor(),
                 role instanceof Recovering recovering ? recovering.epochAtBirth() : Terms.epoch(log.term()),
                 isVouchedFor);
     }

@@ -39,6 +39,7 @@ final class Recovering implements Role {
         grant = header;
         isContinuedByCandidate = request.continuesLog();
         log.raiseTerm(header.term());
+        log.keepFor(member.identity().incarnation()); // The winner's first entry names this identity.
         // Durable first: the next recovery must find this term, even if the candidate's disk is lost by then.
         RaftContext context = member.context();
         Identity granting = member.identity();

@@ -86,7 +86,7 @@ public final class Replication {
         for (GroupLog stored : storage.groups()) {
             Member member = add(stored.id());
             // R4. What is left may yet be the best copy, but it is no witness of what this node has acknowledged.
-            if (storage.hasLostItsEnd()) member.log().refillFor(self.incarnation());
+            if (storage.hasLostItsEnd()) member.log().refillFor(List.of(self.incarnation()));
         }
     }
 
@@ -94,7 +94,8 @@ public final class Replication {
     public void markAsOldCopies() {
         for (Member member : members) {
             RaftLog log = member.log();
-            log.refillFor(log.isWhole() ? RaftLog.OLD_COPY : context.process().incarnation());
+            log.refillFor(
+                    List.of(log.isWhole() ? RaftLog.OLD_COPY : context.process().incarnation()));
         }
     }
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.recovery.FullRestartRecovery;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -46,8 +48,11 @@ final class Cluster {
     boolean writing = true;
     GroupPlacement placement;
 
-    /** Whether someone forces the group on, if it asks for that while it is awaited. It must lose nothing by that. */
-    boolean hasOperator;
+    /**
+     * The nodes whose disks have been lost since the group was last whole. If it waits for one of them while it is
+     * awaited, an operator helps it on, and it must lose nothing by that. In any other case it must go on by itself.
+     */
+    final Set<Integer> lostDisks = new HashSet<>();
 
     Cluster(long seed, int size, int members, ReplicationSettings settings) {
         random = new SplittableRandom(seed);
@@ -127,7 +132,7 @@ final class Cluster {
     long await(String what, BooleanSupplier condition) {
         long ms = -1;
         for (long waitedMs = 0; ms < 0 && waitedMs < 60_000; waitedMs += OPERATOR_MS) {
-            if (waitedMs > 0 && hasOperator && asksForOperator()) doAsAsked();
+            if (waitedMs > 0 && waitsForALostDisk()) doAsAsked();
             long foundMs = runUntil(OPERATOR_MS - 1, condition);
             if (foundMs >= 0) ms = waitedMs + foundMs;
         }
@@ -142,6 +147,15 @@ final class Cluster {
                 && nodes.stream()
                         .map(TestNode::status)
                         .anyMatch(status -> status != null && status.problem().contains("only an operator"));
+    }
+
+    private boolean waitsForALostDisk() {
+        return leader() == null
+                && nodes.stream()
+                        .map(TestNode::status)
+                        .filter(Objects::nonNull)
+                        .flatMap(status -> FullRestartRecovery.nodesWithNoWholeCopy(status.problem()).stream())
+                        .anyMatch(lostDisks::contains);
     }
 
     /** Gives its word, if that will do, and half of the time. Otherwise it forces the group on. */
@@ -173,6 +187,7 @@ final class Cluster {
 
     void settle() {
         await("settling", this::isSettled);
+        lostDisks.clear();
     }
 
     @Nullable

@@ -39,7 +39,6 @@ class RandomFaultsTest {
             members = seed % 4 == 0 ? 5 : 3;
             forces = seed % 3 == 1;
             cluster = new Cluster(seed, NODES, members, ReplicationSettings.SMALL);
-            cluster.hasOperator = true;
             for (TestNode node : cluster.nodes) oldDisks.add(node.copyOfDisk());
         }
 
@@ -102,6 +101,8 @@ class RandomFaultsTest {
             for (int node : placed) if (!next.contains(node)) gone.add(cluster.node(node));
             gone.forEach(TestNode::crash);
             for (int node = 1; node <= NODES && next.size() < 3; node++) if (!placed.contains(node)) next.add(node);
+            // Until they are filled, the new members stand for the disks that are gone (journal/bugs/recovery-1.md).
+            next.stream().filter(node -> !placed.contains(node)).forEach(cluster.lostDisks::add);
             int epoch = cluster.placement.epoch() + 1;
             cluster.history.rewindTo(survived, epoch);
             cluster.place(new GroupPlacement(next, epoch, List.of()));
@@ -124,6 +125,7 @@ class RandomFaultsTest {
                 cluster.settle();
             }
             diskLost = true;
+            cluster.lostDisks.add(node.id);
             node.restartWith(cluster.random.nextBoolean() ? node.emptyDisk() : oldDisks.get(node.id - 1));
         }
 

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class RaftLog {
     /** For {@link #refillFor}: the disk was put back from a copy, and no leader has caught this log up since (F5). */
     public static final long OLD_COPY = -1;
 
+    private static final int MAX_MARKS = 16;
     public static final int MAX_ENTRY_BYTES = 4 << 20;
 
     private static final int RECENT_ENTRIES = 2048;
@@ -47,8 +49,8 @@ public final class RaftLog {
     /** What the group had committed when this node last left it. */
     private LogPosition tombstone = LogPosition.START;
 
-    /** The latest incarnation that has joined on this copy since it was empty, or 0 once the copy is whole. */
-    private long refillingFor;
+    /** The latest incarnations that may have been named since this copy was empty. None once it is whole. */
+    private List<Long> refillingFor = List.of();
 
     private long term;
     private long commitIndex;
@@ -65,7 +67,7 @@ public final class RaftLog {
         if (stored.state().length > 0) {
             Reader state = Reader.of(stored.state());
             term = state.i64();
-            refillingFor = state.i64();
+            refillingFor = state.list(Reader::i64);
             tombstone = LogPosition.read(state);
             while (state.hasMore()) noted.put(state.i64(), Configuration.read(state));
         }
@@ -107,7 +109,7 @@ public final class RaftLog {
 
     /** The configurations are repeated in the state record, so that recovery needs to read no entry. */
     private void saveState() {
-        Writer state = new Writer().i64(term).i64(refillingFor);
+        Writer state = new Writer().i64(term).list(refillingFor, (each, to) -> to.i64(each));
         tombstone.write(state);
         configurations.tailMap(checkpointIndex(), false).forEach((index, each) -> each.write(state.i64(index)));
         stored.setState(state.toArray());
@@ -168,20 +170,37 @@ public final class RaftLog {
 
     /** R4. A copy that began empty stands for a lost disk, until it has all that the node can have acknowledged before. */
     public boolean isWhole() {
-        return !isEmpty() && refillingFor == 0;
+        return !isEmpty() && refillingFor.isEmpty();
     }
 
-    /** The incarnation that is refilling it, or 0. */
-    public long refillingFor() {
+    /** The copy has lost nothing since any of these incarnations began, and has yet to see one of them named. */
+    public List<Long> refillingFor() {
         return refillingFor;
     }
 
-    /** Comes before the first entry that an incarnation adds to a copy that is not whole; and with 0, once it is. */
-    public void refillFor(long incarnation) {
+    /**
+     * Marks a copy that is not whole, before a configuration may name this incarnation. Earlier marks stay, since the
+     * entry that names it may never be committed. False if there was nothing to write.
+     */
+    public boolean keepFor(long incarnation) {
+        if (isWhole() || isOldCopy() || refillingFor.contains(incarnation)) return false;
+        refillFor(Stream.concat(Stream.of(incarnation), refillingFor.stream())
+                .filter(mark -> mark != OLD_COPY)
+                .limit(MAX_MARKS)
+                .toList());
+        return true;
+    }
+
+    /** Replaces the marks. With none, a copy that is not empty is whole. */
+    public void refillFor(List<Long> incarnations) {
         // An old copy that is being caught up is still no worse than an old disk.
-        if (refillingFor == OLD_COPY && incarnation != 0 && !isEmpty()) return;
-        refillingFor = incarnation;
+        if (isOldCopy() && !incarnations.isEmpty()) return;
+        refillingFor = incarnations;
         saveState();
+    }
+
+    private boolean isOldCopy() {
+        return refillingFor.contains(OLD_COPY) && !isEmpty();
     }
 
     /** Whether a log that has come as far as that can be continued from this one. */
@@ -379,10 +398,10 @@ public final class RaftLog {
         saveState();
     }
 
-    /** Deletes all but the tombstone, and that too if the group itself is gone. */
+    /** Deletes all but the tombstone and the marks of a refill, and those too if the group itself is gone. */
     public void delete(boolean abandoned) {
         replaced();
-        if (abandoned || tombstone.index() == 0) {
+        if (abandoned || (tombstone.index() == 0 && refillingFor.isEmpty())) {
             stored.drop();
         } else if (!isEmpty()) {
             stored.resetTo(null);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param committed the latest place that it knows to be committed, even if it has since deleted its copy
  * @param possibleMembers the nodes that may have acknowledged entries which this log lacks
  * @param founder its placement names its process as a founder
- * @param keptSince 0 if its copy is whole. Otherwise an incarnation since whose start the node has lost nothing, or
+ * @param keptSince none if its copy is whole. Otherwise incarnations since whose start the node has lost nothing, or
  *     {@link RaftLog#OLD_COPY}
  * @param enteredEpoch the latest in which this disk has taken any part, but for this identity's votes in a recovery
  * @param vouchedFor see {@link VouchMessage}
@@ -34,7 +34,7 @@ public record RecoveryReport(
         List<Integer> possibleMembers,
         @Nullable GroupPlacement placement,
         boolean founder,
-        long keptSince,
+        List<Long> keptSince,
         int enteredEpoch,
         boolean vouchedFor) {
     public static final Comparator<RecoveryReport> BY_LOG =
@@ -79,11 +79,11 @@ public record RecoveryReport(
     }
 
     public boolean isWhole() {
-        return keptSince == 0;
+        return keptSince.isEmpty();
     }
 
     public boolean isOldCopy() {
-        return keptSince == RaftLog.OLD_COPY && !isEmpty();
+        return keptSince.contains(RaftLog.OLD_COPY) && !isEmpty();
     }
 
     public boolean isRecovering() {
@@ -98,7 +98,10 @@ public record RecoveryReport(
         end.write(out.code(standing));
         committed.write(out);
         GroupPlacement.writeOptional(placement, out.list(possibleMembers, (node, to) -> to.i32(node)));
-        out.bool(founder).i64(keptSince).u8(enteredEpoch).bool(vouchedFor);
+        out.bool(founder)
+                .list(keptSince, (each, to) -> to.i64(each))
+                .u8(enteredEpoch)
+                .bool(vouchedFor);
     }
 
     static RecoveryReport read(RaftHeader header, Reader in) {
@@ -111,7 +114,7 @@ public record RecoveryReport(
                 in.list(Reader::i32),
                 GroupPlacement.readOptional(in),
                 in.bool(),
-                in.i64(),
+                in.list(Reader::i64),
                 in.u8(),
                 in.bool());
     }

@@ -14,6 +14,7 @@ import io.driftwood.raft.pacing.TurnClock;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +29,29 @@ public final class FullRestartRecovery {
     /** What {@link #problem} says of the nodes whose lost copies keep the group waiting for an operator. */
     public static final String NO_WHOLE_COPY = "have no whole copy";
 
+    /** What it says of them if they could be a majority. */
+    public static final String LOST_ITS_DATA = "have lost its data";
+
     /** Queries go out every tick at first, and then every few. */
     private static final int QUICK_TICKS = 64;
 
     private static final int SLOW_TICKS = 6;
+
+    /** The nodes of which a problem says that they have no whole copy. */
+    public static List<Integer> nodesWithNoWholeCopy(String problem) {
+        return nodesThat(NO_WHOLE_COPY, problem);
+    }
+
+    /** The nodes that a problem lists just before these words. */
+    public static List<Integer> nodesThat(String words, String problem) {
+        int end = problem.indexOf("] " + words);
+        if (end < 0) return List.of();
+        return Stream.of(problem.substring(problem.lastIndexOf('[', end) + 1, end)
+                        .split(", ", -1))
+                .filter(node -> !node.isEmpty())
+                .map(Integer::valueOf)
+                .toList();
+    }
 
     /** The member that has no leader. */
     public interface Seeker {

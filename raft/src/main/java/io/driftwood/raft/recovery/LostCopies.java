@@ -18,16 +18,18 @@ import java.util.Map;
 record LostCopies(List<Integer> nodes, List<Configuration> configurations) {
     static LostCopies of(Map<Integer, RecoveryReport> reports, RecoveryReport best, Configuration committed) {
         List<Integer> nodes = best.possibleMembers().stream()
-                .filter(node -> reports.containsKey(node) && isLost(reports.get(node), committed))
+                .filter(node -> reports.containsKey(node) && isLost(reports.get(node), best, committed))
                 .toList();
         return new LostCopies(nodes, List.of(best.configuration(), committed));
     }
 
-    private static boolean isLost(RecoveryReport report, Configuration committed) {
+    private static boolean isLost(RecoveryReport report, RecoveryReport best, Configuration committed) {
         if (report.isOldCopy()) return true;
         GroupPlacement placement = report.placement();
         boolean isNew = placement != null && placement.isForming();
-        return !report.isWhole() && !isNew && !hasNeverCounted(report, committed);
+        // If the entry that adds a node was committed, its copy hides nothing. If not, the node was never a member.
+        Configuration naming = committed.on(report.node()) == null ? best.configuration() : committed;
+        return !report.isWhole() && !isNew && !hasNeverCounted(report, naming);
     }
 
     /**
@@ -35,7 +37,8 @@ record LostCopies(List<Integer> nodes, List<Configuration> configurations) {
      * has been kept for comes before the entry that names that identity, which has yet to get as far as that itself.
      */
     static boolean hasNeverCounted(RecoveryReport report, Configuration committed) {
-        return new Identity(report.node(), report.keptSince()).equals(committed.on(report.node()));
+        Identity named = committed.on(report.node());
+        return named != null && report.keptSince().contains(named.incarnation());
     }
 
     /** Whether they could have committed by themselves. */

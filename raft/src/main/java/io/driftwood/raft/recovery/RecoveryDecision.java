@@ -91,7 +91,8 @@ record RecoveryDecision(
         }
         LostCopies lost = lostCopies(reports, best);
         if (lost.areMajority())
-            return "nodes " + lost.nodes() + " have lost its data, so only an operator can make it go on";
+            return "nodes " + lost.nodes() + " " + FullRestartRecovery.LOST_ITS_DATA
+                    + ", so only an operator can make it go on";
         // A copy that is known to be old is itself the old disk that is allowed for.
         if (lost.nodes().stream().map(reports::get).allMatch(RecoveryReport::isOldCopy)) return "";
         boolean isVouchedFor = lost.nodes().stream().map(reports::get).anyMatch(RecoveryReport::vouchedFor);

@@ -2,7 +2,9 @@ package io.driftwood.simulator.faults;
 
 import static io.driftwood.simulator.world.World.SECOND;
 
+import io.driftwood.node.ServerNode;
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.recovery.FullRestartRecovery;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.cluster.SimulatedOperator;
@@ -10,13 +12,17 @@ import io.driftwood.simulator.world.World;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Refs;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * R4. A full-restart recovery in which a member has no whole copy waits for an operator. This one does as the status
- * says: once every node is up, it forces on the groups that ask for that, and no others. No check is relaxed.
+ * says, once every node is up, but only if the run did spoil the disk of a node that the status names. Any other group
+ * must go on by itself. No check is relaxed.
  */
 final class AskedOperator {
     /** Time for every node to be heard from. To force a group on without one would lose its writes. */
@@ -25,12 +31,23 @@ final class AskedOperator {
     private final World world;
     private final Cluster cluster;
     private final SimulatedOperator operator;
+    private final Set<Machine> spoilt = new HashSet<>();
     private long nextLookNs;
 
     AskedOperator(World world, Cluster cluster, SimulatedOperator operator) {
         this.world = world;
         this.cluster = cluster;
         this.operator = operator;
+    }
+
+    /** Its disk has been emptied, damaged, or changed for an old one. */
+    void spoilt(Machine machine) {
+        spoilt.add(machine);
+    }
+
+    /** Once the cluster has been whole with a node running, what was done to its disk excuses nothing. */
+    void forgetWhatIsMadeGood() {
+        if (!spoilt.isEmpty() && cluster.isRepaired()) spoilt.removeIf(machine -> machine.node() != null);
     }
 
     void waitAfresh() {
@@ -57,7 +74,18 @@ final class AskedOperator {
         else operator.ask(AdminCommand.RECOVER, group + " force");
     }
 
-    private static boolean asks(@Nullable MemberStatus member) {
-        return member != null && member.problem().contains("have no whole copy");
+    private boolean asks(@Nullable MemberStatus member) {
+        if (member == null) return false;
+        List<Integer> ids = spoilt.stream()
+                .map(Machine::node)
+                .filter(Objects::nonNull)
+                .map(ServerNode::id)
+                .toList();
+        // An old disk from before its node had the group is an empty one, so a scene with two spoilt disks can lose
+        // both.
+        List<Integer> lost = FullRestartRecovery.nodesThat(FullRestartRecovery.LOST_ITS_DATA, member.problem());
+        return (!lost.isEmpty() && ids.containsAll(lost))
+                || FullRestartRecovery.nodesWithNoWholeCopy(member.problem()).stream()
+                        .anyMatch(ids::contains);
     }
 }

@@ -26,11 +26,13 @@ public final class DiskScenes {
     private final World world;
     private final SeededRandom random;
     private final Cluster cluster;
+    private final AskedOperator askedOperator;
 
-    DiskScenes(World world, SeededRandom random, Cluster cluster) {
+    DiskScenes(World world, SeededRandom random, Cluster cluster, AskedOperator askedOperator) {
         this.world = world;
         this.random = random;
         this.cluster = cluster;
+        this.askedOperator = askedOperator;
     }
 
     public void playOneOf(List<FaultKind> scenes) {
@@ -55,6 +57,7 @@ public final class DiskScenes {
     private boolean emptyTwoDisks(Machine lost, Machine unmounted, Machine third) {
         lost.crash(random.chance(50));
         lost.disk().wipe();
+        askedOperator.spoilt(lost);
         lost.start();
         world.runFor(random.spread(10 * MS, SECOND));
         unmounted.crash(random.chance(50));
@@ -65,6 +68,7 @@ public final class DiskScenes {
         world.runFor(random.spread(200 * MS, 3 * SECOND));
         unmounted.crash(random.chance(50));
         unmounted.replaceDisk(volume);
+        askedOperator.spoilt(unmounted);
         return true;
     }
 
@@ -74,8 +78,10 @@ public final class DiskScenes {
         SimulatedDisk backup = restored.disk().copy();
         if (!replace(down) || !replace(lost)) return false;
         lost.disk().wipe();
+        askedOperator.spoilt(lost);
         cluster.machines().forEach(machine -> machine.crash(true));
         restored.replaceDisk(backup);
+        askedOperator.spoilt(restored);
         List.of(restored, down, lost).forEach(Machine::start);
         world.runFor(2 * SECOND);
         return true;

@@ -104,7 +104,7 @@ public final class FaultInjector {
         this.askedOperator = new AskedOperator(world, cluster, operator);
         this.active = new ActiveFaults(world);
         this.network = new LinkFaults(net, random, cluster, workload, active);
-        this.machines = new MachineFaults(world, random, cluster, operator, active);
+        this.machines = new MachineFaults(world, random, cluster, operator, askedOperator, active);
         this.strikes = faults.stream().filter(FaultKind::isStrike).toList();
         this.weights = strikes.stream().map(_ -> random.oneOf(1, 2, 6)).toList();
         this.gapNs = random.oneOf(200, 600, 1500) * MS;
@@ -316,6 +316,7 @@ public final class FaultInjector {
 
     /** Whether the cluster has repaired itself. Until it has, the operator repeats commands that may have been lost. */
     public boolean isRepaired() {
+        askedOperator.forgetWhatIsMadeGood();
         if (cluster.isRepaired()) return true;
         machines.undrainAll();
         askedOperator.look();
@@ -328,7 +329,7 @@ public final class FaultInjector {
     }
 
     public DiskScenes diskScenes() {
-        return new DiskScenes(world, random, cluster);
+        return new DiskScenes(world, random, cluster, askedOperator);
     }
 
     public LostMajority lostMajority() {

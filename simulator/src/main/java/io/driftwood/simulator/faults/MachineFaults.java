@@ -30,6 +30,7 @@ final class MachineFaults {
     private final SeededRandom random;
     private final Cluster cluster;
     private final SimulatedOperator operator;
+    private final AskedOperator askedOperator;
     private final ActiveFaults active;
     private final Map<Machine, SimulatedDisk> oldDisks = new HashMap<>();
     private final Set<String> drained = new TreeSet<>();
@@ -41,15 +42,23 @@ final class MachineFaults {
     private int stopping;
     private int added;
 
-    MachineFaults(World world, SeededRandom random, Cluster cluster, SimulatedOperator operator, ActiveFaults active) {
+    MachineFaults(
+            World world,
+            SeededRandom random,
+            Cluster cluster,
+            SimulatedOperator operator,
+            AskedOperator askedOperator,
+            ActiveFaults active) {
         this.world = world;
         this.random = random;
         this.cluster = cluster;
         this.operator = operator;
+        this.askedOperator = askedOperator;
         this.active = active;
     }
 
     private boolean mayCrash(Machine victim) {
+        askedOperator.forgetWhatIsMadeGood();
         // A node that had no member may yet be given some, until the directory knows that it has gone.
         if (awaitsReplacement && cluster.isRepaired() && cluster.knowsWhoIsGone()) awaitsReplacement = false;
         return !awaitsReplacement && victim.node() != null;
@@ -97,6 +106,7 @@ final class MachineFaults {
         takeDown(victim, "crashes and loses its disk", durationNs);
         if (random.chance(50)) oldDisks.put(victim, victim.disk().copy());
         victim.disk().wipe();
+        askedOperator.spoilt(victim);
         return true;
     }
 
@@ -108,6 +118,7 @@ final class MachineFaults {
             return false;
         }
         takeDown(victim, "crashes and goes back to an old disk", durationNs);
+        askedOperator.spoilt(victim);
         SimulatedDisk takenOut = victim.disk().copy();
         victim.replaceDisk(Objects.requireNonNull(oldDisks.remove(victim)));
         if (random.chance(50)) oldDisks.put(victim, takenOut);
@@ -118,8 +129,10 @@ final class MachineFaults {
         if (!mayLoseDisk(victim)) return false;
         for (int bits = random.oneOf(1, 1, 5); bits > 0; bits--) victim.disk().rot();
         rotting = victim;
+        askedOperator.spoilt(victim);
         active.add(victim + " runs on a corrupt disk", random.chance(50) ? 0 : durationNs, () -> {
             rotting = null;
+            askedOperator.spoilt(victim);
             takeDown(victim, "crashes", random.below(300 * MS));
         });
         return true;

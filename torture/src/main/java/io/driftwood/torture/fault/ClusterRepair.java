@@ -29,7 +29,7 @@ public final class ClusterRepair {
     private static final long FAULTS_LIMIT_MS = 300_000;
 
     private static final Pattern ASKS_FOR_OPERATOR =
-            Pattern.compile("^(?:Shard (\\d+)|The directory) on node \\d+: nodes \\S.* have no whole copy");
+            Pattern.compile("^(?:Shard (\\d+)|The directory) on node \\d+: nodes \\[([\\d, ]+)] have no whole copy");
 
     private ClusterRepair() {}
 
@@ -46,6 +46,7 @@ public final class ClusterRepair {
                     if (!StatusPoller.isFresh(node))
                         command(poller, recorder, AdminCommand.FORGET, Integer.toString(node.id()));
                 }
+                testbed.nodes().forEach(node -> node.disk().madeGood());
                 entry.done(0);
                 return true;
             }
@@ -140,16 +141,27 @@ public final class ClusterRepair {
 
     /**
      * A full-restart recovery in which a member has no whole copy waits for an operator too (R4). This does as the status
-     * says, once every node is up. Only one disk was lost, so again the checks are not relaxed.
+     * says, once every node is up, but only if a fault did spoil the disk of a node that it names. Only one disk was
+     * lost, so again the checks are not relaxed.
      */
     private static void forceWhatAsks(Testbed testbed, StatusPoller poller, Recorder recorder) {
         poller.askAnyNode().filter(status -> hearsAll(testbed, status)).stream()
-                .flatMap(status -> status.problems().stream())
-                .map(ASKS_FOR_OPERATOR::matcher)
-                .filter(Matcher::find)
+                .flatMap(status -> status.problems().stream()
+                        .map(ASKS_FOR_OPERATOR::matcher)
+                        .filter(Matcher::find)
+                        .filter(asking -> isAnySpoilt(testbed, status, asking.group(2))))
                 .map(asking -> Objects.requireNonNullElse(asking.group(1), "0"))
                 .distinct()
                 .forEach(group -> command(poller, recorder, AdminCommand.RECOVER, group + " force"));
+    }
+
+    private static boolean isAnySpoilt(Testbed testbed, ClusterStatus status, String ids) {
+        List<String> named = List.of(ids.split(", ", -1));
+        List<String> addresses = status.nodes().stream()
+                .filter(node -> named.contains(Integer.toString(node.id())))
+                .map(ClusterStatus.Node::address)
+                .toList();
+        return testbed.nodes().stream().anyMatch(node -> node.disk().isSpoilt() && addresses.contains(node.address()));
     }
 
     private static boolean hasSilentMember(ClusterStatus.Group shard) {

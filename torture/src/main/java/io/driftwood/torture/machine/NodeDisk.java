@@ -20,6 +20,7 @@ public final class NodeDisk implements AutoCloseable {
     private final Path mountPoint;
     private final Path oldCopy;
     private final boolean mounted;
+    private volatile boolean spoilt;
 
     NodeDisk(Path home, boolean tryToMount) {
         this.home = home;
@@ -54,8 +55,18 @@ public final class NodeDisk implements AutoCloseable {
         }
     }
 
+    /** Whether it has been erased, damaged or changed for an old copy, since it was last {@link #madeGood}. */
+    public boolean isSpoilt() {
+        return spoilt;
+    }
+
+    public void madeGood() {
+        spoilt = false;
+    }
+
     /** This and the next five are for a node that is not running. */
     public void erase() {
+        spoilt = true;
         Os.delete(data());
     }
 
@@ -65,18 +76,20 @@ public final class NodeDisk implements AutoCloseable {
     }
 
     public void restoreCopy() {
+        spoilt = true;
         replaceWith(oldCopy);
         Os.delete(oldCopy);
     }
 
     void replaceWith(Path copy) {
-        erase();
+        Os.delete(data());
         Os.run("cp", "-a", copy, data());
         Os.run("sync", "-f", data());
     }
 
     /** Says what it did. */
     public List<String> damage(SplittableRandom random) {
+        spoilt = true;
         List<String> done = FileCorruptor.inflict(Os.makeDirectory(data()), random);
         Os.run("sync", "-f", data());
         return done;
