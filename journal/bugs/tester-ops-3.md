@@ -19,3 +19,6 @@ had refusals take 66 ms, against its limit of 50, and two changes to `AdmissionQ
 done for it, so the weakness is still there: a planner's turns can grow that long as an overload begins.
 
 **Cost.** Two small syncs for each segment, off the log's queue; not measured. Format: the record `head`.
+To mend a damaged log by hand is to remove the segments written since, which now counts as a lost disk too. So after all three of a group's nodes are mended, it
+needs `recover --force`, which the manual has as its last step. `ReadErrorsTest.copiesThatAreAllDamagedAreKeptAndCanBeMended` left that step out, and so
+expected three disks that had been set back to go on unaided. It now takes the step, and still reads back every confirmed write.

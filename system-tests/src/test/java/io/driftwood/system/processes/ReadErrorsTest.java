@@ -9,6 +9,7 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Place;
 import io.driftwood.client.Scope;
+import io.driftwood.system.Commands;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -89,6 +90,17 @@ class ReadErrorsTest extends ClusterCase {
             flipBitInLog(node);
             cluster.start(node);
         }
+        // Each has lost what it wrote after the damage was found, so the manual's last step is needed.
+        cluster.await(
+                "ask for an operator",
+                PATIENCE,
+                status -> status.problems().stream()
+                                .filter(each -> each.contains("only an operator"))
+                                .count()
+                        == 3 * 4);
+        for (int group = 0; group <= 3; group++)
+            new Commands(directory())
+                    .succeeds("recover " + group + " --force --seeds " + String.join(",", cluster.seeds()));
         writes.verify(connect());
     }
 
