@@ -171,17 +171,7 @@ final class OperatorCommands {
         @Override
         void ask(Operator operator) {
             if ((program == null) == (silent == null)) throw new CommandException("give a program's id, or --silent");
-            if (silent == null) {
-                print(operator, String.valueOf(program));
-                return;
-            }
-            long leastMs = silent.toMillis();
-            List<ClusterStatus.Program> chosen =
-                    Reader.of(operator.ask(AdminCommand.PROGRAMS)).list(ClusterStatus.Program::read).stream()
-                            .filter(each -> each.silentMs() >= leastMs)
-                            .toList();
-            if (chosen.isEmpty()) System.out.println("No program has been silent for so long.");
-            for (ClusterStatus.Program each : chosen) print(operator, String.valueOf(each.id()));
+            print(operator, silent == null ? String.valueOf(program) : "silent " + silent.toMillis());
         }
     }
 

@@ -2,6 +2,7 @@ package io.driftwood.node;
 
 import static io.driftwood.node.TestCluster.MS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -69,6 +70,25 @@ class ProgramsTest {
             expect(cluster, lasting.frame(MessageType.RENEW), MessageType.RENEWED);
             assertTrue(cluster.command(AdminCommand.EVICT, "2").ok());
             expect(cluster, lasting.frame(MessageType.RENEW), MessageType.EXPIRED);
+        }
+    }
+
+    @Test
+    void theCoordinatorEvictsJustThoseThatAreSilentWhenItIsAskedAndAllAtOnce() {
+        try (TestCluster cluster = TestCluster.of(3)) {
+            Joined back = join(cluster, 1, -1);
+            for (int nonce = 2; nonce <= 16; nonce++) join(cluster, nonce, -1);
+            cluster.run(11_000 * MS);
+            expect(cluster, back.frame(MessageType.RENEW), MessageType.RENEWED);
+
+            var answer = cluster.command(AdminCommand.EVICT, "silent 10000");
+            assertTrue(answer.ok() && answer.text().contains("15, 16] have expired"), answer.text());
+            assertEquals(1, cluster.status().programs().size());
+            expect(cluster, back.frame(MessageType.RENEW), MessageType.RENEWED);
+            assertEquals(
+                    "No program has been silent for so long.",
+                    cluster.command(AdminCommand.EVICT, "silent 10000").text());
+            assertFalse(cluster.command(AdminCommand.EVICT, "silent -1").ok());
         }
     }
 

@@ -21,7 +21,7 @@ public enum AdminCommand {
     COLLECT(false),
     /** Answers a list of {@link ClusterStatus.Program}. */
     PROGRAMS(false),
-    /** {@code PROGRAM}: expires it now (T3). */
+    /** {@code PROGRAM}: expires it now (T3). {@code silent MILLISECONDS}: all that have been silent so long. */
     EVICT(true),
     /** {@code NODE}, an id or an address: moves every member off it. {@code status} shows it DRAINED when done. */
     DRAIN(true),

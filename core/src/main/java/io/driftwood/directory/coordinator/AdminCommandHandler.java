@@ -13,9 +13,11 @@ import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RemovalPlan;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,7 +44,9 @@ final class AdminCommandHandler {
 
     void evict(AdminRequest request) {
         int program = request.number();
-        if (program <= 0 || program > state.programs.highest()) {
+        if (request.argument(0).equals("silent")) {
+            evictSilent(request);
+        } else if (program <= 0 || program > state.programs.highest()) {
             request.refuse("There is no program '" + request.argument(0) + "'.");
         } else if (state.programs.live(program) == null) {
             answerOnceFenced(request, "Program " + program + " has expired.");
@@ -55,14 +59,40 @@ final class AdminCommandHandler {
         }
     }
 
+    /** It chooses and evicts in one turn, so that no program can come back between the two. */
+    private void evictSilent(AdminRequest request) {
+        if (!request.argument(1).matches("\\d{1,18}")) {
+            request.refuse("'" + request.argument(1) + "' is no number of milliseconds.");
+            return;
+        }
+        List<Integer> chosen = leases.silentFor(Long.parseLong(request.argument(1)));
+        if (chosen.isEmpty()) {
+            // This may be a repeat, whose programs have expired but are not fenced yet.
+            leases.fence(unfenced -> request.answerText(
+                    "No program has been silent for so long." + aboutUnfenced(unfenced, "expired programs'")));
+            return;
+        }
+        LOG.info("An operator evicts the silent programs {}", chosen);
+        String expired = "Programs " + chosen + " have expired. What only they held is garbage.";
+        Set<Integer> left = new HashSet<>(chosen);
+        for (int program : chosen) {
+            leases.evict(program, () -> {
+                left.remove(program);
+                if (left.isEmpty())
+                    leases.fence(unfenced -> request.answerText(expired + aboutUnfenced(unfenced, "their")));
+            });
+        }
+    }
+
     /** T5: the operator may be about to have another program take over its work. */
     private void answerOnceFenced(AdminRequest request, String expired) {
-        leases.fence(
-                unfenced -> request.answerText(
-                        unfenced.length == 0
-                                ? expired
-                                : expired + " But shards " + Arrays.toString(unfenced)
-                                        + " have not answered, and its writes may yet land there. Evict it again to see whether they have."));
+        leases.fence(unfenced -> request.answerText(expired + aboutUnfenced(unfenced, "its")));
+    }
+
+    private static String aboutUnfenced(int[] shards, String whose) {
+        if (shards.length == 0) return "";
+        return " But shards " + Arrays.toString(shards) + " have not answered, and " + whose
+                + " writes may yet land there. Evict again to see whether they have.";
     }
 
     void drain(AdminRequest request, boolean draining) {

@@ -208,6 +208,14 @@ final class LeaseManager {
         end(program, 0);
     }
 
+    /** The programs that have been silent for so long, as of now. */
+    List<Integer> silentFor(long leastMs) {
+        return state.programs.all().stream()
+                .map(ProgramTable.ProgramEntry::id)
+                .filter(program -> silenceMs(program) >= leastMs)
+                .toList();
+    }
+
     private void end(int program, long boundary) {
         LeaseState lease = lease(program);
         if (lease.ending) return;
