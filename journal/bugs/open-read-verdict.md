@@ -11,10 +11,11 @@ for the last leg, which was not yet delivered to the shard that had been down. T
 rightly held it, and returned it 160 ms after the verdict. The check already forgave what a reply later brought, but only if it came before
 the third cycle ended, and those three took 0.33 s.
 
-**Fix.** If reads of paths are open at the third cycle, the verdict waits for those reads. An object that one of them brings was not
-garbage. Any other fails the seed as before, even if it has been freed since. Nothing is excused on the ground that a read might have held
+**Fix.** If reads of paths are open at the third cycle, the verdict waits for those reads. An object that a reply leads to by then was not
+garbage, by the same rule as before. Any other fails the seed, even if it has been freed since. Nothing is excused on the ground that a read might have held
 it.
 
-**Tests.** Seed 63 at the commit that adds this file fails with the old check and passes with the new.
+**Tests.** Seed 63 at the commit that adds this file fails with the old check and passes with the new. Checked independently: with
+two leaks planted in the sweep, both checks failed as many seeds, 29 of 40 and 65 of 120.
 
 **Cost.** Nothing.

@@ -13,6 +13,8 @@ loses nothing, while the command warned of undone writes. Each use also took one
 member that has lost its copy, and the group goes on in the same epoch (`OperatorsWord`). The coordinator could give that word for shards by itself, but a lost disk and
 an old one at once would then undo writes with nobody asked.
 
-**Tests.** `ReplicationTest.afterAPowerCutWithOneEmptyDiskItGoesOnByItself` is the known bug. `RefilledDiskTest` and `ReplicationTest` show the word.
+**Tests.** `ReplicationTest.afterAPowerCutWithOneEmptyDiskItGoesOnByItself` and `BootstrapTest.andNeedNoOperatorForTheLostDisk` (29 of its 150 seeds) are the known bug.
+`RefilledDiskTest` and `ReplicationTest` show the word. **For as long as this is open, four checks are less strict than they were:** the other form of that `BootstrapTest`,
+`RandomFaultsTest`, the simulator and torture give the operator's word to a group that asks for it after the run has spoilt one of its disks. Their checks of data are unchanged.
 
 **Cost.** One new message. If the operator is wrong, and a disk was old, that is as two old disks are: the same epoch goes on from an earlier log.

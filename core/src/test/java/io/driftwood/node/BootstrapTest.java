@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link;
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Refs;
@@ -59,6 +60,16 @@ class BootstrapTest {
     /** Any seeds may restart at any moment of forming, and one of them may lose its disk. */
     @Test
     void crashesWhileFormingMakeExactlyOneCluster() {
+        crashWhileForming(true);
+    }
+
+    @Test
+    @KnownBug("tester-core-1")
+    void andNeedNoOperatorForTheLostDisk() {
+        crashWhileForming(false);
+    }
+
+    private static void crashWhileForming(boolean hasOperator) {
         for (int seed = 0; seed < Integer.getInteger("seeds", 150); seed++) {
             try (TestCluster cluster = new TestCluster(seed)) {
                 cluster.mostDelayNs = cluster.random.nextLong(1, 60) * MS;
@@ -76,7 +87,7 @@ class BootstrapTest {
                     cluster.start(victim);
                 }
                 cluster.mostDelayNs = MS;
-                if (isDiskLost) cluster.forceWhatWaitsFor(unlucky);
+                if (isDiskLost && hasOperator) cluster.forceWhatWaitsFor(unlucky);
                 cluster.awaitSettled(3);
                 cluster.nodes().forEach(node -> ids.add(node.map().cluster()));
                 assertEquals(2, ids.size(), "seed " + seed);
