@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link.Role;
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Reader;
@@ -16,6 +17,7 @@ import io.driftwood.wire.RemovalPlan.Action;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.AskMessage;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +101,48 @@ class RefilledDiskTest {
         assertEquals(
                 Collections.nCopies(4, Action.FORCE_WITH_LOSS),
                 steps.stream().map(RemovalPlan.Step::action).toList());
+    }
+
+    @Test
+    @KnownBug("tester-raft-4")
+    void norDoesOneWhoseNewestFileIsCutShort() {
+        RemovalPlan.Step step = removeANodeBesideALogThatIsCutShort();
+        assertEquals(Action.FORCE_WITH_LOSS, step.action());
+    }
+
+    @Test
+    void noAssuranceLeavesOutThatALogMayBeCutShort() {
+        RemovalPlan.Step step = removeANodeBesideALogThatIsCutShort();
+        assertTrue(member("n2").lastIndex() < committed && member("n3").lastIndex() < committed);
+        assertTrue(step.action() == Action.FORCE_WITH_LOSS || step.text().contains("has lost its end"), step.text());
+    }
+
+    /** Only n1 and n2 have the shard's last entries. Then n1 is lost, and so is what n2 added to its file for them. */
+    private RemovalPlan.Step removeANodeBesideALogThatIsCutShort() {
+        cluster.kill("n2");
+        cluster.start("n2");
+        cluster.awaitSettled(3);
+        cluster.kill("n3");
+        cluster.run(1000 * MS);
+        Map<String, Integer> lengths = new TreeMap<>();
+        cluster.files("n2").forEach((name, bytes) -> lengths.put(name, bytes.length));
+        cluster.command(AdminCommand.COLLECT, "");
+        cluster.run(200 * MS);
+        committed = member("n2").appliedIndex();
+        cluster.destroy("n1");
+        cluster.kill("n2");
+        cluster.files("n2")
+                .replaceAll((name, bytes) -> name.startsWith("log-")
+                        ? Arrays.copyOf(bytes, lengths.getOrDefault(name, bytes.length))
+                        : bytes);
+        cluster.start("n2");
+        cluster.start("n3");
+        cluster.run(5000 * MS);
+        TestCluster.Answer answer = cluster.ask("n2", Role.OPERATOR, AdminCommand.RECOVER, "gone 1");
+        return RemovalPlan.read(Reader.of(answer.bytes())).steps().stream()
+                .filter(step -> step.group() == SHARD)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** With two disks lost, only an operator may make it go on, and in a new epoch (H2). */

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the log at start-up. A group comes back as it was after some batch, no earlier than the last durable one, or
- * else is reported lost. There is one exception, which no disk could reveal and R4 covers: damage to the very last
- * batch looks like a crash just before it was written. So does the loss of whole newest segments, which only {@link
- * Storage#hasLostItsEnd} tells apart.
+ * else is reported lost. There is one exception, which no disk could reveal and R4 covers: the loss of the last
+ * batches, however many, looks like a crash just before they were written. So does the loss of whole newest segments,
+ * which only {@link Storage#hasLostItsEnd} tells apart.
  */
 final class LogRecovery {
     /**

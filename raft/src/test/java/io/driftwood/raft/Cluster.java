@@ -171,7 +171,16 @@ final class Cluster {
     }
 
     void forceOn() {
-        place(new GroupPlacement(placement.nodes(), placement.epoch() + 1, List.of()));
+        forceOn(placement.nodes());
+    }
+
+    /** As the directory does, it names each running process that has no whole copy. */
+    void forceOn(List<Integer> placed) {
+        List<Identity> named = placed.stream()
+                .map(this::node)
+                .map(node -> node.lacksWholeCopy() ? node.process() : new Identity(node.id, 0))
+                .toList();
+        place(new GroupPlacement(placed, placement.epoch() + 1, named));
     }
 
     /** Waits until something more is acknowledged, and returns how many milliseconds that took. */

@@ -137,7 +137,7 @@ class KeepingCopiesTest {
         cluster.node(1).crash();
         cluster.node(2).crash();
         cluster.history.rewindTo(cluster.history.acknowledged);
-        cluster.place(1, 3, 4, 5);
+        cluster.forceOn(List.of(3, 4, 5));
         cluster.settle();
         cluster.place(1, 3, 4, 1);
         cluster.node(1).start();

@@ -105,7 +105,7 @@ class RandomFaultsTest {
             next.stream().filter(node -> !placed.contains(node)).forEach(cluster.lostDisks::add);
             int epoch = cluster.placement.epoch() + 1;
             cluster.history.rewindTo(survived, epoch);
-            cluster.place(new GroupPlacement(next, epoch, List.of()));
+            cluster.forceOn(next);
         }
 
         private void welcomeBack() {

@@ -309,7 +309,7 @@ class ReplicationTest {
         assertNoWrites();
 
         cluster.history.rewindTo(survived);
-        cluster.place(1, 3, 4, 5);
+        cluster.forceOn(List.of(3, 4, 5));
         cluster.awaitWrite();
         cluster.settle();
         assertTrue(status(3).term() > term && status(4).epoch() == 1);

@@ -132,6 +132,11 @@ final class TestNode {
         return Objects.requireNonNull(process).identity;
     }
 
+    boolean lacksWholeCopy() {
+        MemberStatus status = status();
+        return process != null && (status == null || !status.whole());
+    }
+
     Storage storage() {
         return Objects.requireNonNull(process).storage;
     }

@@ -67,7 +67,8 @@ public record ClusterMap(
      * @param open whether programs may use it yet
      * @param limitBytes how much its objects may take on each member
      * @param epoch how many times an operator has forced it on
-     * @param founders until it is first used, the incarnation of each of its nodes that may start it from nothing (R4)
+     * @param founders until it is first used in this epoch, the incarnation of each of its nodes that may begin that with
+     *     no whole copy, and 0 for each of the others (R4)
      * @param fullness by which programs choose where new objects go
      */
     public record ShardEntry(

@@ -65,10 +65,16 @@ public final class ForcedRecovery {
         List<MemberReport> survivors = survivors(group, liveness);
         int[] nodes = PlacementPlanner.placeRecovered(
                 map, survivors.stream().map(MemberReport::node).toList(), liveness);
-        long[] founders = survivors.isEmpty()
-                ? Arrays.stream(nodes).mapToLong(liveness::incarnation).toArray()
-                : new long[0];
+        long[] founders = Arrays.stream(nodes)
+                .mapToLong(node -> hasWholeCopy(node, survivors) ? 0 : liveness.incarnation(node))
+                .toArray();
+        if (Arrays.stream(founders).allMatch(founder -> founder == 0)) founders = new long[0];
         return new ShardEntry(group.id(), nodes, true, group.limitBytes(), group.epoch() + 1, founders);
+    }
+
+    private static boolean hasWholeCopy(int node, List<MemberReport> survivors) {
+        return survivors.stream()
+                .anyMatch(member -> member.node() == node && member.status().whole());
     }
 
     /** The members that are up and have some of the group's log, the best first. */
@@ -116,13 +122,23 @@ public final class ForcedRecovery {
     private static boolean isComingBack(ShardEntry group, NodeLiveness liveness, List<MemberReport> survivors) {
         int[] nodes = group.nodes();
         if (Arrays.stream(nodes).anyMatch(node -> liveness.stateOf(node) != Liveness.UP)) return false;
-        for (int i = 0; survivors.isEmpty() && i < group.founders().length; i++) {
-            if (liveness.incarnation(nodes[i]) == group.founders()[i]) return true;
+        List<MemberStatus> inEpoch = survivors.stream()
+                .map(MemberReport::status)
+                .filter(status -> Terms.epoch(status.term()) >= group.epoch())
+                .toList();
+        return inEpoch.isEmpty()
+                ? mayBeginEpoch(group, liveness, survivors)
+                : inEpoch.stream().noneMatch(status -> isStuck(status, liveness));
+    }
+
+    /** R4. An order lapses once a node has no whole copy, and is not the very process that it names. */
+    private static boolean mayBeginEpoch(ShardEntry group, NodeLiveness liveness, List<MemberReport> survivors) {
+        for (int i = 0; i < group.nodes().length; i++) {
+            int node = group.nodes()[i];
+            boolean isNamed = i < group.founders().length && group.founders()[i] == liveness.incarnation(node);
+            if (!isNamed && !hasWholeCopy(node, survivors)) return false;
         }
-        return !survivors.isEmpty()
-                && survivors.stream()
-                        .map(MemberReport::status)
-                        .noneMatch(status -> Terms.epoch(status.term()) >= group.epoch() && isStuck(status, liveness));
+        return true;
     }
 
     /** Whether it waits for a node that is not up, or has heard from them all and still can't go on. */

@@ -232,7 +232,11 @@ public final class NodeRemoval {
                 .allMatch(
                         log -> log.epoch() == group.epoch() && !log.witnesses().isEmpty());
         String start = "is stuck, and is forced on from the best log of " + StatusFormat.nodes(present) + ". ";
-        if (known && absent.size() < 2) return step(group, Action.FORCE, start + "Nothing confirmed can be lost.");
+        if (known && absent.size() < 2)
+            return step(
+                    group,
+                    Action.FORCE,
+                    start + "Nothing confirmed can be lost, unless one of those is an old copy or has lost its end.");
         String which = known
                 ? "any entries that only " + StatusFormat.nodes(absent) + " had. "
                 : "there may be entries that it lacks. ";

@@ -67,13 +67,13 @@ record RecoveryDecision(
         boolean mayStart = !best.isEmpty() || placed.stream().allMatch(RecoveryReport::founder);
         if (!mayStart || placement.nodes().size() < 2) return "no member has any of its data";
         // An order stays in the map, but is good only once. If the epoch may have begun, lost disks may have had its
-        // log.
+        // log. They forget that too, so only a process that the order names is taken at its word that it has not.
         boolean mayHaveBegun = reports.values().stream().anyMatch(report -> report.enteredEpoch() >= placement.epoch());
         List<Integer> lost = placed.stream()
-                .filter(report -> !report.isWhole())
+                .filter(report -> !report.isWhole() && (mayHaveBegun || !report.founder()))
                 .map(RecoveryReport::node)
                 .toList();
-        return mayHaveBegun && !lost.isEmpty() ? askingForOperator(lost) : "";
+        return lost.isEmpty() ? "" : askingForOperator(lost);
     }
 
     /** Adds the nodes that an ordinary full-restart recovery needs, and says what else stands in its way. */
@@ -103,7 +103,7 @@ record RecoveryDecision(
         return "nodes " + lost + " " + FullRestartRecovery.NO_WHOLE_COPY
                 + ", so the rest can't tell whether it went on without them."
                 + " Start every node that has been in the cluster. If it still waits, only an operator can make it go"
-                + " on: that loses nothing, unless a second disk is lost or was put back from a copy";
+                + " on: that loses nothing, unless a second disk is lost, was put back from a copy, or has lost the end of its log";
     }
 
     private static LostCopies lostCopies(Map<Integer, RecoveryReport> reports, RecoveryReport best) {
