@@ -91,7 +91,7 @@ public final class SimulatedDisk {
         files.remove(List.copyOf(files.keySet()).get(random.nextInt(files.size())));
     }
 
-    /** What a node would find if the power failed now. It is for looking at: nothing that it writes is done. */
+    /** What a node would find if the power failed now, and no unsynced write was kept. It is for looking at: nothing that it writes is done. */
     public Storage inspect(StorageSettings settings) {
         Loop stopped = new Loop() {
             @Override
@@ -107,7 +107,12 @@ public final class SimulatedDisk {
                 return random;
             }
         };
-        return Storage.open(copy().mount(stopped), stopped, settings);
+        SimulatedDisk synced = copy();
+        files.forEach((name, file) -> {
+            if (file.wasEverSynced()) synced.files.put(name, file.syncedCopy());
+            else synced.files.remove(name);
+        });
+        return Storage.open(synced.mount(stopped), stopped, settings);
     }
 
     /** Whether anything on it could rightly be called damaged. */

@@ -77,6 +77,18 @@ final class SimulatedFile {
         bytes[offset] ^= (byte) (1 << bit);
     }
 
+    /** A copy without any of the writes that a power cut could take back. */
+    SimulatedFile syncedCopy() {
+        SimulatedFile copy = copy();
+        for (List<Undo> undos : List.of(unsynced, abandoned)) {
+            for (Undo undo : undos.reversed()) {
+                int length = Math.min(undo.before.length, size - undo.offset);
+                if (length > 0) System.arraycopy(undo.before, 0, copy.bytes, undo.offset, length);
+            }
+        }
+        return copy;
+    }
+
     SimulatedFile copy() {
         var copy = new SimulatedFile();
         copy.bytes = Arrays.copyOf(bytes, size);

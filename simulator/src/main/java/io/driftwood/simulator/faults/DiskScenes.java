@@ -105,9 +105,6 @@ public final class DiskScenes {
                 world.fail("damage under a running node is not mended", machine + cluster.describe());
         }
         cluster.machines().forEach(machine -> machine.crash(true));
-        // The write that mends the last disk may not be synced yet, and so survive the trial's power cut but not this
-        // one.
-        askedOperator.spoilt(machines.getLast());
         return true;
     }
 

@@ -36,6 +36,7 @@ public final class ClusterRepair {
     /** False, with a violation in the record, if it does not become whole. */
     public static boolean await(Testbed testbed, StatusPoller poller, Recorder recorder, boolean nodeWasLost) {
         Recorder.Entry entry = recorder.begin(LoadNames.WATCH, "recovery", "");
+        BooleanSupplier unaided = StatusPoller.within(OPERATOR_AFTER_MS);
         BooleanSupplier patient = StatusPoller.within(OPERATOR_AFTER_MS);
         for (BooleanSupplier going = StatusPoller.within(LIMIT_MS); going.getAsBoolean(); ) {
             testbed.nodes().forEach(node -> reviveIfDead(node, recorder));
@@ -50,7 +51,7 @@ public final class ClusterRepair {
                 entry.done(0);
                 return true;
             }
-            forceWhatAsks(testbed, poller, recorder);
+            if (!unaided.getAsBoolean()) forceWhatAsks(testbed, poller, recorder);
             if (nodeWasLost && !patient.getAsBoolean()) {
                 forceOn(poller, recorder);
                 patient = StatusPoller.within(OPERATOR_AFTER_MS);
