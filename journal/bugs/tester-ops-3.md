@@ -20,5 +20,5 @@ done for it, so the weakness is still there: a planner's turns can grow that lon
 
 **Cost.** Two small syncs for each segment, off the log's queue; not measured. Format: the record `head`.
 To mend a damaged log by hand is to remove the segments written since, which now counts as a lost disk too. So after all three of a group's nodes are mended, it
-needs `recover --force`, which the manual has as its last step. `ReadErrorsTest.copiesThatAreAllDamagedAreKeptAndCanBeMended` left that step out, and so
-expected three disks that had been set back to go on unaided. It now takes the step, and still reads back every confirmed write.
+needs `recover --force`. That is a change, and the manual now says so. `ReadErrorsTest.copiesThatAreAllDamagedAreKeptAndCanBeMended` expected three disks
+that had been set back to go on unaided. It now takes that step, and still reads back every confirmed write. Checked independently.

@@ -17,9 +17,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Promise 5: a member gives no memory back by itself, if its process has somebody to do that. */
 @EnabledOnOs(OS.LINUX)
+@Isolated // The helper is the whole process's: it would be handed other tests' pages, from their threads.
 class FreedMemoryTest implements MemoryHelper {
     private static final int OBJECTS = 200;
     private static final int LONGS = 2500;

@@ -12,6 +12,7 @@ import io.driftwood.simulator.world.World;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.Refs;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +33,9 @@ final class AskedOperator {
     private final Cluster cluster;
     private final SimulatedOperator operator;
     private final Set<Machine> spoilt = new HashSet<>();
+    /** Those of the spoilt that have their own volume back, and so must never be said to have lost its data. */
+    private final Set<Machine> remounted = new HashSet<>();
+
     private long nextLookNs;
 
     AskedOperator(World world, Cluster cluster, SimulatedOperator operator) {
@@ -43,6 +47,12 @@ final class AskedOperator {
     /** Its disk has been emptied, damaged, or changed for an old one. */
     void spoilt(Machine machine) {
         spoilt.add(machine);
+        remounted.remove(machine);
+    }
+
+    /** It has run for a while on an empty disk, and has its own again. */
+    void remounted(Machine machine) {
+        if (spoilt.add(machine)) remounted.add(machine);
     }
 
     /** Once the cluster has been whole with a node running, what was done to its disk excuses nothing. */
@@ -76,16 +86,19 @@ final class AskedOperator {
 
     private boolean asks(@Nullable MemberStatus member) {
         if (member == null) return false;
-        List<Integer> ids = spoilt.stream()
+        List<Integer> ids = idsOf(spoilt);
+        // An old disk from before its node had the group is an empty one, so one scene can lose two.
+        List<Integer> lost = FullRestartRecovery.nodesThat(FullRestartRecovery.LOST_ITS_DATA, member.problem());
+        return (!lost.isEmpty() && ids.containsAll(lost) && Collections.disjoint(lost, idsOf(remounted)))
+                || FullRestartRecovery.nodesWithNoWholeCopy(member.problem()).stream()
+                        .anyMatch(ids::contains);
+    }
+
+    private static List<Integer> idsOf(Set<Machine> machines) {
+        return machines.stream()
                 .map(Machine::node)
                 .filter(Objects::nonNull)
                 .map(ServerNode::id)
                 .toList();
-        // An old disk from before its node had the group is an empty one, so a scene with two spoilt disks can lose
-        // both.
-        List<Integer> lost = FullRestartRecovery.nodesThat(FullRestartRecovery.LOST_ITS_DATA, member.problem());
-        return (!lost.isEmpty() && ids.containsAll(lost))
-                || FullRestartRecovery.nodesWithNoWholeCopy(member.problem()).stream()
-                        .anyMatch(ids::contains);
     }
 }

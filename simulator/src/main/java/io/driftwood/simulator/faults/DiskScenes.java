@@ -68,7 +68,7 @@ public final class DiskScenes {
         world.runFor(random.spread(200 * MS, 3 * SECOND));
         unmounted.crash(random.chance(50));
         unmounted.replaceDisk(volume);
-        askedOperator.spoilt(unmounted);
+        askedOperator.remounted(unmounted);
         return true;
     }
 
