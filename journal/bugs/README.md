@@ -152,7 +152,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 
 | id | what went wrong | |
 |---|---|---|
-| [collections-21](collections-21.md) | a program went on writing to a collection whose root had gone | **open** |
+| [collections-21](collections-21.md) | a program went on writing to a collection whose root had gone | fixed |
 | [collections-22](collections-22.md) | a watch missed a change if its caller had changed the last value | fixed |
 | [collections-23](collections-23.md) | a `BigDecimal` key of 100 came back as 1E+2 | fixed |
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |

@@ -1,15 +1,27 @@
 # collections-21: a program went on writing to a collection whose root had gone
 
-**Status.** Open. It was without end, and is now a window of a second.
+**Status.** Fixed.
 
 **Found by** review.
 
 **How it showed.** Its handles kept the old map alive, so every write was confirmed, for as long as it ran, where nobody else could find it.
+Its reads were of the old map too.
 
-**Cause.** A collection looked at its root only when it was opened.
+**Cause.** A collection looked at its root only when it was opened. A first fix looked twice a second, which left a window of a second, or
+of as long as the roots were out of reach.
 
-**Fix.** `RootCheck` looks twice a second while the collection is in use, and before the first call after a rest. Calls then fail with `ClosedException`. What is left is up to a second after the removal, or for as long as the roots' shard is out of the program's reach. A call on the client's loop cannot wait, so it is also the first of those after a rest. To close that, each write would have to ask that shard, or hold a lease from it: every collection would then stop with that one shard, against guarantee 6. Nor can the remover fence the leaves, since removing a root is one step, in a transaction too, and the collection may be in use by its `ref()`.
+**Fix.** B9: a call succeeds only if the root still points to the collection after the call has taken effect. Then the call came before any
+removal, and the remover sees it. If that check fails after a write, the `ClosedException` says `mayHaveTakenEffect()`; if it gets no
+answer, the write is unknown until it does. A write also checks first, so that only a true race leaves doubt. A transaction checks once for
+all its collections, and one that changes roots checks in its commit. A root that goes and comes back during a call is not noticed, and need
+not be: the write is in the collection that has the name. To make each write conditional on the root would leave no doubt at all, but would
+make it a transaction whose home is the roots' shard. That needs room, so a key could not be removed from a full heap, and it could not send
+to another shard's channel.
 
-**Tests.** `DeletedCollectionTest`. `aWriteThatCommitsJustAfterTheRemovalIsNotConfirmed` shows what is left, and is expected to fail.
+**Tests.** `DeletedCollectionTest`: every call of a map and a list just after the removal, writes that race with it, writes whose check gets
+no answer, and a watch. Without the fix, six of its cases fail.
 
-**Cost.** Two reads a second for each named collection in use. The first call after a second's rest waits for one, for at most 0.5 s or a quarter of its deadline.
+**Cost.** For a collection that is opened by name: a round trip to the roots' shard for each read or page, two for each write, and one a
+second for each watch that waits. That shard's leader serves all of them, so it bounds their total rate. Availability: while it has no
+leader or is out of reach, every such collection refuses calls, wherever its keys are. One that is opened by `ref()` pays none of this. The
+speed was not measured. The API gains `NamedRoot` and three calls that take one. No format changes.

@@ -8,8 +8,8 @@
 
 **Cause.** The first call after a rest waited for a look at the collection's root ([collections-21](collections-21.md)), even on the loop.
 
-**Fix.** On the loop it does not wait, as the calls that give futures do not.
+**Fix.** A call in a transaction no longer looks at the root: the commit does.
 
 **Tests.** `DeletedCollectionTest.aCallThatNeedsNoAnswer...` fails without it.
 
-**Cost.** The API gains `Driftwood.isOnLoop`. On the loop, the first calls after a rest do not learn that the collection was deleted during it, which is part of collections-21.
+**Cost.** None beyond that of collections-21.

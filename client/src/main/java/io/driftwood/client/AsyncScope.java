@@ -162,6 +162,11 @@ public final class AsyncScope {
         return call.send(call.expect(ClientCall::readRef));
     }
 
+    public CompletableFuture<Void> checkRoot(NamedRoot root) {
+        owner.checkOpen();
+        return new RootChecks(owner, List.of(root)).check(engine.deadline(timeoutNs));
+    }
+
     public CompletableFuture<Void> setRoot(String name, @Nullable Ref value) {
         if (value == null) return removeRoot(name);
         long wanted = value.id();

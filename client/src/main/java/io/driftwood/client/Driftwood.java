@@ -129,11 +129,6 @@ public final class Driftwood implements AutoCloseable {
         return engine().await(future);
     }
 
-    /** Whether the caller is on the client's own loop, where no call may block. */
-    public boolean isOnLoop() {
-        return engine().isOnLoop();
-    }
-
     /** Completes on the client's loop after a delay, or fails if the client closes or rejoins first. For pacing and for retries. */
     public CompletableFuture<Void> after(Duration delay) {
         return engine().after(Options.nanos(delay));

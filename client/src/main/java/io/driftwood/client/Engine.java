@@ -84,8 +84,12 @@ final class Engine implements Actor {
     }
 
     void start(Runnable call, CallFuture<?> promise) {
+        start(call, promise, MAX_WAITING_CALLS);
+    }
+
+    private void start(Runnable call, CallFuture<?> promise, int maxWaiting) {
         if (stopped) promise.failed(whyStopped());
-        else if (!mailbox.post(call, MAX_WAITING_CALLS)) promise.failed(BEHIND);
+        else if (!mailbox.post(call, maxWaiting)) promise.failed(BEHIND);
         // The loop may have stopped between the check and the post. The program had ended by then, so nothing ran.
         else if (stopped) promise.failed(whyStopped());
     }
@@ -101,6 +105,15 @@ final class Engine implements Actor {
     }
 
     CallFuture<Void> after(long delayNs) {
+        return after(delayNs, MAX_WAITING_CALLS);
+    }
+
+    /** For a call that has been let in already. It fails only if the program ends. */
+    CallFuture<Void> afterUnrefused(long delayNs) {
+        return after(delayNs, Integer.MAX_VALUE);
+    }
+
+    private CallFuture<Void> after(long delayNs, int maxWaiting) {
         CallFuture<Void> promise = new CallFuture<>();
         start(
                 () -> {
@@ -111,7 +124,8 @@ final class Engine implements Actor {
                         promise.done(null);
                     });
                 },
-                promise);
+                promise,
+                maxWaiting);
         return promise;
     }
 

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,28 @@ public final class Scope implements AutoCloseable {
     /** The same, but the body runs once, and a conflict is a {@link ConflictException}. */
     public <T extends @Nullable Object> T transactOnce(Function<Transaction, T> body) {
         return async.<T>runner(false).run(body);
+    }
+
+    /** For a data structure that has just been read. Throws {@link ClosedException} unless the root still points to it. */
+    public void checkRoot(NamedRoot root) {
+        engine.checkMayBlock();
+        engine.await(async.checkRoot(root));
+    }
+
+    /**
+     * For a write to a data structure: checks its root before, and again after. If the root goes in between, the {@link
+     * ClosedException} says that the write may have taken effect. If it can't be checked in time, the outcome is unknown.
+     */
+    public <T extends @Nullable Object> T writeUnder(NamedRoot root, Supplier<T> write) {
+        checkRoot(root);
+        RootChecks checks = new RootChecks(owner, List.of(root));
+        T value;
+        try {
+            value = write.get();
+        } catch (OutcomeUnknownException unknown) {
+            throw checks.confirmLater(unknown);
+        }
+        return engine.await(checks.confirm(value, engine.deadline(deadline().toNanos())));
     }
 
     /** Begins an atomic batch. It runs where the objects that it works on are, or anywhere if it only allocates. */

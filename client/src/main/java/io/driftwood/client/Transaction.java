@@ -53,6 +53,7 @@ public final class Transaction {
     private Map<Long, List<Integer>> writesByObject = Map.of();
 
     private Map<Object, Deferred> deferred = Map.of();
+    private List<NamedRoot> dependsOn = List.of();
     private final CallLock calls = new CallLock();
     private boolean isFlushed;
     private int writesIndexed;
@@ -433,6 +434,18 @@ public final class Transaction {
         return type.cast(deferred.computeIfAbsent(structure.id(), id -> make.get()));
     }
 
+    /** The transaction uses a structure that was opened by this name, so it is to be checked as {@link Scope#writeUnder} does. */
+    public synchronized void dependOn(NamedRoot root) {
+        checkRunning();
+        if (dependsOn.isEmpty()) dependsOn = new ArrayList<>(2);
+        if (!dependsOn.contains(root)) dependsOn.add(root);
+    }
+
+    /** Once it has ended. Null if it depends on no root. */
+    synchronized @Nullable RootChecks rootChecks() {
+        return dependsOn.isEmpty() ? null : new RootChecks(owner, dependsOn);
+    }
+
     /** Null if nothing was deferred, or it has been flushed. */
     synchronized @Nullable CompletableFuture<?> flush() {
         if (!calls.close())
@@ -458,6 +471,8 @@ public final class Transaction {
         ReadSet readSet = ReadSet.of(reads);
         CallFuture<Void> changed = new CallFuture<>();
         engine.start(() -> engine.program.awaitChange(readSet, changed), changed);
+        RootChecks checks = rootChecks();
+        if (checks != null) checks.endIfGone(changed);
         return changed;
     }
 
@@ -521,6 +536,7 @@ public final class Transaction {
                 if (object.image().length == 0)
                     throw new BadArgumentException("the transaction declared an object and never defined it");
             }
+            if (!dependsOn.isEmpty() && changesRoots()) expectRoots();
             return new ChangeSet(reads, writes, created);
         }
         if (keepsChanges && expectsTypes) return new ChangeSet(reads, List.of(), List.of());
@@ -531,6 +547,16 @@ public final class Transaction {
                 .filter(read -> !(read instanceof Access.ExpectType))
                 .toList();
         return new ChangeSet(readings, List.of(), List.of());
+    }
+
+    synchronized boolean changesRoots() {
+        return writes.stream().anyMatch(Access.SetRoot.class::isInstance);
+    }
+
+    /** B9. It may be deleting what it has used, which a check afterwards would hold against it. But it commits on the roots' shard. */
+    private void expectRoots() {
+        for (NamedRoot root : dependsOn)
+            reads.add(new Access.ExpectRoot(Utf8.encode(root.name(), BadArgumentException::new), root.id()));
     }
 
     /** On the loop, once it has ended. False if a scope has closed since it lent a handle (T1). */

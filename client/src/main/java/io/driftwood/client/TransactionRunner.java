@@ -7,6 +7,7 @@ import io.driftwood.client.internal.transactions.Contention.Contender;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -165,8 +166,7 @@ final class TransactionRunner<T extends @Nullable Object> {
                 var unused = flushed.whenComplete((none, failure) -> bodyEnded(value, failure));
                 return;
             }
-            Throwable thrown =
-                    wrapped instanceof CompletionException && wrapped.getCause() != null ? wrapped.getCause() : wrapped;
+            Throwable thrown = unwrap(wrapped);
             ChangeSet changes;
             try {
                 changes = tx.end(thrown == null);
@@ -176,8 +176,37 @@ final class TransactionRunner<T extends @Nullable Object> {
             }
             // X8. A body that saw objects of different instants may throw anything, so that counts only if they
             // validate.
-            if (changes == null || isFailureOfACall(thrown)) settle(outcome, value, thrown);
-            else commit(changes).whenDone((ids, failure) -> committed(changes, value, thrown, failure));
+            if (isFailureOfACall(thrown)) settle(outcome, value, thrown);
+            else if (changes == null) settleReadings(value, thrown);
+            else commitUnderRoots(changes, failure -> committed(changes, value, thrown, failure));
+        }
+
+        /** B9. What it has read, and so whatever it throws, counts only if its collections are still there. */
+        private void settleReadings(@Nullable T value, @Nullable Throwable thrown) {
+            RootChecks roots = tx.rootChecks();
+            if (roots == null) settle(outcome, value, thrown);
+            else roots.check(deadlineNs).whenDone((none, gone) -> settle(outcome, value, gone != null ? gone : thrown));
+        }
+
+        /** B9. The first check only spares most callers the doubt that the second would leave. */
+        private void commitUnderRoots(ChangeSet changes, Consumer<@Nullable Throwable> then) {
+            RootChecks roots = changes.onlyReads() ? null : tx.rootChecks();
+            if (roots == null) {
+                commit(changes).whenDone((none, failure) -> then.accept(failure));
+                return;
+            }
+            roots.check(deadlineNs).whenDone((none, gone) -> {
+                if (gone != null) then.accept(gone);
+                else commit(changes).whenDone((nothing, failure) -> confirm(roots, failure, then));
+            });
+        }
+
+        private void confirm(RootChecks roots, @Nullable Throwable failure, Consumer<@Nullable Throwable> then) {
+            if (tx.changesRoots()) then.accept(failure);
+            else if (failure == null)
+                roots.<Void>confirm(null, deadlineNs).whenDone((none, doubt) -> then.accept(doubt));
+            else
+                then.accept(failure instanceof OutcomeUnknownException unknown ? roots.confirmLater(unknown) : failure);
         }
 
         private boolean isFailureOfACall(@Nullable Throwable thrown) {
@@ -209,14 +238,17 @@ final class TransactionRunner<T extends @Nullable Object> {
             if (thrown == null && (failure instanceof BadArgumentException || failure instanceof WrongTypeException)) {
                 // X8. One shard can refuse a write before another has found the stale reading that led to it.
                 bodyEnded(null, failure);
+            } else if (failure == null && changes.onlyReads()) {
+                settleReadings(value, thrown);
             } else if (!(failure instanceof OutcomeUnknownException unknown)) {
                 seeksRoom = failure instanceof HeapFullException && maySeekRoom();
                 settle(outcome, value, failure != null ? failure : thrown);
-            } else if (changes.writes().isEmpty() && changes.created().isEmpty()) {
+            } else if (changes.onlyReads()) {
                 settle(outcome, null, new RefusedException("the transaction's reads could not be validated in time"));
             } else {
                 CompletableFuture<T> late = new CompletableFuture<>();
-                var unused = unknown.outcome().whenComplete((none, refusal) -> settle(late, value, asRefusal(refusal)));
+                var unused = unknown.outcome()
+                        .whenComplete((none, refusal) -> settle(late, value, asRefusal(unwrap(refusal))));
                 outcome.completeExceptionally(new OutcomeUnknownException(String.valueOf(unknown.getMessage()), late));
             }
         }
@@ -226,6 +258,10 @@ final class TransactionRunner<T extends @Nullable Object> {
             return retries && failure instanceof ConflictException
                     ? new RefusedException("the transaction ran out of time: " + failure.getMessage())
                     : failure;
+        }
+
+        private @Nullable Throwable unwrap(@Nullable Throwable failure) {
+            return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
         }
 
         private void settle(CompletableFuture<T> future, @Nullable T value, @Nullable Throwable failure) {

@@ -1,17 +1,30 @@
 package io.driftwood.embedded;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.ClosedException;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
+import io.driftwood.client.Span;
+import io.driftwood.client.Watch;
 import io.driftwood.client.collections.HeapList;
 import io.driftwood.client.collections.HeapMap;
+import io.driftwood.client.typed.Fetch;
+import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
-import io.driftwood.testing.KnownBug;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
@@ -83,7 +96,6 @@ class DeletedCollectionTest {
     }
 
     @Test
-    @KnownBug("collections-21")
     void aWriteThatCommitsJustAfterTheRemovalIsNotConfirmed(Driftwood heap, Driftwood other) {
         Schema schema = Schema.declare(heap, Crate.class);
         try (TypedScope scope = schema.in(heap.scope(PATIENCE));
@@ -95,6 +107,143 @@ class DeletedCollectionTest {
                         map.put(tx, "A1", new Crate(1));
                         theirs.removeRoot("overtaken");
                     }));
+        }
+    }
+
+    @Test
+    void everyCallFailsAtOnceAndChangesNothing(Driftwood heap, Driftwood other) {
+        Schema schema = Schema.declare(heap, Crate.class);
+        try (TypedScope scope = schema.in(heap.scope(PATIENCE));
+                Scope theirs = other.scope(PATIENCE);
+                var map = HeapMap.open(schema, "gone map", String.class, Crate.class);
+                var list = HeapList.open(schema, "gone list", Crate.class);
+                var mapByRef = HeapMap.open(schema, map.ref(), String.class, Crate.class);
+                var listByRef = HeapList.open(schema, list.ref(), Crate.class)) {
+            map.put(scope, "A1", new Crate(1));
+            list.add(scope, new Crate(1));
+            Handle<Crate> crate = scope.allocate(Crate.class, new Crate(2));
+            var begun = map.stream(scope);
+            theirs.removeRoot("gone map");
+            theirs.removeRoot("gone list");
+
+            List<Executable> calls = List.of(
+                    () -> map.put(scope, "A1", new Crate(2)),
+                    () -> map.putIfAbsent(scope, "A2", crate),
+                    () -> map.remove(scope, "A1"),
+                    () -> map.compareAndSet(scope, "A2", null, crate),
+                    () -> map.update(scope, "A1", _ -> new Crate(2)),
+                    () -> map.get(scope, "A1"),
+                    () -> map.containsKey(scope, "A2"),
+                    () -> map.size(scope),
+                    () -> map.keys(scope).toList(),
+                    () -> map.forEach(_ -> {}),
+                    begun::toList,
+                    () -> map.dropIndex("none"),
+                    () -> list.add(scope, crate),
+                    () -> list.set(scope, 0, crate),
+                    () -> list.setAll(scope, 0, List.of(crate)),
+                    () -> list.compareAndSet(scope, 0, null, crate),
+                    () -> list.get(scope, 0),
+                    () -> list.get(scope, 1),
+                    () -> list.handle(scope, 0),
+                    () -> heap.await(list.readAsync(scope, 0, Fetch.alone())),
+                    () -> list.readAsync(scope, 1, Fetch.alone()),
+                    () -> list.size(scope),
+                    () -> list.stream(scope).toList(),
+                    () -> list.forEach(_ -> {}),
+                    () -> scope.transact(tx -> map.get(tx, "A1")),
+                    () -> scope.transact(tx -> map.stream(tx).toList()),
+                    () -> scope.transact(tx -> requireNonNull(map.get(tx, "absent"))),
+                    () -> scope.transact(tx -> list.add(tx, crate)),
+                    () -> scope.transact(tx -> mapByRef.put(tx, "A2", requireNonNull(list.get(tx, 0)))));
+            for (int i = 0; i < calls.size(); i++)
+                assertFalse(
+                        assertThrows(ClosedException.class, calls.get(i), "call " + i)
+                                .mayHaveTakenEffect(),
+                        "call " + i);
+
+            assertEquals(
+                    List.of(new Crate(1)),
+                    mapByRef.stream(scope).map(each -> each.value()).toList());
+            assertEquals(
+                    List.of(new Crate(1)),
+                    listByRef.stream(scope).map(each -> each.value()).toList());
+        }
+    }
+
+    /** It holds up the client's loop, at the first answer of that kind. */
+    private static void atFirst(TypedScope scope, Span.Kind kind, Runnable action) {
+        AtomicBoolean isDone = new AtomicBoolean();
+        scope.raw().trace(span -> {
+            if (span.kind() == kind && !isDone.getAndSet(true)) action.run();
+        });
+    }
+
+    private static final List<BiConsumer<TypedScope, HeapMap<String, Crate>>> WRITES = List.of(
+            (scope, map) -> map.put(scope, "A1", new Crate(2)),
+            (scope, map) -> scope.update(tx -> map.put(tx, "A1", new Crate(2))));
+
+    @Test
+    void aWriteThatRacesWithTheRemovalIsLeftInDoubt(Driftwood heap, Driftwood other) {
+        Schema schema = Schema.declare(heap, Crate.class);
+        for (var write : WRITES) {
+            try (TypedScope scope = schema.in(heap.scope(PATIENCE));
+                    Scope theirs = other.scope(PATIENCE);
+                    var map = HeapMap.open(schema, "raced", String.class, Crate.class)) {
+                atFirst(scope, Span.Kind.WRITE, () -> theirs.removeRoot("raced"));
+                assertTrue(assertThrows(ClosedException.class, () -> write.accept(scope, map))
+                        .mayHaveTakenEffect());
+            }
+        }
+    }
+
+    @Test
+    void aWriteIsUnknownUntilItsRootCanBeChecked() throws Exception {
+        try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
+            Schema schema = Schema.declare(cluster.connect(), Crate.class);
+            var map = HeapMap.open(schema, "unchecked", String.class, Crate.class);
+            for (var write : WRITES) {
+                map.put(schema.in(schema.heap().scope(PATIENCE)), "A1", new Crate(1));
+                TypedScope scope = schema.in(schema.heap().scope(Duration.ofSeconds(5)));
+                atFirst(scope, Span.Kind.WRITE, () -> cluster.nodes().forEach(EmbeddedNode::pause));
+                var unknown = assertThrows(OutcomeUnknownException.class, () -> write.accept(scope, map));
+                assertThrows(RefusedException.class, () -> map.put(scope, "A2", new Crate(3)));
+
+                cluster.nodes().forEach(EmbeddedNode::resume);
+                unknown.outcome().get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+                TypedScope later = schema.in(schema.heap().scope(PATIENCE));
+                assertEquals(new Crate(2), map.get(later, "A1"));
+                assertNull(map.get(later, "A2"));
+            }
+        }
+    }
+
+    @Test
+    void aTransactionCanDeleteACollectionThatItUses(Driftwood heap) {
+        Schema schema = Schema.declare(heap, Crate.class);
+        try (TypedScope scope = schema.in(heap.scope(PATIENCE));
+                var old = HeapMap.open(schema, "rotated", String.class, Crate.class);
+                var next = HeapMap.create(schema, String.class, Crate.class)) {
+            old.put(scope, "A1", new Crate(1));
+            scope.update(tx -> {
+                old.stream(tx).forEach(each -> next.put(tx, each.key(), each.value()));
+                tx.raw().replaceRoot("rotated", next.ref());
+            });
+            assertEquals(next.ref(), scope.raw().getRoot("rotated"));
+            assertEquals(new Crate(1), next.get(scope, "A1"));
+            assertThrows(ClosedException.class, () -> old.get(scope, "A1"));
+        }
+    }
+
+    @Test
+    void aWatchThatIsWaitingIsTold(Driftwood heap, Driftwood other) throws InterruptedException {
+        Schema schema = Schema.declare(heap, Crate.class);
+        try (Scope theirs = other.scope(PATIENCE);
+                var map = HeapMap.open(schema, "watched", String.class, Crate.class);
+                Watch<Crate> watch = map.watch("A1")) {
+            assertNull(watch.next());
+            theirs.removeRoot("watched");
+            assertThrows(ClosedException.class, () -> watch.next(PATIENCE));
         }
     }
 }

@@ -211,7 +211,16 @@ class MapsTest extends SmallCluster {
 
     @Test
     void aCallOnOneKeyIsOneRequest() throws Exception {
-        HeapMap<Integer, Counter> map = HeapMap.open(schemas.getFirst(), "quick", Integer.class, Counter.class);
+        takesOneRequestForEachCall(HeapMap.create(schemas.getFirst(), Integer.class, Counter.class), 0);
+    }
+
+    /** B9. */
+    @Test
+    void aNameAddsOneToAReadAndTwoToAWrite() throws Exception {
+        takesOneRequestForEachCall(HeapMap.open(schemas.getFirst(), "quick", Integer.class, Counter.class), 2 + 3 * 2);
+    }
+
+    private void takesOneRequestForEachCall(HeapMap<Integer, Counter> map, int checksForEachKey) {
         try (TypedScope scope = scope(0)) {
             scope.update(tx -> IntStream.range(0, 400).forEach(key -> map.put(tx, key, new Counter(0))));
             map.size(scope);
@@ -224,7 +233,7 @@ class MapsTest extends SmallCluster {
                 map.remove(scope, key);
                 assertNull(map.get(scope, key));
             }
-            assertEquals(5 * 20, requests.get());
+            assertEquals((5 + checksForEachKey) * 20, requests.get());
             assertFalse(map.set(scope, 0, Counter.COUNT, 3L));
             // These were left behind when their leaves were spread.
             for (int key = 20; key < 40; key++) assertTrue(map.set(scope, key, Counter.COUNT, 3L));

@@ -126,8 +126,9 @@ public final class HeapList<T> implements AutoCloseable {
     }
 
     public long size(Context context) {
-        opened.enter(context);
-        return context instanceof TypedTransaction tx ? indexOf(end(tx)) : learnSize((TypedScope) context);
+        return opened.name.read(
+                context,
+                () -> context instanceof TypedTransaction tx ? indexOf(end(tx)) : learnSize((TypedScope) context));
     }
 
     /** A copy of an element, or null if that is null. */
@@ -138,7 +139,10 @@ public final class HeapList<T> implements AutoCloseable {
 
     /** An element's object. */
     public @Nullable Handle<T> handle(Context context, long index) {
-        opened.enter(context);
+        return opened.name.<@Nullable Handle<T>>read(context, () -> handleAt(context, index));
+    }
+
+    private @Nullable Handle<T> handleAt(Context context, long index) {
         Ref page = pageOf(context, index);
         if (page == null) return null;
         if (context instanceof TypedScope scope)
@@ -149,13 +153,19 @@ public final class HeapList<T> implements AutoCloseable {
 
     /** Reads an element and what it leads to. Whatever is {@link #pageNear near its page} comes in one request. */
     public @Nullable Snapshot<T> read(Context context, long index, Fetch<T> fetch) {
-        opened.enter(context);
-        return heap.await(readAsync(context, index, fetch));
+        return opened.name.<@Nullable Snapshot<T>>read(context, () -> heap.await(readAt(context, index, fetch)));
     }
 
     /** Blocks if this program has yet to learn of the element, or where its page is. So on the client's loop, {@link #findPages} first. */
     public CompletableFuture<@Nullable Snapshot<T>> readAsync(Context context, long index, Fetch<T> fetch) {
-        opened.enterWithoutWaiting(context);
+        opened.name.joinIfTransaction(context);
+        // B9: it may be out of bounds only because the list has been deleted.
+        if (context instanceof TypedScope && !isInside(context, index))
+            opened.name.<@Nullable Ref>read(context, () -> pageOf(context, index));
+        return opened.name.<@Nullable Snapshot<T>>after(context, readAt(context, index, fetch));
+    }
+
+    private CompletableFuture<@Nullable Snapshot<T>> readAt(Context context, long index, Fetch<T> fetch) {
         Ref page = pageOf(context, index);
         if (page == null) return CompletableFuture.completedFuture(null);
         if (context instanceof TypedTransaction tx) return tx.followAsync(page, offset(index), type, fetch);
@@ -171,7 +181,17 @@ public final class HeapList<T> implements AutoCloseable {
 
     /** In a scope, setting null needs no room. */
     public void set(Context context, long index, @Nullable Handle<T> element) {
-        opened.enter(context);
+        write(context, () -> setAt(context, index, element));
+    }
+
+    private void write(Context context, Runnable call) {
+        opened.name.<@Nullable Void>write(context, () -> {
+            call.run();
+            return null;
+        });
+    }
+
+    private void setAt(Context context, long index, @Nullable Handle<T> element) {
         if (pageOf(context, index) == null && element == null) return;
         Ref page = pages(context).make(context, pageNumber(index));
         if (context instanceof TypedScope scope) scope.raw().setRef(page, offset(index), Handle.refOf(element));
@@ -185,7 +205,11 @@ public final class HeapList<T> implements AutoCloseable {
 
     public boolean compareAndSet(
             Context context, long index, @Nullable Handle<T> expected, @Nullable Handle<T> element) {
-        opened.enter(context);
+        return opened.name.write(context, () -> compareAndSetAt(context, index, expected, element));
+    }
+
+    private boolean compareAndSetAt(
+            Context context, long index, @Nullable Handle<T> expected, @Nullable Handle<T> element) {
         if (context instanceof TypedScope scope) {
             // A page that has not been made holds only nulls, and is made only to store something.
             if (pageOf(scope, index) == null && (expected != null || element == null)) return expected == null;
@@ -200,8 +224,10 @@ public final class HeapList<T> implements AutoCloseable {
 
     /** Sets elements from an index on. In a scope that is one atomic batch for each page, so a failure may leave some set. */
     public void setAll(Context context, long from, List<Handle<T>> elements) {
-        opened.enter(context);
-        if (elements.isEmpty()) return;
+        if (!elements.isEmpty()) write(context, () -> setFrom(context, from, elements));
+    }
+
+    private void setFrom(Context context, long from, List<Handle<T>> elements) {
         checkIndex(context, from);
         checkIndex(context, from + elements.size() - 1);
         if (!(context instanceof TypedScope scope)) {
@@ -242,7 +268,10 @@ public final class HeapList<T> implements AutoCloseable {
     }
 
     private long append(Context context, MapWriter.Value<T> element) {
-        opened.enter(context);
+        return opened.name.write(context, () -> appendAtEnd(context, element));
+    }
+
+    private long appendAtEnd(Context context, MapWriter.Value<T> element) {
         if (context instanceof TypedTransaction tx)
             return tx.raw().exclusively(() -> append(tx, withRoom(tx, end(tx)), element));
         TypedScope scope = (TypedScope) context;
@@ -299,7 +328,7 @@ public final class HeapList<T> implements AutoCloseable {
      */
     public Stream<HeapEntry<Long, T>> stream(Context context) {
         return Parts.exclusively(context, () -> {
-            Source source = Source.forStream(context);
+            Source source = Source.forStream(context, opened.name);
             return new ListScan<>(heap, pages(context), type, size(context), () -> source).stream();
         });
     }
@@ -308,7 +337,7 @@ public final class HeapList<T> implements AutoCloseable {
     public void forEach(Consumer<HeapEntry<Long, T>> action) {
         try (TypedScope scope = schema.scope();
                 ListScan<T> scan = new ListScan<>(
-                        heap, pages(scope), type, size(scope), () -> Source.forOnePage(schema.scope()))) {
+                        heap, pages(scope), type, size(scope), () -> Source.forOnePage(schema.scope(), opened.name))) {
             scan.stream().forEach(action);
         }
     }

@@ -158,8 +158,10 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     }
 
     private @Nullable Handle<V> write(Context context, K key, MapWriter.Condition condition, MapWriter.Value<V> value) {
-        Opened<V> parts = opened.enter(context);
-        return parts.writer.write(context, encode(parts.tree, key), condition, value);
+        Opened<V> parts = opened.get(context);
+        byte[] bytes = encode(parts.tree, key);
+        return opened.name.<@Nullable Handle<V>>write(
+                context, () -> parts.writer.write(context, bytes, condition, value));
     }
 
     /**
@@ -233,11 +235,14 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     }
 
     private Lookup lookUp(Context context, K key, @Nullable ReadPath path) {
-        Opened<V> parts = opened.enter(context);
+        Opened<V> parts = opened.get(context);
         byte[] bytes = encode(parts.tree, key);
-        if (context instanceof TypedTransaction tx)
-            return parts.tree.await(TreeChanges.of(parts.merger, tx).lookUp(bytes, path));
-        return parts.tree.await(parts.tree.lookUp(new Source(context), bytes, path));
+        return opened.name.read(
+                context,
+                () -> parts.tree.await(
+                        context instanceof TypedTransaction tx
+                                ? TreeChanges.of(parts.merger, tx).lookUp(bytes, path)
+                                : parts.tree.lookUp(new Source(context), bytes, path)));
     }
 
     /** Makes an object of the value, beside the key, so that one request reads both. Returns the one that it replaced. */
@@ -293,13 +298,14 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     /** Sets one field of a key's value, in place. Returns false if the key has none. */
     public final <F> boolean set(Context context, K key, Field<V, F> field, @Nullable F value) {
         if (context instanceof TypedScope scope) {
-            BTree tree = opened.enter(scope).tree;
+            BTree tree = opened.get(scope).tree;
             byte[] bytes = encode(tree, key);
             Batch batch = scope.raw().batch();
             Ref leaf = tree.await(tree.route(new Source(scope), bytes)).node();
             Handle<V> found = Handle.of(type, batch.lookUp(leaf, bytes));
             try {
-                return Parts.decide(() -> scope.set(batch, found, field, value), () -> true);
+                return opened.name.write(
+                        scope, () -> Parts.decide(() -> scope.set(batch, found, field, value), () -> true));
             } catch (ConflictException absentOrElsewhere) {
                 // A transaction can tell which.
             }
@@ -314,11 +320,12 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     /** It reads every key, since a count in one place would make all writers take turns. See {@link #stream}. */
     public final long size(Context context) {
         Source source = new Source(context);
-        Supplier<Source> sources = context instanceof TypedScope ? () -> scopeForPage(source.deadline()) : () -> source;
+        Supplier<Source> sources =
+                context instanceof TypedScope ? () -> scopeForPage(source.deadline(), Name.NONE) : () -> source;
         Scan.Bounds all = Scan.Bounds.ALL;
-        Merger merger = opened.enter(context).merger;
+        Merger merger = opened.get(context).merger;
         try (Scan scan = new Scan(merger.tree, sources, all, null, ownChanges(merger, context, all))) {
-            return scan.stream(item -> item).count();
+            return opened.name.read(context, () -> scan.stream(item -> item).count());
         }
     }
 
@@ -331,12 +338,12 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     }
 
     final Stream<HeapEntry<K, V>> stream(Context context, Scan.Bounds bounds) {
-        return scan(opened.enter(context).merger, context, bounds, valuePath).stream(item -> entry(item, 0));
+        return scan(opened.get(context).merger, context, bounds, valuePath).stream(item -> entry(item, 0));
     }
 
     /** As {@link #stream}, without reading the values. */
     public final Stream<K> keys(Context context) {
-        return scan(opened.enter(context).merger, context, Scan.Bounds.ALL, null).stream(
+        return scan(opened.get(context).merger, context, Scan.Bounds.ALL, null).stream(
                 item -> codec.read(item.key(), keyAt));
     }
 
@@ -344,8 +351,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     public final void forEach(Consumer<HeapEntry<K, V>> action) {
         try (TypedScope scope = schema.scope();
                 Scan scan = new Scan(
-                        opened.enter(scope).tree,
-                        () -> scopeForPage(scope.raw().deadline()),
+                        opened.get(scope).tree,
+                        () -> scopeForPage(scope.raw().deadline(), opened.name),
                         Scan.Bounds.ALL,
                         valuePath,
                         NO_CHANGES)) {
@@ -360,7 +367,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
 
     /** The same for a range of keys, in their order. An entry comes once for each of its keys that is in the range. */
     public final <I> Stream<HeapEntry<K, V>> find(Context context, Index<V, I> index, Range<I> range) {
-        Indexes<V> indexes = opened.enter(context).indexes;
+        Indexes<V> indexes = opened.get(context).indexes;
         Scan.Bounds bounds = range.encode(index.codec);
         Scan scan = scan(indexes.ready(context, index), context, bounds, valuePath);
         // Another program may have built it again, which this one finds out only by meeting the old one.
@@ -371,7 +378,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     /** Removes an index from the heap, for every program, and returns whether there was one. If it fails, call it again. */
     public final boolean dropIndex(String name) {
         try (TypedScope scope = schema.scope()) {
-            return Parts.reshape(() -> opened.enter(scope).indexes.drop(name));
+            return Parts.reshape(() ->
+                    opened.name.write(scope, () -> opened.get(scope).indexes.drop(name)));
         }
     }
 
@@ -381,9 +389,9 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         for (Watch<?> watch : new ArrayList<>(watches)) watch.close();
     }
 
-    private static Scan scan(Merger of, Context context, Scan.Bounds bounds, @Nullable ReadPath valuePath) {
+    private Scan scan(Merger of, Context context, Scan.Bounds bounds, @Nullable ReadPath valuePath) {
         return Parts.exclusively(context, () -> {
-            Source source = Source.forStream(context);
+            Source source = Source.forStream(context, opened.name);
             return new Scan(of.tree, () -> source, bounds, valuePath, ownChanges(of, context, bounds));
         });
     }
@@ -392,8 +400,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
         return context instanceof TypedTransaction tx ? TreeChanges.of(of, tx).madeSoFar(bounds) : NO_CHANGES;
     }
 
-    private Source scopeForPage(Duration deadline) {
-        return Source.forOnePage(schema.in(schema.heap().scope(deadline)));
+    private Source scopeForPage(Duration deadline, Name name) {
+        return Source.forOnePage(schema.in(schema.heap().scope(deadline)), name);
     }
 
     private HeapEntry<K, V> entry(Scan.Item item, int treeKeyAt) {

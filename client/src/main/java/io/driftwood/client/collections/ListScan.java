@@ -100,7 +100,7 @@ final class ListScan<T> implements AutoCloseable {
         Source source = sources.get();
         Ref found = pages.find(source.context(), number);
         if (found == null) source.release();
-        else reading.add(new Pending(source, unasked, source.readPage(found, valuePath)));
+        else reading.add(new Pending(source, unasked, source.confirmed(source.readPage(found, valuePath))));
         unasked += pages.pageSize;
     }
 

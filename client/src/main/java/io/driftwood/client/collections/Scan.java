@@ -131,7 +131,8 @@ final class Scan implements AutoCloseable {
             byte[] low = Keys.lowered(route.low());
             byte[] high = Keys.lowered(route.high());
             boolean isWhollyWanted = !Keys.isBelow(low, bounds.from) && !Keys.isBelow(bounds.to, high);
-            reading.add(new Pending(source, tree.read(source, key, isWhollyWanted ? valuePath : null)));
+            reading.add(
+                    new Pending(source, source.confirmed(tree.read(source, key, isWhollyWanted ? valuePath : null))));
             unasked = beyond(low, high);
         } catch (RuntimeException e) {
             source.release();

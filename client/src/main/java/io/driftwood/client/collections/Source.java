@@ -20,24 +20,31 @@ import org.jspecify.annotations.Nullable;
 /**
  * The untyped reads of a scope or a transaction, so that collections can treat the two alike.
  *
+ * @param name is checked after each read that a stream gives entries from (B9)
  * @param isOwn whether it is a scope that was opened for one page, and is closed with it
  * @param asOfThen null unless a transaction's reads are to leave out its later changes
  */
-record Source(Context context, boolean isOwn, @Nullable BiFunction<Ref, ReadPath, CompletableFuture<View>> asOfThen) {
+record Source(
+        Context context,
+        Name name,
+        boolean isOwn,
+        @Nullable BiFunction<Ref, ReadPath, CompletableFuture<View>> asOfThen) {
     private static final Duration LEAST_DEADLINE = Duration.ofMillis(1);
 
     Source(Context context) {
-        this(context, false, null);
+        this(context, Name.NONE, false, null);
     }
 
-    static Source forOnePage(TypedScope scope) {
-        return new Source(scope, true, null);
+    static Source forOnePage(TypedScope scope, Name name) {
+        return new Source(scope, name, true, null);
     }
 
     /** A stream has the entries of when it was made, however far it has read ahead when its transaction changes them. */
-    static Source forStream(Context context) {
+    static Source forStream(Context context, Name name) {
+        name.joinIfTransaction(context);
         return new Source(
                 context,
+                name,
                 false,
                 context instanceof TypedTransaction tx ? tx.raw().readerAsOfNow() : null);
     }
@@ -96,10 +103,14 @@ record Source(Context context, boolean isOwn, @Nullable BiFunction<Ref, ReadPath
             Function<TypedTransaction, CompletableFuture<@Nullable View>> afresh) {
         View came = page.came(field);
         if (came != null && !came.mayHaveChangedSinceFound()) return CompletableFuture.completedFuture(came);
-        return value(page, field, valuePath)
-                .thenCompose(view -> context instanceof TypedScope scope && !view.isImmutable()
+        return confirmed(value(page, field, valuePath)
+                .<@Nullable View>thenCompose(view -> context instanceof TypedScope scope && !view.isImmutable()
                         ? scope.transactAsync(afresh)
-                        : CompletableFuture.completedFuture(view));
+                        : CompletableFuture.completedFuture(view)));
+    }
+
+    <T extends @Nullable Object> CompletableFuture<T> confirmed(CompletableFuture<T> read) {
+        return name.after(context, read);
     }
 
     <K, V> HeapEntry<K, V> entry(K key, View value, Class<V> type) {

@@ -22,7 +22,7 @@ public record ChangeSet(List<Access> reads, List<Access> writes, List<NewObject>
     public record NewObject(@Nullable Where place, byte[] image) {}
 
     /** Then its commit leaves nothing in doubt, however it ends. */
-    boolean onlyReads() {
+    public boolean onlyReads() {
         return writes.isEmpty() && created.isEmpty();
     }
 
