@@ -13,3 +13,8 @@
 **Tests.** `UnfinishedIndexTest`, and `LimitsTest.indexKeys`.
 
 **Cost.** Two new limits. Such a write takes up to a transaction for each key first, and leaves the tree with smaller leaves. An index's function runs once more for each write. Not measured.
+
+The limits weaken no promise. No document offered any number of keys: a write to an indexed map was a transaction, under a transaction's limits. These are those
+limits, applied when the value goes in and not when it can no longer come out. A `put` that replaces a value changes the keys of both, each perhaps in a leaf of its
+own on one shard, and twice 2,048 is the 4,096 objects that a transaction may lock there. The bytes likewise allow for the 4 MiB that a request may rewrite. Some larger values used to go
+into a small index, and are now refused, with no effect and by the limit's name. To accept them would break the promise that a key can be removed.

@@ -16,3 +16,7 @@ promise that it lasts its life.
 
 **Cost.** A program that asks for a longer life gets `BadArgumentException`, and must use a root or a map. A hostile one can still keep
 others from issuing tickets on a shard for a day.
+
+This narrows the API and no promise. Promise 3 says that a ticket lasts its stated life, and every ticket that is issued still does: a longer life is refused
+before there is a ticket, with no effect and by the limit's name, and is never cut short. No document offered a life without bound. Nor can one be had
+back. A ticket that must last its life and that nobody else may end keeps its place and its objects for as long, which was the bug, against promise 15.
