@@ -157,7 +157,9 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [collections-23](collections-23.md) | a `BigDecimal` key of 100 came back as 1E+2 | fixed |
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
 | [open-read-verdict](open-read-verdict.md) | The simulator took what an open read held for garbage | fixed |
+| [put-back-order](put-back-order.md) | a message that is put back can reach a rival consumer after a later one | **open** |
 | [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
 | [recovery-1](recovery-1.md) | a forced recovery that a restart cuts short must be forced again | **open** |
 | [starved-reader](starved-reader.md) | a leader never got to read its log for its followers | fixed |
+| [stranded-messages](stranded-messages.md) | a message that was taken for an abandoned receive was lost at an expiry or an exit | fixed |
 | [withdrawn-pre-vote](withdrawn-pre-vote.md) | a member that had given way still split the vote | fixed |

@@ -8,8 +8,8 @@
 
 **Cause.** To put a message back was to allocate it again, and others had used the room that the take freed. What was still kept at the end of `close` was dropped.
 
-**Fix.** `PUT_BACK` carries its message, and may pass the shard's limit by a sixteenth, up to 16 MiB. What still cannot go back is thrown from `close` or `closeAsync`, in an `UnreturnedMessagesException`, which says of each whether it may be back after all. Such a message's references are void, since the program has left. Where the JVM's exit closes the client, or `close` is called on its loop, there is nobody to throw to, and only a warning. A take that is never answered is still in doubt, as promise 10 says.
+**Fix.** `PUT_BACK` carries its message, and may pass the shard's limit by a sixteenth, up to 16 MiB. What still cannot go back is thrown from `close` or `closeAsync`, in an `UnreturnedMessagesException`, which says of each whether it may be back after all. Such a message's references are void, since the program has left. Where the JVM's exit closes the client, or `close` is called on its loop, there is nobody to throw to, and only a warning: see [stranded-messages](stranded-messages.md). A take that is never answered is still in doubt, as promise 10 says.
 
 **Tests.** `RequestsTest.t2AMessageGoesBackToAFullShard...`, `ChannelsTest.messagesThatCannotGoBack...` and `thoseWhoseWayBack...` fail without it. `ShardFuzzTest` models the overdraft.
 
-**Cost.** Protocol and log: the operands of `PUT_BACK`. A shard can be that much over its limit. `close` can throw, and the API gains that exception.
+**Cost.** Protocol and log: the operands of `PUT_BACK`. A shard can be that much over its limit, which no promise forbids: new objects are still refused at the limit. `close` can throw, and the API gains that exception.

@@ -9,8 +9,10 @@ import io.driftwood.wire.Refs;
 import java.lang.ref.Cleaner;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,8 +21,11 @@ import org.slf4j.LoggerFactory;
 final class Connection {
     private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
 
-    /** A little longer than it tries to put messages back, and then to leave. The loop may be the very thread that is waiting to exit. */
-    private static final long EXIT_MS = 6500;
+    /** For the loop to begin closing. It may be the very thread that is waiting to exit. */
+    private static final long EXIT_BEGINS_MS = 6500;
+
+    /** A little longer than it tries to put messages back, and then to leave. */
+    private static final long EXIT_MS = 33_500;
 
     final Engine engine;
     private final @Nullable EventLoop ownLoop;
@@ -58,14 +63,22 @@ final class Connection {
 
     /** A program that only vanished would hold up full cycles for the whole of its lease (T3). */
     private void closeAtExit() {
-        Thread hook = new Thread(
-                () -> closeAsync()
-                        .completeOnTimeout(null, EXIT_MS, TimeUnit.MILLISECONDS)
-                        .join(),
-                "driftwood-exit");
+        Thread hook = new Thread(this::exit, "driftwood-exit");
         unlessExiting(() -> Runtime.getRuntime().addShutdownHook(hook));
         var unused =
                 closed.thenRun(() -> unlessExiting(() -> Runtime.getRuntime().removeShutdownHook(hook)));
+    }
+
+    private void exit() {
+        CompletableFuture<Void> done = closeAsync();
+        CompletableFuture<Void> begun = done.copy();
+        engine.post(() -> begun.complete(null));
+        try {
+            begun.orTimeout(EXIT_BEGINS_MS, TimeUnit.MILLISECONDS).join();
+            done.orTimeout(EXIT_MS, TimeUnit.MILLISECONDS).join();
+        } catch (CompletionException tooLong) {
+            LOG.warn("the JVM is exiting, and the client's loop is stuck");
+        }
     }
 
     private static void unlessExiting(Runnable changeOfHooks) {
@@ -100,11 +113,16 @@ final class Connection {
     }
 
     private void left(List<StrandedMessage> messages) {
-        if (!hasLeft) stranded.set(messages);
+        if (!hasLeft) strand(messages);
         hasLeft = true;
         engine.stop();
         if (ownLoop == null) closed.complete(null);
         else ownLoop.close();
+    }
+
+    void strand(List<StrandedMessage> messages) {
+        stranded.updateAndGet(
+                earlier -> Stream.concat(earlier.stream(), messages.stream()).toList());
     }
 
     /** T2: once it has closed, throws the messages that it could not put back. Only the first caller gets them. */

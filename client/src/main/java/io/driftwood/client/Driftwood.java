@@ -182,8 +182,8 @@ public final class Driftwood implements AutoCloseable {
     }
 
     /**
-     * Lets go of every handle and leaves the cluster, after up to three seconds for putting back messages that it has
-     * taken for nobody. Calls in flight fail with {@link ClosedException}. This also
+     * Lets go of every handle and leaves the cluster, after up to three seconds for takes that have left, or 30 for putting
+     * back messages that it has taken for nobody. Calls in flight fail with {@link ClosedException}. This also
      * happens when the JVM exits, unless it is killed or {@link Options#stayOpenAtExit} was asked for.
      *
      * @throws UnreturnedMessagesException with the messages that it could not put back. It has closed all the same

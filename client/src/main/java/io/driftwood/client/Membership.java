@@ -1,5 +1,6 @@
 package io.driftwood.client;
 
+import io.driftwood.client.internal.channels.StrandedMessage;
 import io.driftwood.platform.Link;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,9 @@ final class Membership {
     private volatile CompletableFuture<Void> rejoined = CompletableFuture.completedFuture(null);
 
     private @Nullable Connection joining;
+    /** T2: what the expired program had taken for nobody, until it has a successor. */
+    private List<StrandedMessage> orphans = List.of();
+
     private volatile boolean closed;
 
     record Joined(Connection connection, int id, Scope automatic) {
@@ -86,6 +90,7 @@ final class Membership {
         if (closed) return;
         LOG.warn("program {} has expired, and its handles are void. Joining again", current.id);
         rejoined = new CompletableFuture<>();
+        orphans = current.engine().program.bequeathMessages();
         var unused = current.connection.closeAsync();
         tryToRejoin();
     }
@@ -116,6 +121,8 @@ final class Membership {
     private void succeedWith(Connection next) {
         synchronized (this) {
             if (closed) return;
+            next.engine.program.inheritMessages(orphans);
+            orphans = List.of();
             current = adopt(next);
             joining = null;
             rejoined.complete(null);
@@ -134,6 +141,9 @@ final class Membership {
     synchronized Connection close() {
         closed = true;
         rejoined.complete(null);
-        return joining == null ? current.connection : joining;
+        Connection last = joining == null ? current.connection : joining;
+        last.strand(orphans);
+        orphans = List.of();
+        return last;
     }
 }

@@ -3,7 +3,7 @@ package io.driftwood.client;
 import java.util.List;
 
 /**
- * The client has closed, but had messages that no receive was left to get, and that it could not put back in time. They are
+ * The client has closed, but had messages that no receive was left to get, and that it could not put back in time, or since its program had expired. They are
  * in this exception and nowhere else, so handle them, or send them again by another client.
  */
 public final class UnreturnedMessagesException extends DriftwoodException {

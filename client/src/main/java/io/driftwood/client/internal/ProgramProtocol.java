@@ -149,6 +149,16 @@ public final class ProgramProtocol implements Actor {
         channels.close(why, () -> close(why, () -> then.accept(channels.stranded())));
     }
 
+    /** See {@link ChannelTable#bequeath}. Unlike the other methods, it is for the callback that tells of an expiry. */
+    public List<StrandedMessage> bequeathMessages() {
+        return channels.bequeath();
+    }
+
+    /** The same, for the callback that tells of a join. */
+    public void inheritMessages(List<StrandedMessage> messages) {
+        channels.inherit(messages);
+    }
+
     /** The time when the current piece of the turn began. */
     public long now() {
         return loop.now();

@@ -145,6 +145,10 @@ final class ChannelReceiver {
         return takes.isEmpty() && kept.count() == 0;
     }
 
+    boolean hasMessages() {
+        return kept.count() > 0;
+    }
+
     void woken() {
         seemsEmpty = false;
         advance();
@@ -293,8 +297,16 @@ final class ChannelReceiver {
         advance();
     }
 
-    /** Returns the messages that it still had. */
-    List<StrandedMessage> failAll(CallFailure failure) {
+    List<StrandedMessage> kept() {
+        return kept.all();
+    }
+
+    /** A message that an earlier program of this client took, and that no receive has had. */
+    void inherit(byte[] image) {
+        kept.add(image, message -> false);
+    }
+
+    void failAll(CallFailure failure) {
         int inDoubt = takes.size() + kept.count();
         if (inDoubt > 0)
             LOG.warn(
@@ -302,11 +314,10 @@ final class ChannelReceiver {
                     inDoubt,
                     Refs.format(channel),
                     failure.message());
-        List<StrandedMessage> stranded = kept.end(failure);
+        kept.end(failure);
         waiters.removeIf(this::isGone);
         for (Waiter waiter : waiters) waiter.caller.failed(inDoubt-- > 0 ? failure.afterSending() : failure);
         waiters.clear();
-        return stranded;
     }
 
     private final class Take extends Request {

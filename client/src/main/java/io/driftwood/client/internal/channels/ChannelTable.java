@@ -14,17 +14,25 @@ import io.driftwood.client.internal.rpc.ShardSessions;
 import io.driftwood.wire.Refs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The channels that the program is sending to or waiting on at the moment (T2). */
 public final class ChannelTable {
+    private static final Logger LOG = LoggerFactory.getLogger(ChannelTable.class);
+
     // Each is long enough for a failover.
     private static final long CALL_OFF_NS = 1000 * MS;
     private static final long CLOSE_NS = 3000 * MS;
+
+    /** After so long a silent program may have been expired, and then no message could go back. */
+    private static final long PUT_BACK_NS = 30_000 * MS;
 
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
@@ -37,7 +45,10 @@ public final class ChannelTable {
     private final List<ChannelReceiver> lively = new ArrayList<>();
 
     private final ArrayDeque<Runnable> afterClose = new ArrayDeque<>();
+    /** The messages that no receiver has: those that were inherited, and once the program has ended, all. */
     private final List<StrandedMessage> stranded = new ArrayList<>();
+
+    private boolean hasBequeathed;
     private @Nullable CallFailure closing;
 
     public ChannelTable(ProgramLoop loop, Dispatcher dispatcher, ShardSessions sessions, ProgramRoots roots) {
@@ -100,12 +111,37 @@ public final class ChannelTable {
             caller.failed(closing);
             return;
         }
-        receivers
-                .computeIfAbsent(
-                        channel,
-                        key -> new ChannelReceiver(
-                                loop, dispatcher, roots, this, sessions.get(Refs.shard(channel)), channel))
-                .receive(holder, rootSet, untilNs, timeoutNs, caller);
+        receivers.computeIfAbsent(channel, this::newReceiver).receive(holder, rootSet, untilNs, timeoutNs, caller);
+    }
+
+    private ChannelReceiver newReceiver(long channel) {
+        var receiver = new ChannelReceiver(loop, dispatcher, roots, this, sessions.get(Refs.shard(channel)), channel);
+        // T1: only now does the program hold the channel, and so could put them back.
+        for (Iterator<StrandedMessage> each = stranded.iterator(); each.hasNext(); ) {
+            StrandedMessage message = each.next();
+            if (message.channel() != channel || !message.outlivesProgram()) continue;
+            receiver.inherit(message.image());
+            each.remove();
+        }
+        return receiver;
+    }
+
+    /** As the program expires, just before it {@link #end ends}. Gives up all its messages, for its successor to {@link #inherit}. */
+    public List<StrandedMessage> bequeath() {
+        strandAll();
+        hasBequeathed = true;
+        List<StrandedMessage> all = List.copyOf(stranded);
+        stranded.clear();
+        return all;
+    }
+
+    /** Before the first receive. */
+    public void inherit(List<StrandedMessage> messages) {
+        stranded.addAll(messages);
+    }
+
+    private void strandAll() {
+        if (!hasBequeathed) for (ChannelReceiver receiver : receivers.values()) stranded.addAll(receiver.kept());
     }
 
     /** The receive ends soon: with a message if one is on its way to it and comes in time, or else with nothing. */
@@ -116,10 +152,13 @@ public final class ChannelTable {
         loop.after(CALL_OFF_NS, () -> caller.done(null));
     }
 
-    /** Takes no more messages. Runs the task when all that were taken have reached a caller or are back, or that has taken too long, or the program has ended. */
+    /**
+     * Takes no more messages. Runs the task when all that were taken have reached a caller or are back, or that has taken too long, or
+     * the program has ended.
+     */
     public void close(CallFailure why, Runnable then) {
         afterClose.add(then);
-        if (closing == null) loop.afterEvenIfEnded(CLOSE_NS, this::closed);
+        if (closing == null) loop.afterEvenIfEnded(CLOSE_NS, this::stopWaitingForTakes);
         closing = why;
         for (ChannelReceiver receiver : List.copyOf(receivers.values())) receiver.close();
         if (loop.ended() != null || isSettled()) closed();
@@ -136,6 +175,13 @@ public final class ChannelTable {
 
     private boolean isSettled() {
         return receivers.values().stream().allMatch(ChannelReceiver::isSettled);
+    }
+
+    /** Messages in hand are worth a longer wait, since there may be nobody to hand them to, as when the JVM is exiting. */
+    private void stopWaitingForTakes() {
+        if (loop.ended() == null && receivers.values().stream().anyMatch(ChannelReceiver::hasMessages))
+            loop.afterEvenIfEnded(PUT_BACK_NS - CLOSE_NS, this::closed);
+        else closed();
     }
 
     /** Not at once, since a reply may be half read. */
@@ -168,7 +214,13 @@ public final class ChannelTable {
     public void end(CallFailure why) {
         for (ChannelSender sender : senders.values()) sender.failLaterSends(why);
         senders.clear();
-        for (ChannelReceiver receiver : List.copyOf(receivers.values())) stranded.addAll(receiver.failAll(why));
+        if (!stranded.isEmpty())
+            LOG.warn(
+                    "{} messages that were taken before an expiry have reached no receive: {}",
+                    stranded.size(),
+                    why.message());
+        strandAll();
+        for (ChannelReceiver receiver : List.copyOf(receivers.values())) receiver.failAll(why);
         if (closing != null) loop.afterEvenIfEnded(0, this::closed);
     }
 }

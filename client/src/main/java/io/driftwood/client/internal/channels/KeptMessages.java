@@ -117,17 +117,19 @@ final class KeptMessages {
         dispatcher.submit(putBack, deadlineNs);
     }
 
-    /** The program has ended. Returns all that it had, oldest first. */
-    List<StrandedMessage> end(CallFailure why) {
+    /** All of them, oldest first. */
+    List<StrandedMessage> all() {
         boolean hasLeft = putBack != null && putBack.hasLeft();
-        List<StrandedMessage> stranded = Stream.of(unclaimed, lent, returning)
+        return Stream.of(unclaimed, lent, returning)
                 .flatMap(Collection::stream)
                 .sorted(OLDEST_FIRST)
                 .map(message -> new StrandedMessage(channel, message.image(), hasLeft && returning.contains(message)))
                 .toList();
+    }
+
+    void end(CallFailure why) {
         for (TakenMessage message : lent) if (message.borrower != null) message.borrower.failed(why.afterSending());
         lent.clear();
-        return stranded;
     }
 
     private void hold(TakenMessage message) {

@@ -1,0 +1,170 @@
+package io.driftwood.embedded;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.client.ClosedException;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Message;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.client.Scope;
+import io.driftwood.client.UnreturnedMessagesException;
+import io.driftwood.testing.KnownBug;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Promise 10, for a message that was taken for a receive that has been given up. */
+@WithDriftwood
+@Timeout(120)
+class AbandonedReceivesTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    private static Ref openChannel(Scope scope, String name) {
+        Ref channel = scope.openChannel(Place.anywhere(), 16);
+        scope.setRoot(name, channel);
+        return channel;
+    }
+
+    private static Ref find(Scope scope, String name) {
+        return requireNonNull(scope.getRoot(name));
+    }
+
+    /** Leaves the program with the channel's first message, by closing the receive's scope just as that arrives. */
+    private static void abandonOne(Driftwood heap, String name) {
+        Ref channel = find(heap.scope(PATIENCE), name);
+        Scope brief = heap.scope(PATIENCE);
+        assertThrows(
+                ClosedException.class,
+                () -> brief.receive(channel, PATIENCE, message -> {
+                    brief.close();
+                    return CompletableFuture.completedFuture(message);
+                }));
+    }
+
+    private static void expireAndRejoin(EmbeddedCluster cluster, Driftwood heap) throws Exception {
+        CompletableFuture<Void> rejoined = new CompletableFuture<>();
+        heap.afterEachRejoin(() -> rejoined.complete(null));
+        cluster.expire(heap);
+        rejoined.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+    }
+
+    private static List<Long> drain(Driftwood heap, String name) throws InterruptedException {
+        List<Long> arrived = new ArrayList<>();
+        try (Scope scope = heap.scope(PATIENCE)) {
+            Ref channel = find(scope, name);
+            for (var next = scope.receive(channel, Duration.ZERO);
+                    next.isPresent();
+                    next = scope.receive(channel, Duration.ZERO)) arrived.add(number(next.get()));
+        }
+        return arrived;
+    }
+
+    private static long number(Message message) {
+        return message.view().getLong(0);
+    }
+
+    @Test
+    void afterAnExpiryItGoesToTheNextReceiveAndOnlyOnce(EmbeddedCluster cluster, Driftwood sender) throws Exception {
+        try (Scope scope = sender.scope(PATIENCE);
+                Driftwood consumer = cluster.connect()) {
+            Ref channel = openChannel(scope, "expiring");
+            scope.send(channel, Draft.of().longs(1));
+            scope.send(channel, Draft.of().longs(2));
+            abandonOne(consumer, "expiring");
+            expireAndRejoin(cluster, consumer);
+            expireAndRejoin(cluster, consumer);
+            assertEquals(List.of(1L, 2L), drain(consumer, "expiring"));
+            expireAndRejoin(cluster, consumer);
+            assertEquals(List.of(), drain(consumer, "expiring"));
+        }
+    }
+
+    @Test
+    void oneWhoseObjectsWentWithTheProgramIsHandedToWhoeverCloses(EmbeddedCluster cluster, Driftwood sender)
+            throws Exception {
+        try (Scope scope = sender.scope(PATIENCE)) {
+            Driftwood consumer = cluster.connect();
+            scope.send(
+                    openChannel(scope, "pointing"),
+                    Draft.of().refs(scope.allocate(Draft.of())).longs(1));
+            abandonOne(consumer, "pointing");
+            expireAndRejoin(cluster, consumer);
+            assertEquals(List.of(), drain(consumer, "pointing"));
+
+            var unreturned = assertThrows(UnreturnedMessagesException.class, consumer::close)
+                    .messages();
+            assertEquals(
+                    List.of(1L),
+                    unreturned.stream().map(each -> number(each.message())).toList());
+        }
+    }
+
+    @Test
+    void itGoesBackThoughItsShardIsAwayAsTheJvmExits() throws Exception {
+        try (EmbeddedCluster cluster = EmbeddedCluster.start()) {
+            Driftwood sender = cluster.connect();
+            Scope scope = sender.scope(PATIENCE);
+            scope.send(openChannel(scope, "exiting"), Draft.of().longs(1));
+            String java =
+                    Path.of(System.getProperty("java.home"), "bin", "java").toString();
+            Process consumer = new ProcessBuilder(
+                            java,
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            Exiting.class.getName(),
+                            String.join(",", cluster.seeds()))
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            try {
+                assertTrue(consumer.inputReader().lines().anyMatch("kept"::equals));
+                cluster.nodes().forEach(EmbeddedNode::kill);
+                consumer.getOutputStream().close();
+                Thread.sleep(8000);
+                cluster.nodes().forEach(EmbeddedNode::start);
+                assertEquals(0, consumer.waitFor());
+            } finally {
+                consumer.destroyForcibly();
+            }
+            assertEquals(List.of(1L), drain(sender, "exiting"));
+        }
+    }
+
+    static final class Exiting {
+        private Exiting() {}
+
+        static void main(String[] seeds) throws IOException {
+            abandonOne(Driftwood.connect(seeds), "exiting");
+            System.out.println("kept");
+            System.in.transferTo(OutputStream.nullOutputStream());
+        }
+    }
+
+    @Test
+    @KnownBug("put-back-order")
+    void aRivalConsumerNeverGetsItAfterALaterOne(EmbeddedCluster cluster, Driftwood rival) throws Exception {
+        try (Scope scope = rival.scope(PATIENCE)) {
+            Ref channel = openChannel(scope, "shared");
+            scope.send(channel, Draft.of().longs(1));
+            scope.send(channel, Draft.of().longs(2));
+            List<Long> arrived;
+            try (Driftwood leaving = cluster.connect()) {
+                abandonOne(leaving, "shared");
+                arrived = drain(rival, "shared");
+            }
+            arrived.addAll(drain(rival, "shared"));
+            assertEquals(List.of(1L, 2L), arrived);
+        }
+    }
+}
