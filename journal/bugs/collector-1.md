@@ -15,6 +15,6 @@ check saw it, because our replan keeps nothing and our heaps were too small for 
 free an object, and it tells both traces. `ArchitectureTest` holds the code to that. One seed in ten relinks long-lived trees while traces
 crawl, and the simulator's summary counts the sweeps that come under a local trace.
 
-**Tests.** `SweepUnderLocalTraceTest`, in three forms, and the planted bug `sweep-unseen-by-local-trace`.
+**Tests.** `SweepUnderLocalTraceTest`, in three forms, and the planted bug `sweep-unseen-by-local-trace`, which the simulator catches, and torture's `large-heap` too.
 
 **Cost.** While a local trace runs, a leader reads the fields of each object that a sweep frees. Not timed by itself.

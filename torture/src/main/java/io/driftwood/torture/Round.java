@@ -6,8 +6,10 @@ import io.driftwood.torture.check.LeaseCheck;
 import io.driftwood.torture.check.Promise;
 import io.driftwood.torture.fault.ClusterRepair;
 import io.driftwood.torture.fault.CoordinatorLinkCut;
+import io.driftwood.torture.fault.CostlyAttacks;
 import io.driftwood.torture.fault.CredentialRotation;
 import io.driftwood.torture.fault.DeadProgramScenario;
+import io.driftwood.torture.fault.LoadScenarios;
 import io.driftwood.torture.fault.MaintenanceScenario;
 import io.driftwood.torture.fault.MeasuredScenarios;
 import io.driftwood.torture.fault.MidCommitScenario;
@@ -111,12 +113,7 @@ final class Round {
                     throw new IllegalStateException(program.name() + " could not start its loads");
             }
             perform(faultsMs, live);
-            if (!context.options().ownsCluster()) return true;
-            return ClusterRepair.await(
-                    context.testbed(),
-                    poller,
-                    recorder,
-                    !context.testbed().nodes().containsAll(nodes));
+            return !context.options().ownsCluster() || awaitRepair(nodes);
         } finally {
             programs.forEach(program -> program.tell(ProgramProcess.STOP));
             for (ProgramProcess program : programs) {
@@ -124,6 +121,11 @@ final class Round {
                     broken(Promise.REFUSAL, program.name() + " hung or died; see its log");
             }
         }
+    }
+
+    private boolean awaitRepair(List<NodeProcess> before) {
+        return ClusterRepair.await(
+                context.testbed(), poller, recorder, !context.testbed().nodes().containsAll(before));
     }
 
     private void perform(long faultsMs, long live) {
@@ -154,6 +156,10 @@ final class Round {
                     .fromCoordinator(context.workers().getFirst());
         if (scenario == Scenario.MID_COMMIT) new MidCommitScenario(recorder, directory).perform(context.workers());
         if (scenario == Scenario.OVERLOAD) new OverloadScenario(poller, recorder, context.access()).perform();
+        if (scenario == Scenario.LARGE_HEAP) amongFaults(faultsMs).largeHeap(context.random());
+        if (scenario == Scenario.DEPARTURES) amongFaults(faultsMs).departures(root);
+        if (scenario == Scenario.COSTLY_ATTACKS)
+            new CostlyAttacks(context.testbed(), poller, recorder, context.access(), context.random()).perform();
         if (scenario == Scenario.TICKETS) ticketsAndRestore().tickets();
         if (scenario == Scenario.RESTORE) ticketsAndRestore().restore();
         if (scenario == Scenario.NEW_CREDENTIALS)
@@ -164,6 +170,16 @@ final class Round {
                             context.options().credentialFiles())
                     .perform();
         if (scenario.lanes() > 0) context.nemesis().run(recorder, scenario.lanes(), faultsMs);
+    }
+
+    private LoadScenarios amongFaults(long faultsMs) {
+        return new LoadScenarios(poller, recorder, context.access(), () -> {
+            BooleanSupplier going = StatusPoller.within(faultsMs);
+            List<NodeProcess> before = context.testbed().nodes();
+            context.nemesis().run(recorder, 1, faultsMs);
+            while (going.getAsBoolean()) Clock.sleepMs(100); // the deck may be empty
+            awaitRepair(before);
+        });
     }
 
     private TicketAndRestoreScenarios ticketsAndRestore() {

@@ -24,6 +24,12 @@ enum Scenario {
     MID_COMMIT,
     /** A program offers twice what the nodes can do. */
     OVERLOAD,
+    /** Replans keep their shipments, on a shard with millions of references. */
+    LARGE_HEAP,
+    /** Programs are interrupted, close with calls under way, and rejoin. */
+    DEPARTURES,
+    /** A hostile client sends few bytes that cost much. */
+    COSTLY_ATTACKS,
     COORDINATOR_CUT,
     TICKETS,
     RESTORE,
@@ -40,13 +46,13 @@ enum Scenario {
         return this != OUTSIDE_FAULTS && !onRequest().contains(this);
     }
 
-    /** How many faults from the deck go on at once. */
+    /** How many faults from the deck go on at once, after whatever is staged. */
     int lanes() {
         return switch (this) {
             case ONE_NODE_PAUSED, ALONE -> 1;
             case OVERLAPPING -> 3;
             case SHARD_OUTAGE, PROGRAM_OUTAGE, MAINTENANCE, PROGRAM_HALF_CUT, DIRECTORY_OUTAGE, OUTSIDE_FAULTS -> 0;
-            case OVERLOAD -> 0;
+            case OVERLOAD, LARGE_HEAP, DEPARTURES, COSTLY_ATTACKS -> 0;
             case MID_COMMIT, DEAD_PROGRAM, COORDINATOR_LINK_CUT, COORDINATOR_CUT, TICKETS, RESTORE, NEW_CREDENTIALS ->
                 0;
         };

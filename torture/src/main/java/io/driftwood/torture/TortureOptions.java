@@ -66,6 +66,9 @@ public record TortureOptions(
                                         Scenario.COORDINATOR_LINK_CUT,
                                         Scenario.MID_COMMIT,
                                         Scenario.OVERLOAD,
+                                        Scenario.LARGE_HEAP,
+                                        Scenario.DEPARTURES,
+                                        Scenario.COSTLY_ATTACKS,
                                         Scenario.COORDINATOR_CUT,
                                         Scenario.TICKETS,
                                         Scenario.RESTORE,
@@ -112,7 +115,10 @@ public record TortureOptions(
                 Scenario.DIRECTORY_OUTAGE,
                 Scenario.DEAD_PROGRAM,
                 Scenario.COORDINATOR_LINK_CUT,
-                Scenario.OVERLOAD));
+                Scenario.OVERLOAD,
+                Scenario.LARGE_HEAP,
+                Scenario.DEPARTURES,
+                Scenario.COSTLY_ATTACKS));
         scenarios.removeIf(scenario -> scenario.lanes() > 0 && scenario != Scenario.ONE_NODE_PAUSED
                 ? faults().isEmpty()
                 : !wants(scenario.word()));

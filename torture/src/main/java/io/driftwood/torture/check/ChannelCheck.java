@@ -27,6 +27,11 @@ public final class ChannelCheck {
         return check.match().or(check::order).or(check::sendersOrder);
     }
 
+    /** Only that each message which arrived was sent, and arrived once. */
+    static Optional<Violation> checkArrivals(List<Call> calls) {
+        return new ChannelCheck(calls).match();
+    }
+
     private Optional<Violation> match() {
         for (Call call : calls) {
             if (call.op().equals("send")) sends.put(call.value(), call);

@@ -52,6 +52,7 @@ public final class Checker {
                 .ifPresent(violations::add);
         for (List<Call> calls : history.byKey(LoadNames.MAIL))
             ChannelCheck.check(calls).ifPresent(violations::add);
+        ParcelCheck.check(history.of(LoadNames.PARCEL)).ifPresent(violations::add);
         violations.addAll(LedgerCheck.check(history));
         violations.addAll(ShellCheck.check(history));
         return violations;

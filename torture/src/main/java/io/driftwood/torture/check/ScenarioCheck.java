@@ -24,6 +24,11 @@ final class ScenarioCheck {
             if (served.result() == 0 && !hadOtherFault(history, served))
                 violations.add(new Violation(Promise.HOSTILE_CLIENTS, what, served));
         }
+        for (Call resident : history.of(LoadNames.WATCH, "resident")) {
+            String what = "%s took %d MiB, more than the manual says".formatted(resident.key(), resident.result());
+            if (resident.result() > resident.expect())
+                violations.add(new Violation(Promise.HOSTILE_CLIENTS, what, resident));
+        }
         for (Call scenario : history.of(LoadNames.WATCH, "tight-heap")) {
             history.calls().stream()
                     .filter(call -> call.note().startsWith("HeapFullException"))

@@ -14,6 +14,9 @@ import java.util.stream.Stream;
 
 /** Attacks by a {@link HostileClient}. It dials nodes directly, so no fault of the network spares them. */
 final class ClientFaults {
+    /** By docs/operations.md: torture's {@code memory}, what a node takes besides under load, and the buffers' budget. */
+    private static final int MAX_RESIDENT_MIB = 512 + 380 + 896;
+
     private ClientFaults() {}
 
     static void onNode(FaultContext context, String name, Consumer<HostileClient> attack) {
@@ -54,7 +57,14 @@ final class ClientFaults {
         HostileClient client = new HostileClient(
                 coordinator.realAddress(), members, shard, context.access().programCredentials());
         attack.accept(client);
-        context.details().add("shard %d at %s: %s".formatted(shard, victim.name(), client.describe()));
+        long residentMiB = victim.peakResidentMiB();
+        context.details()
+                .add("shard %d at %s: %s; %d MiB".formatted(shard, victim.name(), client.describe(), residentMiB));
+        context.recorder()
+                .begin(LoadNames.WATCH, "resident", victim.name())
+                .note(name)
+                .expect(MAX_RESIDENT_MIB)
+                .done(residentMiB);
         if (!client.landed())
             context.recorder()
                     .begin(LoadNames.WATCH, "skipped", "some of " + name)

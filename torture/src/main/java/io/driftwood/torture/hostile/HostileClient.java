@@ -3,8 +3,10 @@ package io.driftwood.torture.hostile;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.driftwood.torture.record.Clock;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -16,12 +18,15 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 
 /** One attack. The sizes are those that once ended nodes, or larger. */
 public final class HostileClient {
     private static final int ATTACK_S = 12;
     private static final int OK = 0;
     private static final int STRANGERS = 4_500;
+    private static final int GREEDY_STRANGERS = 1_350;
+    private static final int FRAMES_UNANSWERED = 64;
     private static final byte TLS_HANDSHAKE = 0x16;
     private static final int FRAME_TYPES = 48;
 
@@ -154,6 +159,58 @@ public final class HostileClient {
                 dialer.dial(victim).getOutputStream().write(TLS_HANDSHAKE);
                 blows.incrementAndGet();
             }
+            hold();
+        });
+    }
+
+    /** No credentials either, but the name of the cluster's authority, and a hello that the node must look into. */
+    public void greedyHellos() {
+        byte[] hello = GreedyHello.naming(dialer.authority());
+        swarm(GREEDY_STRANGERS, () -> {
+            while (dialer.isOpen()) {
+                try (Socket stranger = dialer.dial(victim)) {
+                    stranger.getOutputStream().write(hello);
+                    blows.incrementAndGet();
+                    stranger.getInputStream().transferTo(OutputStream.nullOutputStream());
+                } catch (IOException turnedAway) {
+                    Clock.sleepMs(20);
+                }
+            }
+        });
+    }
+
+    /** Each program sends all the frames that it may have unanswered, at once. */
+    public void costlyWrites() {
+        byte[] requests = CostlyRequests.lastName();
+        swarm(600, () -> burst(_ -> requests));
+    }
+
+    public void collidingClaims() {
+        AtomicInteger batches = new AtomicInteger();
+        byte[] withdrawals = CostlyRequests.failedWithdrawals();
+        swarm(
+                16,
+                () -> burst(
+                        sent -> sent == 0 ? CostlyRequests.collidingClaim(batches.getAndIncrement()) : withdrawals));
+    }
+
+    private void burst(IntFunction<byte[]> requests) throws IOException {
+        RawProgram program = join();
+        RawConnection leader = greet(victim);
+        awaitOthers();
+        for (int sent = 0; sent < FRAMES_UNANSWERED; sent++) {
+            program.write(leader, shard, requests.apply(sent));
+            blows.incrementAndGet();
+        }
+        while (dialer.isOpen()) countOutcome(leader);
+    }
+
+    public void collidingWaits() {
+        byte[] waits = CostlyRequests.collidingWaits();
+        swarm(16, () -> {
+            RawProgram program = join();
+            greet(victim).send(program.begin(RawProgram.WATCH, shard), waits);
+            blows.incrementAndGet();
             hold();
         });
     }

@@ -10,8 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLContext;
@@ -27,6 +28,7 @@ final class RawDialer implements AutoCloseable {
 
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final @Nullable SSLSocketFactory tls;
+    private final List<X509Certificate> authorities;
     private final String token;
     private volatile int version;
     private volatile boolean closed;
@@ -34,7 +36,8 @@ final class RawDialer implements AutoCloseable {
     /** @param credentials a program's directory, or empty */
     RawDialer(String credentials) {
         try {
-            tls = credentials.isEmpty() ? null : trusting(Path.of(credentials, "ca.pem"));
+            authorities = credentials.isEmpty() ? List.of() : read(Path.of(credentials, "ca.pem"));
+            tls = credentials.isEmpty() ? null : trusting(authorities);
             token = credentials.isEmpty()
                     ? ""
                     : Files.readString(Path.of(credentials, "token")).strip();
@@ -43,18 +46,29 @@ final class RawDialer implements AutoCloseable {
         }
     }
 
-    private static SSLSocketFactory trusting(Path pem) throws IOException, GeneralSecurityException {
+    private static List<X509Certificate> read(Path pem) throws IOException, GeneralSecurityException {
+        try (InputStream in = Files.newInputStream(pem)) {
+            return CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
+                    .map(X509Certificate.class::cast)
+                    .toList();
+        }
+    }
+
+    private static SSLSocketFactory trusting(List<X509Certificate> authorities)
+            throws IOException, GeneralSecurityException {
         KeyStore store = KeyStore.getInstance("PKCS12");
         store.load(null, null);
-        try (InputStream in = Files.newInputStream(pem)) {
-            for (Certificate authority : CertificateFactory.getInstance("X.509").generateCertificates(in))
-                store.setCertificateEntry("authority " + store.size(), authority);
-        }
+        for (X509Certificate authority : authorities) store.setCertificateEntry("authority " + store.size(), authority);
         TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
         trust.init(store);
         SSLContext context = SSLContext.getInstance("TLSv1.3");
         context.init(null, trust.getTrustManagers(), null);
         return context.getSocketFactory();
+    }
+
+    /** The name of a secured cluster's authority. */
+    byte[] authority() {
+        return authorities.getFirst().getSubjectX500Principal().getEncoded();
     }
 
     boolean isOpen() {

@@ -8,6 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 final class RawProgram {
     static final int READ = 0;
     static final int WRITE = 1;
+    static final int WATCH = 9;
     static final int JOIN = 13;
     private static final int REPLY = 2;
     private static final int REDIRECT = 3;

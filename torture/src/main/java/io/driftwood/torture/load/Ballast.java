@@ -25,10 +25,7 @@ public final class Ballast implements AutoCloseable {
         session = FixtureManager.connect(access, recorder);
         place = Place.onShard(shard);
         pieces = (int) (bytes / PIECE_BYTES);
-        Place elsewhere = Place.onShard(session.shards().stream()
-                .filter(other -> other != shard)
-                .findFirst()
-                .orElseThrow());
+        Place elsewhere = session.shardOtherThan(shard);
         Scope held = session.heap.scope(); // until the session closes
         table = session.insist(() -> session.allocate(held, elsewhere, Draft.of(0, pieces, 0, 0)));
         while (replaced.get() < pieces) {

@@ -38,11 +38,18 @@ public record ClusterAccess(List<String> seeds, String operatorCredentials, Stri
 
     /** Keeps trying for as long as it is wanted. */
     Optional<Driftwood> connect(String name, long leaseMs, BooleanSupplier wanted) {
+        Options options = options(programCredentials).name(name).neverRejoin();
+        return connect(leaseMs == DEFAULT_LEASE ? options : options.lease(Duration.ofMillis(leaseMs)), wanted);
+    }
+
+    Optional<Driftwood> connectRejoining(String name, BooleanSupplier wanted) {
+        return connect(options(programCredentials).name(name), wanted);
+    }
+
+    private static Optional<Driftwood> connect(Options options, BooleanSupplier wanted) {
         while (wanted.getAsBoolean()) {
             try {
-                Options options = options(programCredentials).name(name);
-                return Optional.of(Driftwood.connect(
-                        leaseMs == DEFAULT_LEASE ? options : options.lease(Duration.ofMillis(leaseMs))));
+                return Optional.of(Driftwood.connect(options));
             } catch (RefusedException e) {
                 Clock.sleepMs(200);
             }
@@ -52,7 +59,6 @@ public record ClusterAccess(List<String> seeds, String operatorCredentials, Stri
 
     private Options options(String credentials) {
         Options options = Options.seeds(seeds)
-                .neverRejoin()
                 .deadline(Duration.ofMillis(OutcomeCheck.DEADLINE_MS))
                 .connectTimeout(Duration.ofSeconds(10));
         return credentials.isEmpty() ? options : options.credentials(Path.of(credentials));

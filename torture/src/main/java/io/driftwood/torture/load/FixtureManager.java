@@ -114,7 +114,7 @@ public record FixtureManager(ClusterAccess access, Recorder recorder) {
         return roots;
     }
 
-    private static String setRoot(RecordingSession session, Scope scope, String root, @Nullable Ref value) {
+    static String setRoot(RecordingSession session, Scope scope, String root, @Nullable Ref value) {
         return session.insist(() -> {
             session.step("root", root, () -> scope.replaceRoot(root, value));
             return root;

@@ -98,6 +98,11 @@ final class RecordingSession implements AutoCloseable {
         return Place.onShard(any(shards));
     }
 
+    Place shardOtherThan(int shard) {
+        return Place.onShard(
+                shards.stream().filter(other -> other != shard).findFirst().orElseThrow());
+    }
+
     Recorder recorder() {
         return recorder;
     }
@@ -312,12 +317,22 @@ final class RecordingSession implements AutoCloseable {
         stopping = true;
         tasks.shutdown();
         awaitTasks();
+        closeAtOnce();
+    }
+
+    /** With whatever calls are under way. */
+    void closeAtOnce() {
+        stopping = true;
+        tasks.shutdown();
         closing = true;
-        heap.close();
-        if (!awaitTasks())
-            begin(LoadNames.WATCH, "broken", "REFUSAL")
-                    .note("a call of " + recorder.who() + " hung, and did not end even when the client was closed")
-                    .done(0);
+        try {
+            heap.close();
+        } finally {
+            if (!awaitTasks())
+                begin(LoadNames.WATCH, "broken", "REFUSAL")
+                        .note("a call of " + recorder.who() + " hung, and did not end even when the client was closed")
+                        .done(0);
+        }
     }
 
     private boolean awaitTasks() {

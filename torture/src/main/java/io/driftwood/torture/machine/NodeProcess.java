@@ -135,6 +135,19 @@ public final class NodeProcess implements AutoCloseable {
         if (process != null) Os.resume(process);
     }
 
+    /** The most memory that it has had resident since it started; 0 if it is not running. */
+    public long peakResidentMiB() {
+        Process current = process;
+        if (current == null) return 0;
+        try (Stream<String> status = Files.lines(Path.of("/proc/" + current.pid() + "/status"))) {
+            return status.filter(entry -> entry.startsWith("VmHWM:"))
+                    .mapToLong(entry -> Long.parseLong(entry.replaceAll("\\D", "")) >> 10)
+                    .sum();
+        } catch (IOException | UncheckedIOException ended) {
+            return 0;
+        }
+    }
+
     /** How it ended, if it did so without being told to. */
     public Optional<String> death() {
         Process current = process;

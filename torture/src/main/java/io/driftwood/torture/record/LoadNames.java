@@ -43,6 +43,12 @@ public final class LoadNames {
     /** {@code send} and {@code take} on channels. */
     public static final String MAIL = "mail";
 
+    /** The same on a channel whose receives are given up, and the {@code audit} that has emptied it. */
+    public static final String PARCEL = "parcel";
+
+    /** {@code replan} and {@code read} of a few orders whose shipments are kept. */
+    public static final String SHIPMENT = "shipment";
+
     /** The shell game: {@code put}, {@code pick} and {@code swap} of peas. */
     public static final String SHELL = "shell";
 
@@ -71,7 +77,7 @@ public final class LoadNames {
     public static final String WATCH = "watch";
 
     private static final Set<String> NOT_CALLS = Set.of(LEDGER, LEASE, CONTROL, FAULT, WATCH);
-    private static final Set<String> SEVERAL_CALLS = Set.of(REPLAN, MAP, LIST, YARD, FOLLOW);
+    private static final Set<String> SEVERAL_CALLS = Set.of(REPLAN, MAP, LIST, YARD, FOLLOW, SHIPMENT);
 
     private LoadNames() {}
 
