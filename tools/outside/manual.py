@@ -37,6 +37,19 @@ def restore(rig):
     rig.start(*rig.nodes)
 
 
+def loses_nothing(rig, gone):
+    """What `recover --gone` says before it does anything."""
+    said = rig.command("recover", f"--gone={gone.address}").stdout
+    return "Nothing confirmed can be lost" in said and "MAY BE LOST" not in said
+
+
+def recover_without(rig, gone, wait):
+    """Accepts any loss that it names. Whether it has finished."""
+    names = "--gone=" + ",".join(node.address for node in gone)
+    losses = re.search(r"--force --accept-loss ([\d,]+)", rig.command("recover", names).stdout)
+    return rig.command("recover", names, "--force", f"--wait={wait}", *[f"--accept-loss={losses[1]}"] if losses else []).returncode == 0
+
+
 def force_directory(rig):
     """Whether it was done. It may be refused."""
     return rig.command("recover", "0", "--force").returncode == 0

@@ -1,7 +1,9 @@
 """What the faults are made of."""
 import contextlib, os, random, shutil, time
-import power
+import manual, power
 from rig import Box, Stuck, now, sh
+
+LEASE = 10
 
 
 class Nemesis:
@@ -66,6 +68,9 @@ class Nemesis:
             if now() > end: return
             time.sleep(0.02)
 
+    def _await_ready(self, program):
+        self._await(lambda: os.path.exists(f"{self.rig.home}/ready-{program.life}"), 60, f"program {program.life} is not ready after a minute")
+
     def _await_refilling(self, node):
         """Until the node has been sent some megabytes, of the tens that it needs."""
         before, wanted = node.received(), self.dice.uniform(1e6, 15e6)
@@ -117,6 +122,15 @@ class Nemesis:
         self.rig.kill(node)
         self.nodes.remove(node)
         shutil.rmtree(node.data)
+
+    def _destroy_if_nothing_is_lost(self, dead, spare):
+        self.notes["destroyed"] = manual.loses_nothing(self.rig, dead)
+        if self.notes["destroyed"]:
+            self._remove_node(dead)
+            self._command("recover", f"--gone={dead.address}", "--force", "--wait=2m")
+        else:
+            self.rig.start(dead)
+            self._retire(spare)
 
     def _retire(self, *nodes):
         for node in nodes:

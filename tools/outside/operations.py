@@ -1,5 +1,5 @@
 """Faults in which an operator takes part: growth, new seeds, restores and forced recoveries. The steps themselves are in manual.py."""
-import signal, time
+import signal, threading, time
 import manual
 from nemesis import Nemesis
 from rig import Stuck, sh
@@ -79,14 +79,51 @@ class Operations(Nemesis):
         self.rig.kill(b)
         new = self._add_node()
         time.sleep(6)
-        said = self.rig.command("recover", f"--gone={b.address}").stdout
-        self.notes["destroyed"] = "Nothing confirmed can be lost" in said and "MAY BE LOST" not in said
-        if self.notes["destroyed"]:
-            self._remove_node(b)
-            self._command("recover", f"--gone={b.address}", "--force", "--wait=2m")
+        self._destroy_if_nothing_is_lost(b, new)
+
+    def restart_during_recovery(self):
+        """As gone_for_good, but the power fails while the group is being forced on."""
+        gone, other = self.dice.sample([node for node in self._shard()[1] if node is not self.nodes[0]], 2)
+        self._remove_node(gone)
+        self.rig.kill(other)
+        self.rig.start(other)
+        self._cut_a_recovery_short([gone])
+
+    def restart_during_recovery_of_two(self):
+        """Two of a shard's nodes are destroyed, one after the other. So each group's last member has all that was confirmed, and nothing may be lost, whatever `recover` fears."""
+        gone = self.dice.sample([node for node in self._shard()[1] if node is not self.nodes[0]], 2)
+        for node in gone:
+            self._remove_node(node)
+            time.sleep(4)
+        self._cut_a_recovery_short(gone)
+
+    def _cut_a_recovery_short(self, gone):
+        """To repeat the command must be enough, and force no group twice. A group that asks for more gets it, so that the run can go on."""
+        epochs = lambda s: {group["id"]: group["epoch"] for group in s["shards"]}
+        before, new = epochs(self.rig.whole), [self._add_node() for _ in gone]
+        time.sleep(6)
+        command = threading.Thread(target=manual.recover_without, args=(self.rig, gone, "15s"))
+        command.start()
+        for node in new:
+            node.disk(self.dice.choice("vvs"))
+        self._await(lambda: any(epoch > before.get(shard, 0) for shard, epoch in epochs(self.rig.status()).items()), 15)
+        self._hold(0, 0.5)
+        dead = self.dice.choice([new, self.nodes])
+        self._cut_power(dead)
+        self.notes.update(also="D10", restarted=[node.number for node in dead])
+        self._restart(dead)
+        command.join()
+        for _ in range(4):
+            if manual.recover_without(self.rig, gone, "40s"): break
+            asking = manual.groups_that_ask(self.rig.status())
+            if asking: self.notes["asked_again"] = asking
+            manual.vouch_for(self.rig, asking)
         else:
-            self.rig.start(b)
-            self._retire(new)
+            raise Stuck("recover --gone has not finished in four more tries")
+        if any("--all-started" in problem for problem in self.rig.status()["problems"]): manual.say_all_started(self.rig)
+        self.rig.await_whole()
+        twice = [shard for shard, epoch in epochs(self.rig.whole).items() if epoch > before.get(shard, 0) + 1]
+        if twice: self.notes["forced_again"] = twice
 
     def forced_directory(self):
         """Most of the directory's nodes are down, and it is forced on from the rest. Then they return."""

@@ -1,0 +1,58 @@
+"""Programs that leave with messages that they took for nobody, and collections that are deleted under their writers."""
+import time
+from nemesis import LEASE, Nemesis
+from rig import Box
+
+
+class Leaving(Nemesis):
+    def returned_messages(self):
+        """Clients give up receives and close, one after another. Meanwhile a node dies, and others stand still."""
+        with self._beside("returns"):
+            time.sleep(4)
+            self.kill()
+            self.rig.await_whole()
+            self.short_pauses()
+
+    def close_with_kept_messages(self):
+        for trouble in ("nothing wrong", "its leader killed", "no answers", "no network"):
+            self._leave("closes", trouble)
+
+    def exit_with_kept_messages(self):
+        """It leaves closing to the JVM's exit."""
+        for trouble in ("nothing wrong", "its leader killed", "no network"):
+            self._leave("exits", trouble)
+
+    def expire_with_kept_messages(self):
+        """It lives on, joins again, and closes in good order."""
+        for trouble in ("an eviction behind it", "an expiry behind it"):
+            self._leave("closes", trouble)
+
+    def _leave(self, how, trouble):
+        self.rig.await_whole()
+        shard, (leader, *_) = self._shard()
+        box = self.spare_box = getattr(self, "spare_box", None) or Box(self.rig, 110)
+        program = self.rig.run(how, shard, box)
+        self.notes.setdefault("left", {})[program.life] = f"{how} with {trouble}"
+        self._await_ready(program)
+        if trouble == "its leader killed": self.rig.kill(leader)
+        if trouble in ("no answers", "no network", "an expiry behind it"): box.deaf_to(self.nodes)
+        if trouble in ("no network", "an expiry behind it"):
+            for node in self.nodes:
+                node.deaf_to([box])
+        if trouble == "an eviction behind it":
+            self.rig.evict(program)
+            time.sleep(3)
+        if trouble == "an expiry behind it":
+            time.sleep(LEASE + 3)
+            self._mend()
+            box.drop()
+            time.sleep(5)
+        self.rig.stop(program)
+        self._mend()
+        box.drop()
+        if not leader.process: self.rig.start(leader)
+
+    def removed_collections(self):
+        with self._beside("doomed"), self._beside("remover"):
+            time.sleep(8)
+            self.kill()
