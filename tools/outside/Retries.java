@@ -55,13 +55,13 @@ final class Retries {
         Call.require(found <= expected + inDoubt, "G9 G2 B2", root + " is " + found + " after " + expected + " adds: one landed that had been read to be missing, or was refused");
     }
 
+    /** Each write is a call of its own, since a late outcome stands for the result of the whole call. */
     private Ref find(World world, Scope scope) {
-        return new Call("retry", "find").with("many", true).writing().run(() -> {
-            if (made == 0 && scope.getRoot(root) == null) {
-                Ref twin = scope.allocate(world.shard(number + 1), Draft.of().longs(0));
-                scope.compareAndSetRoot(root, null, scope.allocate(world.shard(number), Draft.of().longs(0).refs(twin)));
-            }
-            return scope.getRoot(root);
-        }, found -> Call.require(found != null, "B1 G1", "the root " + root + " is gone"));
+        if (made == 0 && new Call("retry", "find").run(() -> scope.getRoot(root)) == null) {
+            Ref twin = new Call("retry", "make").writing().run(() -> scope.allocate(world.shard(number + 1), Draft.of().longs(0)));
+            Ref counter = new Call("retry", "make").writing().run(() -> scope.allocate(world.shard(number), Draft.of().longs(0).refs(twin)));
+            new Call("retry", "name").writing().run(() -> scope.compareAndSetRoot(root, null, counter));
+        }
+        return new Call("retry", "find").run(() -> scope.getRoot(root), found -> Call.require(found != null, "B1 G1", "the root " + root + " is gone"));
     }
 }
