@@ -31,8 +31,8 @@ An operator can still force again without that survivor. A forced map's version 
 
 ## Limits
 
-- Nodes that were named as missing, but are only cut off, may go on serving. What both sides then do can't be joined.
+- Nodes that were named as missing, but are only cut off, may go on serving. What both sides then do [can't be joined](bugs/recovery-3.md), but it is [kept and reported](bugs/recovery-2.md).
 - A forced map that began on a former member, or with no survivor at all, is not void once the old epoch has gone on. No shard is lost, but programs are expired, and cycles wait.
 - A shard that was only half founded, and that a lost map may have opened, waits for `recover SHARD`.
-- If the only survivors were away for the whole of an earlier forced recovery, the epoch repeats, and so may the ids of programs. Cycle numbers don't: they pass any that a shard reports.
+- If the only survivors were away for the whole of an earlier forced recovery, the epoch repeats. The numbers of cycles and [the ids of programs](bugs/recovery-5.md) don't: they pass any that a shard reports.
 - A shard that a lost map may have opened is listed as open, and gets the fence a moment later. Until then an expired program can use it, though it can't link anything from another shard to what it makes there.

@@ -99,8 +99,8 @@ An *old* disk can't be told from a good one, so two at once can lose writes unno
 ## Forced recovery
 
 An operator's command raises the placement's *epoch*, which is the high half of every term. A member that hears of it
-retires. Then comes a level-up among the placement's nodes. A member of an older epoch that returns later discards its
-copy, since it may have committed what the group went on without. Until they hear of the new epoch, two old members that
+retires. Then comes a level-up among the placement's nodes. A member of an older epoch that returns later can't use its
+copy, since it may have committed what the group went on without. If so, it [keeps it for an operator](bugs/recovery-2.md). Until they hear of the new epoch, two old members that
 were only cut off still serve each other: force only when they are really gone.
 
 ## What it costs

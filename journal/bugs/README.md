@@ -160,6 +160,11 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [put-back-order](put-back-order.md) | a message that is put back can reach a rival consumer after a later one | **open** |
 | [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
 | [recovery-1](recovery-1.md) | a forced recovery that a restart cuts short must be forced again | **open** |
+| [recovery-2](recovery-2.md) | the writes of members that a forced recovery had left out were deleted when they came back, under "All is well" | fixed |
+| [recovery-3](recovery-3.md) | a shard that is forced on without members that are only cut off has two pasts, of which one is served | **open** |
+| [recovery-4](recovery-4.md) | a directory that had been forced on without could free what the new one's programs held | fixed |
+| [recovery-5](recovery-5.md) | two programs could get one id, after the directory had been forced twice | fixed |
+| [shards-7](shards-7.md) | `get` could show a committed object as a reserved blank | fixed |
 | [starved-reader](starved-reader.md) | a leader never got to read its log for its followers | fixed |
 | [stranded-messages](stranded-messages.md) | a message that was taken for an abandoned receive was lost at an expiry or an exit | fixed |
 | [withdrawn-pre-vote](withdrawn-pre-vote.md) | a member that had given way still split the vote | fixed |

@@ -45,14 +45,14 @@ public final class ObjectText {
         }
     }
 
-    /** @throws BadArgumentException if there is no such object, or a transaction keeps it locked */
+    /** @throws BadArgumentException if there is no such object, or a transaction keeps it locked or blank */
     static byte[] image(Operator operator, ClusterStatus status, long ref) {
         long deadlineNs = System.nanoTime() + LOCK_PATIENCE_NS;
         while (true) {
             try {
                 return imageNow(operator, status, ref);
             } catch (BadArgumentException refusal) {
-                if (!says(refusal, AdminCommand.LOCKED_OBJECT) || System.nanoTime() - deadlineNs > 0) throw refusal;
+                if (!isUndecided(refusal) || System.nanoTime() - deadlineNs > 0) throw refusal;
                 LockSupport.parkNanos(LOCK_POLL_NS);
             }
         }
@@ -63,11 +63,15 @@ public final class ObjectText {
             imageNow(operator, status, ref);
             return true;
         } catch (BadArgumentException refusal) {
-            if (says(refusal, AdminCommand.LOCKED_OBJECT)) return true;
+            if (isUndecided(refusal)) return true;
             // A node that has just stopped leading refuses too, and that says nothing of the object.
             if (says(refusal, AdminCommand.NO_SUCH_OBJECT)) return false;
             throw refusal;
         }
+    }
+
+    private static boolean isUndecided(BadArgumentException refusal) {
+        return says(refusal, AdminCommand.LOCKED_OBJECT) || says(refusal, AdminCommand.BLANK_OBJECT);
     }
 
     private static boolean says(BadArgumentException refusal, String words) {
@@ -82,7 +86,6 @@ public final class ObjectText {
 
     private static String kind(Types types, int type) {
         return switch (type) {
-            case ObjectLayout.BLANK -> "a reserved blank";
             case ObjectLayout.CHANNEL -> "a channel (first cell, last cell; length, capacity)";
             case ObjectLayout.CELL -> "a cell of a channel (next cell, message; the message's type)";
             case ObjectLayout.MESSAGE -> "a message in a channel,";

@@ -64,6 +64,14 @@ public sealed interface DirectoryRecord {
         }
     }
 
+    /** Counts every program id up to this one as given out: another past of the directory may have given it. */
+    record SkipPrograms(int program) implements DirectoryRecord {
+        @Override
+        public void write(Writer out) {
+            out.code(DirectoryRecordType.SKIP_PROGRAMS).i32(program);
+        }
+    }
+
     /** @param full whether no party was absent from it */
     record CompleteCycle(long cycle, boolean full, long tookMs) implements DirectoryRecord {
         @Override
@@ -80,6 +88,7 @@ public sealed interface DirectoryRecord {
             case EXPIRE_PROGRAM -> new ExpireProgram(in.i32(), in.i64());
             case BEGIN_CYCLE -> new BeginCycle(OutageBoundary.read(in));
             case SKIP_CYCLES -> new SkipCycles(in.i64());
+            case SKIP_PROGRAMS -> new SkipPrograms(in.i32());
             case COMPLETE_CYCLE -> new CompleteCycle(in.i64(), in.bool(), in.i64());
         };
     }

@@ -12,7 +12,8 @@ enum DirectoryRecordType implements Coded {
     EXPIRE_PROGRAM(3),
     BEGIN_CYCLE(4),
     COMPLETE_CYCLE(5),
-    SKIP_CYCLES(10);
+    SKIP_CYCLES(10),
+    SKIP_PROGRAMS(11);
 
     private static final Codes<DirectoryRecordType> CODES = Codes.of(DirectoryRecordType.class);
 

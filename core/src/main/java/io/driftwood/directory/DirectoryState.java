@@ -1,5 +1,6 @@
 package io.driftwood.directory;
 
+import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.coordinator.DirectoryView;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Invariants;
@@ -7,6 +8,7 @@ import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** The directory's replicated state, and what each {@link DirectoryRecord} does to it. */
 public final class DirectoryState {
@@ -15,8 +17,8 @@ public final class DirectoryState {
 
     private static final int CYCLE_EPOCH_SHIFT = 40;
 
-    /** More ids and numbers than lost entries can have given out. */
-    private static final int LOST_IDS = 1 << 20;
+    /** More cycles than lost entries can have begun. */
+    private static final int LOST_CYCLES = 1 << 20;
 
     public final ProgramTable programs = new ProgramTable();
     private ClusterIdentity identity = ClusterIdentity.NONE;
@@ -25,6 +27,11 @@ public final class DirectoryState {
 
     /** Not replicated: it is only asked about departures within one term (Q4). */
     public boolean departuresKeptBoundary;
+
+    /** Where an epoch's program ids begin. It is random, since survivors that missed a forced recovery use its epoch again. */
+    public static int drawProgramOffset(int epoch, RandomGenerator random) {
+        return (epoch << PROGRAM_EPOCH_SHIFT) + random.nextInt(1 << (PROGRAM_EPOCH_SHIFT - 1));
+    }
 
     public ClusterIdentity identity() {
         return identity;
@@ -62,6 +69,7 @@ public final class DirectoryState {
                         : next;
             }
             case DirectoryRecord.SkipCycles(long cycle) -> cycles = cycles.begin(Math.max(cycles.begun(), cycle));
+            case DirectoryRecord.SkipPrograms(int program) -> programs.skipTo(program);
             case DirectoryRecord.CompleteCycle(long cycle, boolean full, long tookMs) ->
                 cycles = cycles.complete(cycle, full, tookMs);
         }
@@ -77,9 +85,8 @@ public final class DirectoryState {
         // Entries have been lost. A program that joined in one has a key that still works, and a shard may have seen a
         // cycle that began in one: so neither kind of number may be given out again. Such programs count as expired.
         long epoch = next.map().directoryGroup().epoch();
-        long highest = Math.max(programs.highest(), epoch << PROGRAM_EPOCH_SHIFT) + LOST_IDS;
-        programs.skipTo((int) Math.min(highest, Integer.MAX_VALUE));
-        cycles = cycles.begin(Math.max(cycles.begun(), epoch << CYCLE_EPOCH_SHIFT) + LOST_IDS);
+        programs.skipTo(ExpiredPrograms.pastLostIds(Math.max(programs.highest(), epoch << PROGRAM_EPOCH_SHIFT)));
+        cycles = cycles.begin(Math.max(cycles.begun(), epoch << CYCLE_EPOCH_SHIFT) + LOST_CYCLES);
         boundary = OutageBoundary.NONE;
     }
 

@@ -13,6 +13,19 @@ import java.util.Arrays;
 public record ExpiredPrograms(int highest, int[] live) {
     public static final ExpiredPrograms NONE = new ExpiredPrograms(0, new int[0]);
 
+    /** More ids than lost entries can have given out, and than programs that can join while a fence is on its way. */
+    private static final int LOST_IDS = 1 << 20;
+
+    /** The highest id of a directory that knows of this one, and may have lost entries. */
+    public static int pastLostIds(long highest) {
+        return (int) Math.min(highest + LOST_IDS, Integer.MAX_VALUE);
+    }
+
+    /** Whether the other is from a directory that has been forced on since, which this one's has not heard of. */
+    public boolean isOvertakenBy(ExpiredPrograms other) {
+        return other.highest - highest > LOST_IDS / 2;
+    }
+
     public boolean excludes(int program) {
         return program <= highest && Arrays.binarySearch(live, program) < 0;
     }

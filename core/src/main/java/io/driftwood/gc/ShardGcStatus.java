@@ -10,6 +10,7 @@ import io.driftwood.wire.Writer;
  * @param passive nothing is grey, and every mark sent or queued up to the latest activity is acknowledged
  * @param boundary the one that the shard still keeps, or 0 (Q4)
  * @param limitBytes see {@link GcLog#limitBytes}
+ * @param highestProgram that of its fence
  */
 public record ShardGcStatus(
         int shard,
@@ -22,7 +23,8 @@ public record ShardGcStatus(
         long objects,
         long bytes,
         long allocated,
-        long limitBytes) {
+        long limitBytes,
+        int highestProgram) {
     public void write(Writer out) {
         out.u16(shard)
                 .i64(term)
@@ -31,7 +33,7 @@ public record ShardGcStatus(
                 .i64(activityCount)
                 .bool(passive)
                 .i64(boundary);
-        out.i64(objects).i64(bytes).i64(allocated).i64(limitBytes);
+        out.i64(objects).i64(bytes).i64(allocated).i64(limitBytes).i32(highestProgram);
     }
 
     public static ShardGcStatus read(Reader in) {
@@ -46,6 +48,7 @@ public record ShardGcStatus(
                 in.i64(),
                 in.i64(),
                 in.i64(),
-                in.i64());
+                in.i64(),
+                in.i32());
     }
 }

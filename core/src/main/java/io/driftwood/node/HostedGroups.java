@@ -67,6 +67,9 @@ final class HostedGroups {
                 self.storage,
                 group -> group.id() == Refs.DIRECTORY ? new DirectoryMember(group, host) : new Shard(group, context),
                 settings.replication());
+        // Shards are listed again from their reports, and programs that only lost entries had are told that they have
+        // expired.
+        replication.markAsReplaceable(Refs.DIRECTORY);
         NodeEntry listed = self.map().nodeAt(settings.address());
         if (listed != null && listed.memoryLimitBytes() > settings.memoryLimitBytes()) {
             LOG.info("This node has less memory than before, so it loads only the members that fit");
@@ -248,6 +251,11 @@ final class HostedGroups {
         @Override
         public void vouch(int group, Identity process) {
             replication.vouch(group, process);
+        }
+
+        @Override
+        public void giveUp(int group, Identity process) {
+            replication.giveUp(group, process);
         }
 
         @Override

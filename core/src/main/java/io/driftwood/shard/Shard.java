@@ -79,11 +79,18 @@ public final class Shard implements StateMachine {
             // X7. Neither image of a locked object will do: its home may have committed, and may not.
             LockTable.Prepared writer = state.locks.writerOf(ref);
             if (!contains(ref)) refusal.accept(AdminCommand.NO_SUCH_OBJECT);
+            else if (isBlank(ref))
+                refusal.accept(AdminCommand.BLANK_OBJECT + ": a program has reserved it. A transaction may have"
+                        + " committed its contents on another shard, which has yet to deliver them.");
             else if (writer == null) answer.accept(out -> copyImage(ref, out));
             else
                 refusal.accept(AdminCommand.LOCKED_OBJECT + " of program " + writer.id.program()
                         + ", until its home, shard " + writer.home + ", says whether that has committed.");
         });
+    }
+
+    private boolean isBlank(long ref) {
+        return state.heap.type(Refs.slot(ref)) == ObjectLayout.BLANK;
     }
 
     /** R2: a deposed leader would show what has since been overwritten. */

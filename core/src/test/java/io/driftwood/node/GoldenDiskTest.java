@@ -24,12 +24,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** The data directories in golden/disk: the current version's gives the right answers, and the others are refused. */
+/** The data directories in golden/disk: the latest versions' give the right answers, and the others are refused. */
 class GoldenDiskTest {
     /** Every operation is used twice: before the last checkpoint, and in the log after it. */
     private static final List<String> HALVES = List.of("checkpointed", "logged");
 
     private static final int VERSION = currentVersion();
+    private static final int OLDEST_READ_VERSION = 4;
 
     private static int currentVersion() {
         try (TestCluster cluster = TestCluster.of(3)) {
@@ -49,20 +50,24 @@ class GoldenDiskTest {
     }
 
     @Test
-    void theCurrentVersionGivesTheAnswersThatItGaveWhenItWasWritten() throws IOException {
+    void eachVersionThatIsReadGivesTheAnswersThatItGaveWhenItWasWritten() throws IOException {
         assertTrue(Files.exists(sample(VERSION)), "disk version " + VERSION + " has no sample: run tools/golden");
+        for (int version = OLDEST_READ_VERSION; version <= VERSION; version++) replay(version);
+    }
+
+    private static void replay(int version) throws IOException {
         try (TestCluster cluster = new TestCluster(2)) {
-            for (String node : SEEDS) cluster.giveFiles(node, read(VERSION, node));
+            for (String node : SEEDS) cluster.giveFiles(node, read(version, node));
             SEEDS.forEach(cluster::start);
             cluster.awaitSettled(3);
             for (String half : HALVES)
-                new Conversation(cluster).play(Files.readString(sample(VERSION).resolve(half + ".txt")));
+                new Conversation(cluster).play(Files.readString(sample(version).resolve(half + ".txt")));
         }
     }
 
     @Test
     void everyEarlierVersionIsRefusedAndLeftAlone() throws IOException {
-        for (int version = 1; version < VERSION; version++) {
+        for (int version = 1; version < OLDEST_READ_VERSION; version++) {
             try (TestCluster cluster = new TestCluster(2)) {
                 cluster.giveFiles("n1", read(version, "n1"));
                 String why = String.valueOf(assertThrows(StorageException.class, () -> cluster.start("n1"))

@@ -61,6 +61,13 @@ class OperatorQueriesTest {
     }
 
     @Test
+    void x4ABlankIsNotShownSinceItsObjectMayBeCommitted() {
+        show(rig.results(new Writer().code(Op.RESERVE).u16(1)).i64());
+        rig.settle();
+        assertTrue(said.getFirst().startsWith(AdminCommand.BLANK_OBJECT), said::toString);
+    }
+
+    @Test
     void r2NothingIsShownUntilTheLeaderIsConfirmed() {
         show(rig.allocate());
         assertEquals(List.of(), said);

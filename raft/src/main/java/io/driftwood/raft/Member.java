@@ -19,6 +19,7 @@ import io.driftwood.raft.message.RecoveryReport;
 import io.driftwood.raft.message.RecoveryReportMessage;
 import io.driftwood.raft.message.RecoveryVoteMessage;
 import io.driftwood.raft.recovery.FullRestartRecovery;
+import io.driftwood.raft.recovery.OvertakenCopy;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.List;
@@ -35,6 +36,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     private final RaftContext context;
     private final RaftLog log;
     private final Applier applier;
+    private final OvertakenCopy overtaken;
     private Role role;
 
     /** Present for as long as it knows of no leader. */
@@ -56,6 +58,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         shared = new MemberContext(group, context, identity, () -> machines.apply(this));
         log = shared.log();
         applier = shared.applier();
+        overtaken = new OvertakenCopy(log);
         role = new Recovering(shared);
         fenceEpoch = Terms.epoch(log.term());
     }
@@ -88,6 +91,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         if (epoch <= fenceEpoch) return;
         fenceEpoch = epoch;
         shared.setNodeWithOtherPast(0);
+        overtaken.forgetComparison();
         if (!isRecovering()) newIncarnation("an operator has begun epoch " + epoch);
         recovery = null;
     }
@@ -111,6 +115,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         if (role instanceof Recovering recovering) {
             if (!recovering.mayKeepLogIn(fenceEpoch))
                 setAside("it is of epoch " + epoch() + ", and an operator has begun epoch " + fenceEpoch);
+            overtaken.forgetComparison();
             log.raiseTerm(Terms.of(fenceEpoch, 0));
             log.keepFor(identity().incarnation());
             become(new Follower(shared, new RaftPeer(shared)));
@@ -152,6 +157,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     /** R4. Every identity comes into a group by a report or an incarnation's reply, and both say what it has committed. */
     private void comparePasts(RaftHeader header, LogPosition committed) {
         boolean isCurrent = committed.configuration().epoch() >= Math.max(fenceEpoch, header.epoch());
+        if (isRecovering()) overtaken.compareWith(committed.configuration());
         if (!isCurrent || isHalted() || !committed.contradicts(log.committed())) return;
         shared.setNodeWithOtherPast(header.from().node());
         halt();
@@ -188,6 +194,10 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         if (recovery != null && followedLeader() == null) recovery.reported(answer.sentNs(), answer.report());
     }
 
+    OvertakenCopy overtaken() {
+        return overtaken;
+    }
+
     void vouch() {
         if (isVouchedFor || recovery == null || log.isWhole()) return;
         note("has no whole copy, and an operator says that no other node knows better");
@@ -200,12 +210,12 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         RaftMessageType type = header.type();
         if (type == RaftMessageType.INCARNATION_QUERY || !isAddressee(header)) {
             if (type == RaftMessageType.INCARNATION_QUERY || type == RaftMessageType.APPEND)
-                introduce(header.from(), header.to());
+                introduce(header.from(), header.epoch(), header.to());
         } else if (type == RaftMessageType.INCARNATION_REPLY) {
             IncarnationReplyMessage reply = IncarnationReplyMessage.read(in);
             comparePasts(header, reply.committed());
             if (role instanceof Leader leader) leader.met(header.from(), reply);
-        } else if (header.epoch() == fenceEpoch && !isHalted()) {
+        } else if (header.epoch() == fenceEpoch && !isHalted() && !overtaken.isKept()) {
             receiveInEpoch(header, in);
             if (isHalted()) halt();
         }
@@ -213,13 +223,16 @@ final class Member implements Group, FullRestartRecovery.Seeker {
 
     /**
      * R4. The leader may name whoever answers. So a copy that is not whole is marked on the disk first, or a power cut
-     * would leave a member that looks as if it had lost its disk. Meanwhile the leader goes on asking.
+     * would leave a member that looks as if it had lost its disk. Meanwhile the leader goes on asking. So it does
+     * until a copy of an older epoch has been compared with its report (R8).
      */
-    private void introduce(Identity leader, long addressed) {
+    private void introduce(Identity leader, int epoch, long addressed) {
         Identity marked = identity();
-        if (log.keepFor(marked.incarnation())) {
+        if (!overtaken.mayYieldTo(Math.max(fenceEpoch, epoch))) {
+            if (recovery != null) recovery.queriedBy(leader.node());
+        } else if (log.keepFor(marked.incarnation())) {
             context.storage().whenDurable(log.writtenPosition(), () -> {
-                if (!removed && marked.equals(identity())) introduce(leader, addressed);
+                if (!removed && marked.equals(identity())) introduce(leader, epoch, addressed);
             });
         } else if (log.isWhole() || log.isDurable()) {
             shared.sender().send(leader, new IncarnationReplyMessage(addressed, log.committed()));
@@ -319,11 +332,11 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     /** The part of a turn that can overlap with the disk's. Says whether another turn is wanted at once. */
     boolean applyAndCheckpoint() {
         // A copy that a later epoch has overtaken may be set aside on joining, and is not worth loading before then.
-        boolean overtaken = isRecovering() && epoch() < Terms.epoch(log.term());
+        boolean isPassing = isRecovering() && epoch() < Terms.epoch(log.term()) && !overtaken.isKept();
         // These come first, since the machine may be on the other thread again afterwards.
         if (deferredReview != null && applier.isBetweenEntries()) deferredReview.run();
         boolean tidied = applier.tidy();
-        return (!isElected() && !overtaken && applier.advance(false)) || tidied;
+        return (!isElected() && !isPassing && applier.advance(false)) || tidied;
     }
 
     void reviewLog(int maxEntries, boolean nodeLogIsLong) {
@@ -351,6 +364,11 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     /** Gives away the leadership now, if any voter can take it, and avoids it from now on. */
     void avoidLeading() {
         shared.avoidLeading();
+    }
+
+    @Override
+    public boolean mayYieldTo(int epoch) {
+        return overtaken.mayYieldTo(epoch);
     }
 
     @Override
@@ -422,6 +440,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     /** A read that is failing is the node's problem, and no reason to force the group on. */
     private String problem() {
         if (isHalted()) return twoPasts();
+        if (overtaken.isKept()) return overtaken.problem();
         String trouble = context.storage().writeTrouble();
         if (trouble != null) return trouble;
         if (applier.isUnloaded() && recovery == null)

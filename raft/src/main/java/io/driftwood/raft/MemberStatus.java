@@ -1,6 +1,7 @@
 package io.driftwood.raft;
 
 import io.driftwood.raft.recovery.FullRestartRecovery;
+import io.driftwood.raft.recovery.OvertakenCopy;
 import io.driftwood.wire.Coded;
 import io.driftwood.wire.Codes;
 import io.driftwood.wire.Reader;
@@ -39,6 +40,11 @@ public record MemberStatus(
     /** Whether its group waits only to be told that every node is up and no disk is old: see {@link Replication#vouch}. */
     public boolean awaitsOperatorsWord() {
         return !witnesses.isEmpty() && problem.contains(FullRestartRecovery.NO_WHOLE_COPY);
+    }
+
+    /** Whether its copy has writes that a forced recovery has left out, and waits to be given up: see {@link Replication#giveUp}. */
+    public boolean isLeftOut() {
+        return problem.startsWith(OvertakenCopy.LEFT_OUT);
     }
 
     public enum Role implements Coded {

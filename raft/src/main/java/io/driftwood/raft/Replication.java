@@ -6,8 +6,10 @@ import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.log.EntryCache;
 import io.driftwood.raft.log.RaftLog;
+import io.driftwood.raft.message.GiveUpMessage;
 import io.driftwood.raft.message.HeaderReader;
 import io.driftwood.raft.message.RaftHeader;
+import io.driftwood.raft.message.RaftMessageBody;
 import io.driftwood.raft.message.RaftSender;
 import io.driftwood.raft.message.RecoveryQueryMessage;
 import io.driftwood.raft.message.RecoveryReportMessage;
@@ -47,6 +49,7 @@ public final class Replication {
     /** Groups in which the process's own identity has been used and given up. A founder founds only once (R4). */
     private final IntHashSet spent = new IntHashSet();
 
+    private final IntHashSet replaceable = new IntHashSet();
     private final HeaderReader headers = new HeaderReader();
     private final Writer termCheckFrame = new Writer();
     private final TermCheckReplyMessage termCheckReply = new TermCheckReplyMessage();
@@ -110,6 +113,7 @@ public final class Replication {
         Member member = new Member(group, context, identity, newMachine);
         byGroup.put(group, member);
         members.add(member);
+        if (replaceable.contains(group)) member.overtaken().markAsReplaceable();
         if (avoidsLeading) member.avoidLeading();
         GroupPlacement placement = placements.get(group);
         if (placement != null) member.place(placement);
@@ -155,14 +159,33 @@ public final class Replication {
      */
     public void vouch(int group, Identity process) {
         if (process.node() == context.node()) vouchHere(group, process);
-        else
-            context.sender()
-                    .send(
-                            group,
-                            context.process(),
-                            new Identity(process.node(), 0),
-                            0,
-                            new VouchMessage(process.incarnation()));
+        else sendTo(process.node(), group, new VouchMessage(process.incarnation()));
+    }
+
+    /** R8. Tells a process that an operator gives up the entries which a forced recovery left out. It may be lost. */
+    public void giveUp(int group, Identity process) {
+        if (process.node() == context.node()) giveUpHere(group, process.incarnation());
+        else sendTo(process.node(), group, new GiveUpMessage(process.incarnation()));
+    }
+
+    private void giveUpHere(int group, long process) {
+        Member member = byGroup.get(group);
+        if (member == null
+                || process != context.process().incarnation()
+                || !member.overtaken().isKept()) return;
+        member.note("gives up the entries that a forced recovery has left out, on an operator's word");
+        member.overtaken().giveUp();
+    }
+
+    /** Says that no copy of this group is worth keeping once a forced recovery has gone on without it. */
+    public void markAsReplaceable(int group) {
+        replaceable.add(group);
+        Member member = byGroup.get(group);
+        if (member != null) member.overtaken().markAsReplaceable();
+    }
+
+    private void sendTo(int node, int group, RaftMessageBody word) {
+        context.sender().send(group, context.process(), new Identity(node, 0), 0, word);
     }
 
     private void vouchHere(int group, Identity process) {
@@ -191,6 +214,7 @@ public final class Replication {
                 Member member = addressee(group, header, report.placement());
                 if (member != null) member.receiveReport(header, report);
             }
+            case GIVE_UP -> giveUpHere(group, GiveUpMessage.read(body).process());
             case VOUCH ->
                 vouchHere(
                         group,

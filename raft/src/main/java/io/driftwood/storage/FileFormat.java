@@ -11,8 +11,11 @@ import java.util.zip.CRC32C;
  * The checksum tells another version's file, which must be left alone, from a corrupt one, which is repaired.
  */
 final class FileFormat {
-    static final int VERSION = 4;
+    static final int VERSION = 5;
     static final int STAMP_BYTES = 12;
+
+    /** Version 5 only added kinds of record. */
+    private static final int OLDEST_READ_VERSION = 4;
 
     private static final int MAGIC = 0x44575244; // "DRWD"
 
@@ -26,7 +29,7 @@ final class FileFormat {
     boolean hasStamp(ByteBuffer buffer, String file) {
         if (!startsWithMagic(buffer, 0) || buffer.getInt(8) != checksum(buffer, 0, 8, 0)) return false;
         int version = buffer.getInt(4);
-        if (version == VERSION) return true;
+        if (version >= OLDEST_READ_VERSION && version <= VERSION) return true;
         throw new StorageException(("the data directory's file %s is in format %d, and this Driftwood reads format %d:"
                         + " run the release that wrote it, or give this node an empty directory to refill from the others")
                 .formatted(file, version, VERSION));

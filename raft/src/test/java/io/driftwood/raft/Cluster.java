@@ -133,6 +133,7 @@ final class Cluster {
         long ms = -1;
         for (long waitedMs = 0; ms < 0 && waitedMs < 60_000; waitedMs += OPERATOR_MS) {
             if (waitedMs > 0 && waitsForALostDisk()) doAsAsked();
+            if (waitedMs > 0 && history.hasLoss()) giveUpWhatIsLeftOut();
             long foundMs = runUntil(OPERATOR_MS - 1, condition);
             if (foundMs >= 0) ms = waitedMs + foundMs;
         }
@@ -168,6 +169,11 @@ final class Cluster {
 
     void vouch() {
         for (TestNode node : nodes) node.deliver(replication -> replication.vouch(GROUP, node.process()));
+    }
+
+    /** As an operator, who has no use for what a forced recovery left out. */
+    void giveUpWhatIsLeftOut() {
+        for (TestNode node : nodes) node.deliver(replication -> replication.giveUp(GROUP, node.process()));
     }
 
     void forceOn() {

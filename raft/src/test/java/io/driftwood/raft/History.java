@@ -59,6 +59,10 @@ final class History {
         acknowledged = Math.min(acknowledged, count);
     }
 
+    boolean hasLoss() {
+        return lossEpoch != Integer.MAX_VALUE;
+    }
+
     final class Machine implements StateMachine {
         private static final int CHUNKS = 12;
 

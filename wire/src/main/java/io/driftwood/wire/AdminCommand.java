@@ -50,6 +50,9 @@ public enum AdminCommand {
     /** Likewise, if it holds writes that may yet be undone. */
     public static final String LOCKED_OBJECT = "The object is locked by a transaction";
 
+    /** X4. The start of the refusal of an {@link #OBJECT} that is blank, which may pass in the same way. */
+    public static final String BLANK_OBJECT = "The object is blank";
+
     private final boolean operatorsOnly;
 
     AdminCommand(boolean operatorsOnly) {

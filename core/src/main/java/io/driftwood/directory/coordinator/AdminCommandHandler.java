@@ -206,6 +206,7 @@ final class AdminCommandHandler {
             request.refuse("There is no shard '" + request.argument(0) + "'.");
             return;
         }
+        if (LeftOutCopies.answer(shard, liveness, request, process -> host.giveUp(shard.id(), process))) return;
         if (OperatorsWord.answer(state.map(), shard, liveness, request, process -> host.vouch(shard.id(), process)))
             return;
         ForcedRecovery.RecoveryPlan plan = ForcedRecovery.plan(state.map(), shard, liveness, request);

@@ -61,6 +61,7 @@ public final class Coordinator {
     private long lastCompleted;
     private long completedAtNs;
     private int unfinished;
+    private int skippedPrograms;
     private boolean adopting;
     private boolean stopped;
 
@@ -137,6 +138,11 @@ public final class Coordinator {
 
     private void adopt(ClusterIdentity identity) {
         adopting = true;
+        int epoch = identity.map().directoryGroup().epoch();
+        if (epoch > state.map().directoryGroup().epoch()) {
+            int first = DirectoryState.drawProgramOffset(epoch, host.loop().random());
+            proposals.commit(new DirectoryRecord.SkipPrograms(first), () -> {});
+        }
         proposals.commit(new DirectoryRecord.AdoptCluster(identity), this::serve);
     }
 
@@ -187,6 +193,9 @@ public final class Coordinator {
             case COLLECT -> {
                 gc().hurry();
                 if (state.map().lost().awaited()) request.refuse(StatusFormat.CYCLES_AWAIT_NODES);
+                else if (LeftOutCopies.mayExist(state.map(), liveness))
+                    request.refuse(
+                            "No cycle runs while a node has a copy that a forced recovery went on without. See the status.");
                 else
                     request.answerText("A cycle will start soon. The latest to begin was number "
                             + state.cycles().begun() + ".");
@@ -248,6 +257,14 @@ public final class Coordinator {
         @Override
         public ExpiredPrograms programs() {
             return state.programs.fence();
+        }
+
+        @Override
+        public void skipPrograms(int highestSeen) {
+            if (highestSeen <= Math.max(skippedPrograms, state.programs.highest())) return;
+            skippedPrograms = ExpiredPrograms.pastLostIds(highestSeen);
+            LOG.warn("A shard knows of programs up to {}, which a lost entry admitted. They are expired", highestSeen);
+            proposals.commit(new DirectoryRecord.SkipPrograms(skippedPrograms), () -> {});
         }
 
         @Override

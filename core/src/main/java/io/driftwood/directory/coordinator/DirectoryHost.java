@@ -33,6 +33,9 @@ public interface DirectoryHost {
     /** R4: see {@link io.driftwood.raft.Replication#vouch}. */
     void vouch(int group, Identity process);
 
+    /** R8: see {@link io.driftwood.raft.Replication#giveUp}. */
+    void giveUp(int group, Identity process);
+
     long keyOf(int program);
 
     /** T5: the fence, in the form in which a program carries it. */

@@ -95,9 +95,9 @@ final class MapEditor {
         strays.heard(report);
     }
 
-    /** Whether there is a shard that the map does not list, or may be one. */
+    /** Whether there is a shard that the map does not list, or a past of one that a cycle would not see; or may be. */
     boolean mayLackShards() {
-        return state.map().lost().awaited() || !strays.isEmpty();
+        return state.map().lost().awaited() || !strays.isEmpty() || LeftOutCopies.mayExist(state.map(), liveness);
     }
 
     /** The task runs once a map with the edit is committed, or the edit has turned out to change nothing. */

@@ -74,6 +74,7 @@ final class ProblemList {
         List<ClusterStatus.Group> groups = new ArrayList<>(List.of(directory));
         shards.stream().filter(ClusterStatus.Group::open).forEach(groups::add);
         if (map.lost().awaited()) add(StatusFormat.CYCLES_AWAIT_NODES);
+        groups.forEach(this::ofLeftOut);
         if (map.rootShard() == 0) add("No shard has opened yet.");
         groups.stream().filter(group -> group.leader() == 0).forEach(this::ofLeaderless);
         if (liveness.isMassSilence()) {
@@ -99,6 +100,15 @@ final class ProblemList {
         if (full.length > 0)
             add("Memory is nearly or quite full on " + StatusFormat.list("shard", full)
                     + ". Some of it may be garbage that waits for a cycle.");
+    }
+
+    /** Also while the node is silent, since cycles go on waiting. */
+    private void ofLeftOut(ClusterStatus.Group group) {
+        for (MemberReport member : liveness.members(group.id())) {
+            if (member.status().isLeftOut())
+                add("Shard " + group.id() + " on node " + member.node() + ": "
+                        + member.status().problem());
+        }
     }
 
     private void ofLeaderless(ClusterStatus.Group group) {
@@ -211,6 +221,7 @@ final class ProblemList {
             NodeReport report = liveness.report(member.node());
             String problem = member.status().problem();
             if (problem.isEmpty()
+                    || member.status().isLeftOut()
                     || report == null
                     || !report.diskProblem().isEmpty()
                     || !liveness.isHeard(member.node())) continue;

@@ -19,6 +19,9 @@ public interface DirectoryView {
     /** Whether some shard may exist that is not listed. Nothing may be swept then, since its references are unknown (G7). */
     boolean mayLackShards();
 
+    /** If a shard has heard of a later program than the directory has, expires all that another past may have admitted. */
+    void skipPrograms(int highestSeen);
+
     /** Who has joined and who has expired, as last applied. Closing counts as expiry. */
     ExpiredPrograms programs();
 

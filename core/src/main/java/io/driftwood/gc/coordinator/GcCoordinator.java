@@ -65,7 +65,9 @@ public final class GcCoordinator {
     private void tick() {
         if (isStopped) return;
         int[] open = directory.openShards();
-        long periodNs = pacer.pollPeriodNs(tracker.latest(open));
+        var latest = tracker.latest(open);
+        for (ShardGcStatus status : latest) directory.skipPrograms(status.highestProgram());
+        long periodNs = pacer.pollPeriodNs(latest);
         loop.schedule(Math.min(periodNs, settings.resendNs() / 4), this::tick);
         fences.tick(open);
         if (cycle == null) {

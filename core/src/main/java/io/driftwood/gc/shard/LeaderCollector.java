@@ -95,6 +95,14 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
             if (proposeToForgetBoundary()) log.afterApply(() -> command(command, verdictTerm, reply));
             return;
         }
+        // G3. Programs of a forced directory may hold objects here, and this coordinator has not asked for their roots.
+        // It is answered only once the cycle is over, or its verdict could come first.
+        if (command instanceof GcCommand.Trace trace
+                && isNextStep(trace)
+                && trace.fence().isOvertakenBy(state.expired())) {
+            sweeper.proposeEnd(Phase.GAVE_UP);
+            return;
+        }
         boolean mustBeLogged = switch (command) {
             case GcCommand.Poll _ -> false;
             case GcCommand.Open _ -> true;
@@ -102,7 +110,7 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
                 if (start.cycle() > state.cycle()) sweeper.onBarrierOn();
                 yield start.cycle() > state.cycle();
             }
-            case GcCommand.Trace trace -> trace.cycle() == state.cycle() && state.phase() == Phase.BARRIER_ON;
+            case GcCommand.Trace trace -> isNextStep(trace);
             case GcCommand.Sweep sweep -> {
                 if (sweep.cycle() == state.cycle() && !state.phase().isOver()) sweep(verdictTerm);
                 yield false;
@@ -112,6 +120,10 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
         Runnable answer = () -> log.confirm(() -> reply.accept(status()));
         if (!mustBeLogged) answer.run();
         else if (propose(command)) log.afterApply(answer);
+    }
+
+    private boolean isNextStep(GcCommand.Trace trace) {
+        return trace.cycle() == state.cycle() && state.phase() == Phase.BARRIER_ON;
     }
 
     @Override
@@ -167,7 +179,8 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
                 heap.objects(),
                 heap.bytes(),
                 heap.allocated(),
-                log.limitBytes());
+                log.limitBytes(),
+                state.expired().highest());
     }
 
     /** G4: takes marks, from a program or a shard. */

@@ -40,6 +40,6 @@ class TerminationDetectorTest {
     }
 
     private static ShardGcStatus status(int shard, long term, long activityCount, boolean passive) {
-        return new ShardGcStatus(shard, term, 1, Phase.TRACING, activityCount, passive, 0, 0, 0, 0, 0);
+        return new ShardGcStatus(shard, term, 1, Phase.TRACING, activityCount, passive, 0, 0, 0, 0, 0, 0);
     }
 }

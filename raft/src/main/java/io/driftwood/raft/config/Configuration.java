@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
  * Its members are identities rather than nodes (R4), and a node has at most one.
  *
  * @param loss what the forced recovery that began this epoch may have lost, in words
+ * @param forks one for each forced recovery that the log has been through
  */
-public record Configuration(int epoch, List<Identity> voters, List<Identity> learners, String loss, Lineage lineage) {
+public record Configuration(
+        int epoch, List<Identity> voters, List<Identity> learners, String loss, Lineage lineage, List<Fork> forks) {
     public static final Configuration NONE = founding(List.of());
 
+    /** Set in the byte of the epoch if forks follow. Disk version 4 has none. */
+    private static final int HAS_FORKS = 0x80;
+
     public static Configuration founding(List<Identity> founders) {
-        return new Configuration(0, founders, List.of(), "", Lineage.NONE);
+        return new Configuration(0, founders, List.of(), "", Lineage.NONE, List.of());
     }
 
     public int majority() {
@@ -36,16 +41,16 @@ public record Configuration(int epoch, List<Identity> voters, List<Identity> lea
     }
 
     public Configuration without(int node) {
-        return new Configuration(epoch, except(voters, node), except(learners, node), loss, lineage);
+        return new Configuration(epoch, except(voters, node), except(learners, node), loss, lineage, forks);
     }
 
     /** Adds a learner, in place of any other member on its node. */
     public Configuration withLearner(Identity member) {
-        return new Configuration(epoch, except(voters, member.node()), plus(learners, member), loss, lineage);
+        return new Configuration(epoch, except(voters, member.node()), plus(learners, member), loss, lineage, forks);
     }
 
     public Configuration withVoter(Identity member) {
-        return new Configuration(epoch, plus(voters, member), except(learners, member.node()), loss, lineage);
+        return new Configuration(epoch, plus(voters, member), except(learners, member.node()), loss, lineage, forks);
     }
 
     public static List<Integer> nodes(List<Identity> members) {
@@ -64,16 +69,23 @@ public record Configuration(int epoch, List<Identity> voters, List<Identity> lea
     }
 
     public void write(Writer out) {
-        out.u8(epoch)
+        out.u8(forks.isEmpty() ? epoch : epoch | HAS_FORKS)
                 .list(voters, Identity::write)
                 .list(learners, Identity::write)
                 .string(loss);
         lineage.write(out);
+        if (!forks.isEmpty()) out.list(forks, Fork::write);
     }
 
     public static Configuration read(Reader in) {
+        int first = in.u8();
         return new Configuration(
-                in.u8(), in.list(Identity::read), in.list(Identity::read), in.string(), Lineage.read(in));
+                first & ~HAS_FORKS,
+                in.list(Identity::read),
+                in.list(Identity::read),
+                in.string(),
+                Lineage.read(in),
+                (first & HAS_FORKS) == 0 ? List.of() : in.list(Fork::read));
     }
 
     @Override

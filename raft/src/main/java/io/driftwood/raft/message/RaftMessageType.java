@@ -27,7 +27,8 @@ public enum RaftMessageType implements Coded {
     RECOVERY_VOTE(16),
     RECOVERY_VOTE_GRANTED(17),
     VOUCH(18),
-    NO_ROOM(19);
+    NO_ROOM(19),
+    GIVE_UP(20);
 
     private static final Codes<RaftMessageType> CODES = Codes.of(RaftMessageType.class);
 

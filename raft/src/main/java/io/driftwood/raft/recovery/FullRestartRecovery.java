@@ -71,6 +71,9 @@ public final class FullRestartRecovery {
         /** Ends its identity, as a restart would. */
         void newIncarnation(String why);
 
+        /** R8: see {@link OvertakenCopy#mayYieldTo}. */
+        boolean mayYieldTo(int epoch);
+
         /** The group is whole without it, so its copy may go. */
         void remove();
     }
@@ -183,7 +186,8 @@ public final class FullRestartRecovery {
         if (member.isHalted()) return;
         RecoveryReport leader = reports.get(leaderNode());
         if (leader != null) {
-            if (isRemoved(own, leader)) {
+            if (isRemoved(own, leader)
+                    && member.mayYieldTo(leader.configuration().epoch())) {
                 log.remember(leader.committed());
                 member.remove();
             }

@@ -1,6 +1,7 @@
 package io.driftwood.raft.recovery;
 
 import io.driftwood.raft.config.Configuration;
+import io.driftwood.raft.config.Fork;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.config.Lineage;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,12 +154,26 @@ record RecoveryDecision(
                 List.of(),
                 List.of(),
                 forced ? loss(reports) : old.loss(),
-                old.lineage().after(recovery));
+                old.lineage().after(recovery),
+                forced
+                        ? Stream.concat(old.forks().stream(), Stream.of(fork(reports)))
+                                .toList()
+                        : old.forks());
         for (int node : voters)
             next = next.withVoter(Objects.requireNonNull(reports.get(node)).from());
         for (int node : forced ? List.<Integer>of() : Configuration.nodes(old.learners()))
             next = next.withLearner(Objects.requireNonNull(reports.get(node)).from());
         return voters.contains(best.node()) ? next : next.withVoter(best.from());
+    }
+
+    private Fork fork(Map<Integer, RecoveryReport> reports) {
+        long absent = witnesses(reports).stream()
+                .filter(node -> !reports.containsKey(node) || !reports.get(node).isWhole())
+                .count();
+        boolean hadEveryWitness =
+                !best.isEmpty() && absent < 2 && !committed(reports).isAfter(best.end());
+        return new Fork(
+                best.configuration().epoch(), best.end().term(), best.end().index(), hadEveryWitness);
     }
 
     private String loss(Map<Integer, RecoveryReport> reports) {

@@ -1,0 +1,59 @@
+package io.driftwood.directory.coordinator;
+
+import io.driftwood.directory.AdminRequest;
+import io.driftwood.directory.NodeLiveness;
+import io.driftwood.directory.NodeReport.MemberReport;
+import io.driftwood.directory.status.StatusFormat;
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.config.Identity;
+import io.driftwood.wire.ClusterMap;
+import io.driftwood.wire.ClusterMap.ShardEntry;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * R8. Copies with writes that a forced recovery went on without, on nodes that have come back. A cycle would free what
+ * only those writes lead to, so none runs until an operator has given them up.
+ */
+final class LeftOutCopies {
+    private LeftOutCopies() {}
+
+    /** Whether there is one, or a copy that has yet to find out whether it is one. */
+    static boolean mayExist(ClusterMap map, NodeLiveness liveness) {
+        for (ShardEntry shard : map.shards()) {
+            if (shard.epoch() == 0) continue;
+            for (MemberReport member : liveness.members(shard.id())) {
+                MemberStatus status = member.status();
+                boolean isOvertaken = status.whole() && status.epoch() < shard.epoch();
+                if (status.isLeftOut()
+                        || (isOvertaken && liveness.isHeard(member.node()) && liveness.leader(shard) != null))
+                    return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Answers a request to recover the shard, and returns true, if it has such copies.
+     *
+     * @param giveUp gives the operator's word to a process
+     */
+    static boolean answer(ShardEntry shard, NodeLiveness liveness, AdminRequest request, Consumer<Identity> giveUp) {
+        List<Integer> nodes = liveness.members(shard.id()).stream()
+                .filter(member -> member.status().isLeftOut() && liveness.isHeard(member.node()))
+                .map(MemberReport::node)
+                .sorted()
+                .toList();
+        if (nodes.isEmpty()) return false;
+        String effect = "the writes to shard " + shard.id() + " that a forced recovery left out, and that only "
+                + StatusFormat.nodes(nodes) + " still had, are DELETED, even acknowledged ones."
+                + " Cycles then free what only they led to.";
+        if (request.isForced()) {
+            for (int node : nodes) giveUp.accept(new Identity(node, liveness.incarnation(node)));
+            request.answerText(StatusFormat.capital(effect));
+        } else {
+            request.answerText("Nothing has been done yet. With --force, " + effect);
+        }
+        return true;
+    }
+}

@@ -1,0 +1,21 @@
+# recovery-3: a shard that is forced on without members that are only cut off has two pasts, of which one is served
+
+**Status.** Open, and can't be fixed.
+
+**Found by** review.
+
+**How it showed.** Programs on both sides of the cut had writes confirmed. Afterwards only the forced side's could be read.
+
+**Cause.** Take a shard on A, B and C. In one history A and B have burnt down, and in the other C is cut off from them. C, the operator and
+all else on C's side see the same in both, and must go on in the first, which is what the command is for. A and B see the same in the second
+as if C had burnt down, and must go on then, by promise 1. So in the second both sides serve, and two confirmed values of one field can't be
+joined.
+
+**Fix.** None is possible, but for giving up one of those two. A lease from the directory was considered: it needs clocks, stops every shard
+with the directory, and the directory may be cut off with A and B. What could be done is done: after the cut nothing is deleted, no cycle
+runs, and `status` says so ([recovery-2](recovery-2.md)). While it lasts, each side's cycles may free what only the other side's past leads
+to.
+
+**Tests.** `ForcedApartTest.whatTheOtherSideConfirmedIsServed` is the known bug.
+
+**Cost.** None.
