@@ -5,7 +5,7 @@ import java.util.*;
 import java.util.concurrent.*;
 
 /**
- * Messages that are taken for receives that are then given up. Each tray is a channel with one sender and one receiving program at a time, so what
+ * Messages that are taken for receives that are then given up. Each tray is a channel with one sender, and what
  * is put back must come once, and in order. A tray has a named root until it is empty, so the audit finds what nobody else took.
  */
 final class Returns {
@@ -39,8 +39,8 @@ final class Returns {
         return tray;
     }
 
-    /** Another client gives up receives, may let go of the tray and receive again, and closes. What it leaves is taken here. */
-    static void giveUpAndClose(World world, Scope scope) throws InterruptedException {
+    /** Another client gives up receives, may let go of the tray and receive again, and closes. What it leaves is taken here, by a rival even before it has left. */
+    static void giveUpAndClose(World world, Scope scope, boolean isRival) throws InterruptedException {
         Returns tray = fill(world, scope, world.somewhere());
         Driftwood other = Driftwood.connect(Program.options);
         try {
@@ -49,6 +49,7 @@ final class Returns {
                 Returns same = find(theirs, PREFIX + tray.number);
                 for (int left = Program.dice(3); left > 0; left--) same.receive(theirs);
                 same.giveUp(theirs);
+                if (isRival) tray.receive(scope);
                 if (Program.dice(2) == 0) theirs.close();
             }
         } finally {
@@ -57,12 +58,16 @@ final class Returns {
         tray.drain(scope);
     }
 
-    /** Leaves this program with messages that no caller has, and says so with a file. It may let go of the trays a little later. */
-    static void giveUpAndWait(int shard, Path ready) throws Exception {
+    /** Leaves this program with messages that no caller has, and says so with a file. It may let go of the trays a little later. After an expiry it receives again from two. */
+    static void giveUpAndWait(int shard, Path ready, Path stop) throws Exception {
+        List<String> names = new ArrayList<>();
+        CountDownLatch rejoined = new CountDownLatch(1);
+        Program.heap.afterEachRejoin(rejoined::countDown);
         for (int i = 0; i < 4; i++) {
             Scope scope = Program.heap.scope();
             try {
                 Returns tray = fill(Program.insist(Program::world), scope, Place.onShard(shard));
+                if (i % 3 == 0) names.add(PREFIX + tray.number);
                 tray.receive(scope);
                 if (i < 2) tray.interruptWhileReading(scope);
                 else tray.cancel(scope);
@@ -75,6 +80,15 @@ final class Returns {
             }, Thread::startVirtualThread);
         }
         Files.createFile(ready);
+        while (!Files.exists(stop)) Program.sleep(10);
+        if (rejoined.getCount() > 0) return;
+        try (Scope scope = Program.heap.scope()) {
+            for (String name : names) {
+                Returns tray = find(scope, name);
+                for (int left = 6; left > 0; left--) tray.receive(scope);
+            }
+        } catch (Call.Failed _) {
+        }
     }
 
     private void giveUp(Scope scope) throws InterruptedException {

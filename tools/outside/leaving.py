@@ -5,6 +5,8 @@ from rig import Box
 
 
 class Leaving(Nemesis):
+    spare_box = None
+
     def returned_messages(self):
         """Clients give up receives and close, one after another. Meanwhile a node dies, and others stand still."""
         with self._beside("returns"):
@@ -13,37 +15,44 @@ class Leaving(Nemesis):
             self.rig.await_whole()
             self.short_pauses()
 
+    def returned_messages_with_a_rival(self):
+        with self._beside("rivals"):
+            time.sleep(5)
+
     def close_with_kept_messages(self):
-        for trouble in ("nothing wrong", "its leader killed", "no answers", "no network"):
+        for trouble in ("nothing wrong", "its leader killed", "no answers", "no network", "a cut past its lease"):
             self._leave("closes", trouble)
 
     def exit_with_kept_messages(self):
         """It leaves closing to the JVM's exit."""
-        for trouble in ("nothing wrong", "its leader killed", "no network"):
+        for trouble in ("nothing wrong", "its leader killed", "a short cut", "no network"):
             self._leave("exits", trouble)
 
     def expire_with_kept_messages(self):
-        """It lives on, joins again, and closes in good order."""
-        for trouble in ("an eviction behind it", "an expiry behind it"):
-            self._leave("closes", trouble)
+        """It lives on, joins again, receives again, and leaves."""
+        self._leave("closes", "an eviction behind it")
+        self._leave("closes", "an expiry behind it")
+        self._leave("exits", "an eviction behind it")
 
     def _leave(self, how, trouble):
         self.rig.await_whole()
         shard, (leader, *_) = self._shard()
-        box = self.spare_box = getattr(self, "spare_box", None) or Box(self.rig, 110)
+        box = self.spare_box = self.spare_box or Box(self.rig, 110)
         program = self.rig.run(how, shard, box)
         self.notes.setdefault("left", {})[program.life] = f"{how} with {trouble}"
         self._await_ready(program)
-        if trouble == "its leader killed": self.rig.kill(leader)
-        if trouble in ("no answers", "no network", "an expiry behind it"): box.deaf_to(self.nodes)
-        if trouble in ("no network", "an expiry behind it"):
-            for node in self.nodes:
-                node.deaf_to([box])
-        if trouble == "an eviction behind it":
+        if trouble == "its leader killed":
+            self.rig.kill(leader)
+        elif trouble == "an eviction behind it":
             self.rig.evict(program)
             time.sleep(3)
-        if trouble == "an expiry behind it":
-            time.sleep(LEASE + 3)
+        elif trouble != "nothing wrong":
+            box.deaf_to(self.nodes)
+            for node in self.nodes if trouble != "no answers" else ():
+                node.deaf_to([box])
+        if trouble in ("a short cut", "a cut past its lease"): self.rig.ask_to_stop(program)
+        if trouble in ("a short cut", "a cut past its lease", "an expiry behind it"):
+            time.sleep(5 if trouble == "a short cut" else LEASE + 3)
             self._mend()
             box.drop()
             time.sleep(5)
