@@ -152,6 +152,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 
 | id | what went wrong | |
 |---|---|---|
+| [busy-loop-window](busy-loop-window.md) | a program took its own long turns for a slow disk | fixed |
 | [collections-21](collections-21.md) | a program went on writing to a collection whose root had gone | fixed |
 | [collections-22](collections-22.md) | a watch missed a change if its caller had changed the last value | fixed |
 | [collections-23](collections-23.md) | a `BigDecimal` key of 100 came back as 1E+2 | fixed |
@@ -165,6 +166,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [recovery-4](recovery-4.md) | a directory that had been forced on without could free what the new one's programs held | fixed |
 | [recovery-5](recovery-5.md) | two programs could get one id, after the directory had been forced twice | fixed |
 | [shards-7](shards-7.md) | `get` could show a committed object as a reserved blank | fixed |
+| [slow-failover](slow-failover.md) | a failover took more round trips than it needs | fixed |
 | [starved-reader](starved-reader.md) | a leader never got to read its log for its followers | fixed |
 | [stranded-messages](stranded-messages.md) | a message that was taken for an abandoned receive was lost at an expiry or an exit | fixed |
 | [withdrawn-pre-vote](withdrawn-pre-vote.md) | a member that had given way still split the vote | fixed |

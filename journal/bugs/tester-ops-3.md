@@ -16,7 +16,7 @@ waits for the record, so a crash within moments of a new segment, and then the l
 **Tests.** `RefilledDiskTest.norDoesOneThatHasLostTheNewestPartOfItsLog`. `StorageTest.diskUseIsBoundedAndSparesAreShed` now counts the
 record's two files. The record's writes shift every simulated run. On the commit where this fix was first tried, `OverloadTest.soDoPlanners` then
 had refusals take 66 ms, against its limit of 50, and two changes to `AdmissionQueue` did not cure that. It passes on the commit where the fix landed, with nothing
-done for it, so the weakness is still there: a planner's turns can grow that long as an overload begins.
+done for it, and the cause was [found later](busy-loop-window.md).
 
 **Cost.** Two small syncs for each segment, off the log's queue; not measured. Format: the record `head`.
 To mend a damaged log by hand is to remove the segments written since, which now counts as a lost disk too. So after all three of a group's nodes are mended, it

@@ -12,6 +12,6 @@ made it a candidate too. The split cost a second election.
 
 **Fix.** A member that withdraws from its first try waits a fifth of the election time before its next.
 
-**Tests.** `PauseTest`, unchanged. Now 6 of 600 are over. Not all slow seeds had this cause: in the others the election was quick, and they were not looked into.
+**Tests.** `PauseTest`, unchanged. Now 6 of 600 are over. Not all slow seeds had this cause: see [slow-failover](slow-failover.md).
 
 **Cost.** Up to 60 ms, once, if the other member's election fails.

@@ -39,6 +39,7 @@ import io.driftwood.wire.message.RedirectMessage;
 import io.driftwood.wire.message.TermCheckMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One server, as its loop sees it. Every method is called on that loop. */
@@ -48,6 +49,7 @@ public final class ServerNode implements Actor {
 
     private final NodeContext self;
     private final ClusterMembership membership;
+    private final EarlyFrames early;
     private final ProgramHeader header = new ProgramHeader();
     private final TermCheckMessage termCheck = new TermCheckMessage();
     private @Nullable CopyGate gate;
@@ -65,6 +67,7 @@ public final class ServerNode implements Actor {
         self = new NodeContext(
                 settings, loop, network, Storage.open(disk, loop, settings.storage()), host.budget(), this::handle);
         membership = new ClusterMembership(self, host, observer);
+        early = new EarlyFrames(loop);
     }
 
     public void start() {
@@ -140,6 +143,8 @@ public final class ServerNode implements Actor {
 
     /** Takes a frame, direct or relayed, from a party that may send its type. */
     private void handle(MessageType type, int group, Link from, Reader body) {
+        // First, since a shard drops a WRITE that has overtaken the one before it.
+        early.release();
         switch (type.sender()) {
             case PROGRAM -> fromProgram(type, group, from, body);
             case ANYONE -> fromAnyone(type, group, from, body);
@@ -154,14 +159,36 @@ public final class ServerNode implements Actor {
         ProgramKeys keys = self.keys();
         if (keys != null && !keys.isValid(program, header.key()))
             throw new MalformedException("that is not the key of program " + program + " in this cluster");
-        HostedGroups groups = keys == null ? null : membership.groups();
-        Shard shard = groups == null ? null : groups.ledShard(group);
         Coordinator coordinator = forDirectory ? membership.coordinator() : null;
-        if (shard != null && keys != null && type == MessageType.FENCE)
+        if (coordinator != null) coordinator.fromProgram(type, program, from, body);
+        else if (keys == null || forDirectory) membership.redirect(from, group);
+        else programToShard(type, group, program, keys, from, body);
+    }
+
+    private void programToShard(MessageType type, int group, int program, ProgramKeys keys, Link from, Reader body) {
+        Shard shard = ledShard(group);
+        if (shard == null)
+            keepOrRedirect(group, from, body, kept -> programToShard(type, group, program, keys, from, kept));
+        else if (type == MessageType.FENCE)
             shard.fence(program, from, keys.unseal(FenceMessage.read(body).fence()));
-        else if (shard != null) shard.fromProgram(type, program, from, body);
-        else if (coordinator != null) coordinator.fromProgram(type, program, from, body);
-        else membership.redirect(from, group);
+        else shard.fromProgram(type, program, from, body);
+    }
+
+    private void nodeToShard(MessageType type, int group, Link from, Reader body) {
+        Shard shard = ledShard(group);
+        if (shard == null) keepOrRedirect(group, from, body, kept -> nodeToShard(type, group, from, kept));
+        else shard.fromNode(type, from, body);
+    }
+
+    private @Nullable Shard ledShard(int group) {
+        HostedGroups groups = membership.groups();
+        return groups == null ? null : groups.ledShard(group);
+    }
+
+    private void keepOrRedirect(int group, Link from, Reader body, Consumer<Reader> later) {
+        Group member = group(group);
+        boolean isAboutToServe = member != null && member.leaderNode() == self.id() && !member.isLeading();
+        if (member == null || !isAboutToServe || !early.keep(member, body, later)) membership.redirect(from, group);
     }
 
     private void fromAnyone(MessageType type, int group, Link from, Reader body) {
@@ -210,8 +237,7 @@ public final class ServerNode implements Actor {
     }
 
     private void handleShardQuery(AdminRequest request) {
-        HostedGroups groups = membership.groups();
-        Shard shard = groups == null ? null : groups.ledShard(request.number());
+        Shard shard = ledShard(request.number());
         if (shard == null) {
             request.refuse("This node does not lead shard " + request.argument(0) + ".");
             return;
@@ -252,11 +278,8 @@ public final class ServerNode implements Actor {
                 if (member != null && member.leaderNode() != 0)
                     from.send(new RedirectMessage(member.term(), member.leaderNode()).frame(new Writer(), group));
             }
-            case SHARD_MARK, SHARD_MARK_ACK, SHORTCUT, MOVE, MOVE_ACK, DELIVER, DELIVER_ACK, INQUIRE, PASSED_READ -> {
-                Shard shard = groups == null ? null : groups.ledShard(group);
-                if (shard != null) shard.fromNode(type, from, body);
-                else membership.redirect(from, group);
-            }
+            case SHARD_MARK, SHARD_MARK_ACK, SHORTCUT, MOVE, MOVE_ACK, DELIVER, DELIVER_ACK, INQUIRE, PASSED_READ ->
+                nodeToShard(type, group, from, body);
             default -> throw new MalformedException("a node does not take " + type);
         }
     }
@@ -273,7 +296,9 @@ public final class ServerNode implements Actor {
     public boolean endTurn() {
         if (closed) return false;
         HostedGroups groups = membership.groups();
+        early.release();
         boolean busy = groups != null && groups.endTurn();
+        busy |= early.release();
         self.router.flush();
         self.storage.flush();
         return busy;

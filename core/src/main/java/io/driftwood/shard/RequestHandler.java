@@ -4,6 +4,7 @@ import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.gc.shard.LeaderCollector;
 import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
 import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.platform.MemoryBudget.Use;
@@ -43,7 +44,12 @@ final class RequestHandler {
     /** M2: all that can be live, and as many again that have expired and are not fenced here yet. */
     static final int MAX_PROGRAMS = 2 * Limit.PROGRAMS.max();
 
+    /** For so long after a majority has let it begin, a leader answers a search for it without asking them again. */
+    private static final long NEW_LEADER_NS = 100_000_000;
+
     private final Group group;
+    private final Loop loop;
+    private final long beganNs;
     private final int shard;
     private final ShardState state;
     private final Interpreter interpreter;
@@ -89,6 +95,8 @@ final class RequestHandler {
             LeaderCollector collector,
             ShardContext context) {
         this.group = group;
+        this.loop = context.loop();
+        this.beganNs = loop.nanoTime();
         this.routes = context.routes();
         this.shard = state.heap.shard();
         this.state = state;
@@ -109,11 +117,10 @@ final class RequestHandler {
         switch (type) {
             case READ, PROVISIONAL_READ, IMMUTABLE_READ -> {
                 readMessage.read(peekAt(body));
+                boolean isEmpty = !peek.hasMore();
                 Interpreter.checkFraming(peek);
                 client.link = from;
-                boolean nobodyCanConfirm = type == MessageType.PROVISIONAL_READ && group.quorumPeers().length == 0;
-                MessageType servedAs = nobodyCanConfirm ? MessageType.READ : type;
-                queueRead(program, client, from, body, servedAs);
+                queueRead(program, client, from, body, servedAs(type, isEmpty));
             }
             case WRITE -> write(program, client, from, body);
             case ROOT_UPDATE -> updateRoots(program, from, RootUpdateMessage.read(body));
@@ -121,6 +128,14 @@ final class RequestHandler {
             case WATCH -> watches.receive(program, from, WatchMessage.read(body));
             default -> throw new MalformedException(type + " is not for a shard");
         }
+    }
+
+    private MessageType servedAs(MessageType type, boolean isEmpty) {
+        // R2 is not at stake: the answer shows nothing, and all that waited out the election waits for it.
+        if (type == MessageType.READ && isEmpty && loop.nanoTime() - beganNs < NEW_LEADER_NS)
+            return MessageType.IMMUTABLE_READ;
+        boolean nobodyCanConfirm = type == MessageType.PROVISIONAL_READ && group.quorumPeers().length == 0;
+        return nobodyCanConfirm ? MessageType.READ : type;
     }
 
     /** T5. The answer waits for the log, since a write of an expired program may be there already, and not yet applied. */

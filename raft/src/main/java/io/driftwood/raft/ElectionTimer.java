@@ -20,6 +20,7 @@ final class ElectionTimer {
     private long campaignAtNs;
     private int campaigns;
     private int elections;
+    private boolean goesFirst;
 
     ElectionTimer(MemberContext member) {
         this.member = member;
@@ -40,6 +41,7 @@ final class ElectionTimer {
         heardNs = context.nowNs() - (posthumous ? electionNs * 9 / 10 : 0);
         campaigns = 0;
         elections = 0;
+        goesFirst = false;
     }
 
     /** Whether it would vote for another. That comes before it would campaign itself, so the first to do so can win. */
@@ -62,7 +64,7 @@ final class ElectionTimer {
             if (!voter.equals(leader)) rank++;
         }
         leader = null;
-        campaignIn(rank * electionNs / 15 + electionNs / 100);
+        campaignIn((goesFirst ? 0 : rank) * electionNs / 15 + electionNs / 100);
     }
 
     /** Someone is a candidate. Each election that has failed gives the next one longer, in case disks are slow. */
@@ -81,6 +83,12 @@ final class ElectionTimer {
      */
     void withdrew() {
         if (campaigns == 1) campaignAtNs = Math.max(campaignAtNs, context.nowNs() + electionNs / 5);
+    }
+
+    /** A voter whose log is shorter has asked in vain. So this one need not wait for that one's turn to pass. */
+    void metLaggard() {
+        goesFirst = true;
+        if (leader == null && campaigns == 0 && elections == 0) campaignIn(0);
     }
 
     /** A pre-vote disturbs nobody, so it is soon tried again. */

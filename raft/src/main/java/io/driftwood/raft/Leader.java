@@ -21,6 +21,7 @@ import io.driftwood.wire.Writer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +84,7 @@ final class Leader implements Role {
         readIndex = new ReadIndex(member);
         reconfigurer = new Reconfigurer(member);
         if (recovered != null) change(recovered);
-        else trackMembers(log.lastIndex() + 1);
+        else trackMembers(other -> peer.likelyLastIndex(other) + 1);
         if (log.configurationIndex() > log.commitIndex()) unsealedIndex = log.configurationIndex();
         append(EntryTag.NO_OP, NOTHING, 0);
         firstIndex = log.lastIndex();
@@ -165,16 +166,16 @@ final class Leader implements Role {
         next.write(bytes);
         append(EntryTag.CONFIGURATION, bytes.array(), bytes.length());
         unsealedIndex = log.lastIndex();
-        trackMembers(log.lastIndex());
+        trackMembers(_ -> log.lastIndex());
     }
 
-    private void trackMembers(long nextIndex) {
+    private void trackMembers(ToLongFunction<Identity> nextIndex) {
         Configuration configuration = log.configuration();
         List<Progress> next = new ArrayList<>();
         for (Identity other : configuration.members()) {
             if (other.equals(member.identity())) continue;
             Progress progress = progress(other);
-            if (progress == null) progress = new Progress(member, other, nextIndex);
+            if (progress == null) progress = new Progress(member, other, nextIndex.applyAsLong(other));
             if (configuration.voters().contains(other)) progress.promote();
             check(progress.isVoter() == configuration.voters().contains(other), "no voter becomes a learner again");
             next.add(progress);

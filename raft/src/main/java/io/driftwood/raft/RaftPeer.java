@@ -19,6 +19,7 @@ import io.driftwood.raft.microraft.Consensus;
 import io.driftwood.storage.Storage;
 import io.driftwood.wire.Reader;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Raft's "rules for all servers": what an identity that has joined does with appends, votes and later terms, whether it
@@ -39,6 +40,10 @@ final class RaftPeer implements Consensus.Output {
     private final Reader admitted = new Reader();
     private final ReadIndexMessage readIndex = new ReadIndexMessage();
     private final ReadIndexAckMessage readIndexAck = new ReadIndexAckMessage();
+    /** A voter that has asked to lead a term, and whose log is a prefix of this one's. */
+    private record Laggard(Identity voter, long term, long lastIndex) {}
+
+    private @Nullable Laggard laggard;
     private boolean grantedPreVote;
     private boolean leftEntriesOut;
     private long recentCommitIndex;
@@ -66,6 +71,15 @@ final class RaftPeer implements Consensus.Output {
     /** The leader's commit index of one to two heartbeats ago. A lazy follower under load never has the latest. */
     long recentLeaderCommitIndex() {
         return recentCommitIndex;
+    }
+
+    /** For a new leader: where another's log probably ends. A right guess saves a rejection's round trip. */
+    long likelyLastIndex(Identity other) {
+        Laggard known = laggard;
+        boolean isKnown = known != null && known.voter.equals(other) && known.term == log.term();
+        return known != null && isKnown
+                ? Math.clamp(known.lastIndex, log.baseIndex(), log.lastIndex())
+                : log.lastIndex();
     }
 
     void receive(RaftHeader header, Reader in) {
@@ -139,6 +153,10 @@ final class RaftPeer implements Consensus.Output {
     private void receivePreVote(RaftHeader header, PreVoteMessage request) {
         grantedPreVote = false;
         receiveBallot(header, request);
+        if (!grantedPreVote && request.lastTerm() == log.lastTerm() && request.lastIndex() < log.lastIndex()) {
+            laggard = new Laggard(header.from(), header.term(), request.lastIndex());
+            timer.metLaggard();
+        }
         List<Identity> voters = log.configuration().voters();
         boolean isLater = voters.indexOf(header.from()) < voters.indexOf(member.identity());
         if (grantedPreVote && consensus.isPreCandidate() && isLater) {

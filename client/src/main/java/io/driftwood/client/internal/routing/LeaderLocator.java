@@ -34,6 +34,12 @@ public final class LeaderLocator {
 
     private static final int FEW_SILENT = 8;
 
+    /** A leader that is silent for so long has probably stopped. */
+    private static final long STOPPED_NS = 150 * MS;
+
+    /** For so long after that, its node is not relied on, and nor are other nodes to know who has taken over. */
+    private static final long WARY_NS = 1000 * MS;
+
     private final ProgramLoop loop;
     private final ClusterMapCache maps;
     private final LeaderLocators all;
@@ -48,6 +54,8 @@ public final class LeaderLocator {
     private long nextSearchNs;
     private long term;
     private long electionEndsNs;
+    private int doubtedNode;
+    private long waryUntilNs;
     private final RoundTrip roundTrip = RoundTrip.toShard();
 
     /** Whoever talks to the shard. */
@@ -67,6 +75,18 @@ public final class LeaderLocator {
         this.pinger = pinger;
         routes = maps.routes();
         electionEndsNs = loop.now();
+        waryUntilNs = loop.now();
+    }
+
+    /** Whether its leader has seemed to have stopped, now or a moment ago. */
+    public boolean hasLatelyStopped() {
+        return loop.now() - waryUntilNs < 0;
+    }
+
+    /** Whether the node is the latest that has seemed so, as the leader of any shard. */
+    public boolean hasLatelyStopped(int node) {
+        LeaderLocator latest = all.latestStopped;
+        return latest != null && latest.doubtedNode == node && latest.hasLatelyStopped();
     }
 
     public boolean isSilent() {
@@ -166,6 +186,7 @@ public final class LeaderLocator {
     public void doubt() {
         if (silent) return;
         if (!expecting) quietSinceNs = loop.now();
+        if (!hasLatelyStopped()) doubtedNode = leaderNode();
         silent = true;
         all.silent++;
         nextSearchNs = loop.now() + crowdingNs();
@@ -206,6 +227,10 @@ public final class LeaderLocator {
         if (!silent || nowNs - nextSearchNs < 0) return;
         // A failover takes a few hundred milliseconds. After that, look less often, and less still for nobody.
         long silentNs = silentNs();
+        if (silentNs > STOPPED_NS) {
+            waryUntilNs = nowNs + WARY_NS;
+            all.latestStopped = this;
+        }
         long usualNs = Math.max(SEARCH_NS, Math.min(silentNs / 16, hasWork ? 100 * MS : 1000 * MS));
         nextSearchNs = nowNs + (hasWork && nowNs - electionEndsNs < 0 ? 0 : usualNs);
         nextSearchNs += crowdingNs() + (isCongested() ? roundTripNs() : 0);

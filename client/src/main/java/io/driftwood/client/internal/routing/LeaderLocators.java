@@ -3,6 +3,7 @@ package io.driftwood.client.internal.routing;
 import io.driftwood.client.internal.common.ByShard;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.wire.RoundTrip;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link LeaderLocator} for each shard in use, and what they learn together: one shard's silence means less when many
@@ -15,6 +16,10 @@ public final class LeaderLocators {
 
     /** How many are searching for a leader. */
     int silent;
+
+    /** The shard whose leader last seemed to have stopped. */
+    @Nullable
+    LeaderLocator latestStopped;
 
     /** Over all the shards. */
     final RoundTrip roundTrip = RoundTrip.toShard();

@@ -77,13 +77,15 @@ final class AdmissionQueue {
 
     private static final class Interval {
         final long startNs;
+        final long busyBeforeNs;
         int answers;
         int answersToNewWork;
         int leastOutstanding;
         long leastReadNs = Long.MAX_VALUE;
         long leastWriteNs = Long.MAX_VALUE;
 
-        Interval(long startNs, int outstanding) {
+        Interval(long startNs, long busyBeforeNs, int outstanding) {
+            this.busyBeforeNs = busyBeforeNs;
             this.startNs = startNs;
             leastOutstanding = outstanding;
         }
@@ -91,7 +93,7 @@ final class AdmissionQueue {
 
     AdmissionQueue(Backlog backlog, long nowNs) {
         this.backlog = backlog;
-        interval = new Interval(nowNs, 0);
+        interval = new Interval(nowNs, backlog.busyNs, 0);
     }
 
     /** A1: whether a piece of new work may go at once, behind so many requests that are queued or in flight. */
@@ -195,7 +197,7 @@ final class AdmissionQueue {
         } else if (state == State.QUEUEING && interval.leastOutstanding < windowFor(floorNs) / 2) {
             enter(State.FLOWING, nowNs);
         }
-        interval = new Interval(nowNs, outstanding);
+        interval = new Interval(nowNs, backlog.busyNs, outstanding);
     }
 
     private void measure(long elapsedNs) {
@@ -208,7 +210,10 @@ final class AdmissionQueue {
         // What is slow with the least window is not of this program's making, and a larger one would get more done. But
         // in an overload it is of all programs' making, unless only writes are slow: one sync serves any number.
         boolean isLeast = state != State.FLOWING && window == MIN_WINDOW;
-        boolean areReadsQuick = interval.leastReadNs < Math.min(TARGET_NS, leastNs / 8);
+        // A full loop makes writes slow too, and a read may slip between two of its turns. More work would lengthen
+        // them.
+        boolean hasTimeToSpare = backlog.busyNs - interval.busyBeforeNs < elapsedNs / 2;
+        boolean areReadsQuick = hasTimeToSpare && interval.leastReadNs < Math.min(TARGET_NS, leastNs / 8);
         if (isLeast || areReadsQuick) loadedFloorNs = leastNs;
         if (isLeast && areReadsQuick) floorNs = leastNs;
         window = windowFor(state == State.QUEUEING ? Math.max(floorNs, loadedFloorNs) : floorNs);

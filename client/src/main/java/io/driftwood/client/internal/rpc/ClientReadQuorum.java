@@ -90,7 +90,7 @@ final class ClientReadQuorum {
         for (int i = 0; i < members.size(); i++) {
             Member member = members.get(i);
             if (member.link == leader) continue;
-            if (!isPrompt(member)) {
+            if (!isPrompt(member) || locator.hasLatelyStopped(member.node)) {
                 if (member.asked == 0 || loop.now() - member.askedNs > RETRY_NS) ask(member, number);
             } else if (isSendingTo.test(member.node)) {
                 ask(member, number);

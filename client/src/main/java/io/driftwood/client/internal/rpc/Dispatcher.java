@@ -81,8 +81,10 @@ public final class Dispatcher implements OutcomeHandler {
         if (!admit(request, deadlineNs)) return;
         long target = request.heldRef(0);
         ShardSession session = sessions.find(Refs.shard(target));
-        // A shard can answer only a program that it knows.
-        if (session == null || session.locator.isSilent() || forwarding.locationOf(target) != target) dispatch(request);
+        // A shard can answer only a program that it knows. And after a failover the read may have gone to the old
+        // leader.
+        boolean isComing = session != null && !session.locator.isSilent() && !session.locator.hasLatelyStopped();
+        if (session == null || !isComing || forwarding.locationOf(target) != target) dispatch(request);
         else passed.await(request, Math.min(MAX_BACKOFF_NS, MS + 2 * session.locator.roundTripNs()));
     }
 

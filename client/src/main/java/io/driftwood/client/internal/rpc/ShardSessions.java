@@ -40,6 +40,7 @@ public final class ShardSessions {
     private @Nullable OutcomeHandler handler;
     private boolean ticking;
     private boolean inTurn;
+    private long turnBeganNs;
     private long lookedNs;
 
     /** As it came when the program joined (T5). */
@@ -115,6 +116,7 @@ public final class ShardSessions {
     }
 
     public void flush() {
+        if (inTurn) backlog.busyNs += loop.now() - turnBeganNs;
         inTurn = false;
         if (!broken.isEmpty() || !rerouted.isEmpty()) reviewLinks();
         destinations.clear();
@@ -164,7 +166,10 @@ public final class ShardSessions {
      */
     public void midTurn() {
         loop.readClock();
-        if (!inTurn) lookedNs = loop.now();
+        if (!inTurn) {
+            turnBeganNs = loop.now();
+            lookedNs = turnBeganNs;
+        }
         inTurn = true;
         if (loop.now() - lookedNs < LONG_TURN_NS) return;
         for (int i = 0; i < watched.size(); i++) watched.get(i).checkDeadlines();

@@ -1,0 +1,27 @@
+# slow-failover: a failover took more round trips than it needs
+
+**Status.** Fixed.
+
+**Found by** the simulator.
+
+**How it showed.** With answers of up to 20 ms, 1 pause in 100 had a call that waited over 580 ms. `PauseTest` allows 3 in 200, so about one
+change of schedule in seven failed it. No call waited for the second that promise 7 allows.
+
+**Cause.** Five small ones. A new leader had a follower confirm it before it answered a program's search, though a majority had just let it
+begin. It turned down what came between its election and its first commit. When the first voter in line had the shorter log, the other
+waited out its turn, and then sent an append that was sure to be rejected. Programs asked the stopped node to confirm other shards' reads.
+And they waited for reads that other nodes had passed on to it. Deliveries were not a cause: they followed the new leader within a round
+trip in the traces that were read.
+
+**Fix.** For its first 100 ms a leader answers an empty READ unconfirmed. `EarlyFrames` keeps up to 256 KiB for up to 100 ms while an
+elected member commits its first entry. A voter that refuses a pre-vote for its short log goes first, and begins its appends where that log
+ends. For a second after a leader has stopped, a program relies neither on its node nor on passed-on reads of its shard. To begin every
+term's appends at the commit index was tried, and is worse: MicroRaft ignores an append that begins before its own commit index.
+
+**Tests.** `FailoverTripsTest`, for all but the passed-on reads and the order of campaigns. `PauseTest`, unchanged. Of its first 3,000 seeds
+with plans, 12 are now over 580 ms and none over 710, and no 200 in a row from a multiple of 200 have more than the 3 that it allows. They
+are calls of ten or more trips, nine of them migrations, some queued behind other migrations of the same object. Without plans the longest
+of 1,500 is 532 ms.
+
+**Cost.** A leader that loses its majority within 100 ms of beginning may be sent writes, whose outcome is then unknown rather than refused.
+No change of format.
