@@ -157,6 +157,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [collections-22](collections-22.md) | a watch missed a change if its caller had changed the last value | fixed |
 | [collections-23](collections-23.md) | a `BigDecimal` key of 100 came back as 1E+2 | fixed |
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
+| [long-pieces](long-pieces.md) | three pieces of collection took tens of milliseconds | fixed |
 | [open-read-verdict](open-read-verdict.md) | The simulator took what an open read held for garbage | fixed |
 | [put-back-order](put-back-order.md) | a message that is put back can reach a rival consumer after a later one | **open** |
 | [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
@@ -169,4 +170,5 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [slow-failover](slow-failover.md) | a failover took more round trips than it needs | fixed |
 | [starved-reader](starved-reader.md) | a leader never got to read its log for its followers | fixed |
 | [stranded-messages](stranded-messages.md) | a message that was taken for an abandoned receive was lost at an expiry or an exit | fixed |
+| [wide-barrier](wide-barrier.md) | the global barrier passes over a very wide object at one go | **open** |
 | [withdrawn-pre-vote](withdrawn-pre-vote.md) | a member that had given way still split the vote | fixed |

@@ -21,6 +21,9 @@ final class HandleOwner {
     private static final String OF_FAILED_ATTEMPT =
             "a handle was used after the attempt at a transaction that gave it had failed";
 
+    private static final int RELEASES_PER_TURN = 2048;
+    private static final long RELEASE_GAP_NS = 100_000;
+
     final Engine engine;
     final RootSet rootSet = new RootSet();
     /** Set before any call that it is to see, whose way to the loop publishes it. */
@@ -40,6 +43,9 @@ final class HandleOwner {
     private @Nullable HandleOwner firstAdopted;
 
     private @Nullable HandleOwner nextAdopted;
+
+    /** For one of those: the owner that it closes with. */
+    private volatile @Nullable HandleOwner adopter;
 
     private HandleOwner(Engine engine, boolean automatic) {
         this.engine = engine;
@@ -106,11 +112,12 @@ final class HandleOwner {
     }
 
     boolean isClosed() {
-        return closed;
+        HandleOwner scope = adopter;
+        return closed || (scope != null && scope.closed);
     }
 
     void checkOpen() {
-        if (closed) throw new ClosedException(failed ? OF_FAILED_ATTEMPT : CLOSED.message(), false);
+        if (isClosed()) throw new ClosedException(failed ? OF_FAILED_ATTEMPT : CLOSED.message(), false);
     }
 
     void close() {
@@ -119,12 +126,19 @@ final class HandleOwner {
             if (closed) return;
             closed = true;
         }
-        for (HandleOwner adopted = firstAdopted; adopted != null; adopted = adopted.nextAdopted) adopted.closed = true;
         engine.post(() -> {
             engine.program.release(rootSet);
-            for (HandleOwner adopted = firstAdopted; adopted != null; adopted = adopted.nextAdopted)
-                engine.program.release(adopted.rootSet);
+            releaseFrom(firstAdopted);
         });
+    }
+
+    /** On the loop. A scope may have had millions of transactions, and to hold their objects a moment longer is safe. */
+    private void releaseFrom(@Nullable HandleOwner first) {
+        HandleOwner adopted = first;
+        for (int left = RELEASES_PER_TURN; adopted != null && left > 0; left--, adopted = adopted.nextAdopted)
+            engine.program.release(adopted.rootSet);
+        HandleOwner rest = adopted;
+        if (rest != null) engine.loop.schedule(RELEASE_GAP_NS, () -> releaseFrom(rest));
     }
 
     /** A handle on this attempt's next new object. */
@@ -149,9 +163,10 @@ final class HandleOwner {
     synchronized void adopt(HandleOwner attempt) {
         if (automatic) {
             engine.releaseWhenDropped(attempt, attempt.rootSet);
-        } else if (closed) {
+        } else if (isClosed()) {
             attempt.close();
         } else {
+            attempt.adopter = this;
             attempt.nextAdopted = firstAdopted;
             firstAdopted = attempt;
         }

@@ -10,6 +10,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Stage.Sent;
 import io.driftwood.wire.MessageType;
@@ -53,6 +54,25 @@ class TransactionFailuresTest {
         Sent write = stage.one(MessageType.WRITE);
         assertEquals(shard, write.group());
         stage.reply(write, outcome);
+    }
+
+    /** Promise 5. */
+    @Test
+    void aScopeOfManyTransactionsIsLetGoOverSeveralTurns() {
+        List<Ref> copies = new ArrayList<>();
+        HandleOwner many = HandleOwner.scoped(a.owner.engine);
+        for (int i = 0; i < 10_000; i++) {
+            HandleOwner attempt = many.forAttempt();
+            copies.add(attempt.copy(a.owner, a.id()));
+            many.adopt(attempt);
+        }
+        stage.turn();
+        many.close();
+        assertTrue(copies.stream().allMatch(copy -> copy.owner.isClosed()));
+        stage.turn();
+        assertTrue(copies.stream().anyMatch(copy -> !copy.owner.rootSet.isReleased()));
+        stage.pass(1);
+        assertTrue(copies.stream().allMatch(copy -> copy.owner.rootSet.isReleased()));
     }
 
     private static Writer error(Outcome outcome) {

@@ -57,19 +57,21 @@ public final class EdgeWriter {
     /** X5: empties a before-image. Its object must still be as the prepare left it, or be gone. */
     public void spend(int beforeImage, long object) {
         int shared = heap.contains(object) ? refCount(Refs.slot(object)) : 0;
-        for (int field = barrier.watches(beforeImage) ? refCount(beforeImage) - 1 : -1; field >= 0; field--) {
+        int had = refCount(beforeImage);
+        for (int field = barrier.watches(beforeImage) ? had - 1 : -1; field >= 0; field--) {
             long ref = heap.getRef(beforeImage, field);
             // After an abort the others are in an object that the mark may have passed. This one has been there all
             // along.
             boolean stays = field < shared && heap.getRef(Refs.slot(object), field) == ref;
             // G8: a local one may have been marked from here alone, and a mark that came for it since was not logged.
-            if (!stays || heap.isLocal(ref)) barrier.onDelete(beforeImage, ref);
+            if (!stays || heap.isLocal(ref)) barrier.onDelete(beforeImage, had, ref);
         }
         heap.replace(beforeImage, SPENT, 0, SPENT.length);
     }
 
     private void cutAll(int slot) {
-        for (int field = refCount(slot) - 1; field >= 0; field--) barrier.onDelete(slot, heap.getRef(slot, field));
+        int had = refCount(slot);
+        for (int field = had - 1; field >= 0; field--) barrier.onDelete(slot, had, heap.getRef(slot, field));
     }
 
     private void cutAllBut(int slot, byte[] image, int at) {
@@ -86,7 +88,8 @@ public final class EdgeWriter {
         int shift = isWide ? 0 : has - had;
         for (int field = had - 1; field >= 0; field--) {
             long ref = heap.getRef(slot, field);
-            if (ref != refIn(image, at, field) && ref != refIn(image, at, field + shift)) barrier.onDelete(slot, ref);
+            if (ref != refIn(image, at, field) && ref != refIn(image, at, field + shift))
+                barrier.onDelete(slot, had, ref);
         }
     }
 

@@ -16,6 +16,8 @@ public final class SatbBarrier {
     /** Stands for the holder of a pin. No object has this slot. */
     private static final int PIN = Refs.MAX_SLOTS;
 
+    private static final int FEW_REFS = 32;
+
     private final Heap heap;
     private final CycleState state;
     private @Nullable Listener leader;
@@ -24,6 +26,9 @@ public final class SatbBarrier {
     public interface Listener {
         /** Any reference has been deleted, in a cycle or not. */
         void onDelete(long ref);
+
+        /** The same for one of many that go in one piece of work. It must cost no look at the heap (promise 5). */
+        void onDeleteOfMany(long ref);
 
         /** Whether it has any use for {@link #onDelete} just now. */
         boolean isTracingLocally();
@@ -50,6 +55,16 @@ public final class SatbBarrier {
         if (ref == Refs.NULL) return;
         if (leader != null) leader.onDelete(ref);
         if (isActiveFor(holder)) enqueue(ref);
+    }
+
+    /** The same in a pass over all of an object's references, of which it has so many. */
+    void onDelete(int holder, int refs, long ref) {
+        if (refs <= FEW_REFS) {
+            onDelete(holder, ref);
+        } else if (ref != Refs.NULL) {
+            if (leader != null) leader.onDeleteOfMany(ref);
+            if (isActiveFor(holder)) enqueue(ref);
+        }
     }
 
     public void onUnpin(long ref) {

@@ -11,6 +11,7 @@ import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
+import java.util.Arrays;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +68,29 @@ class SweepUnderLocalTraceTest {
         rig.setRef(order, 0, newPlan);
 
         assertOutlivesACycle(oldPlan, newPlan, shipment);
+    }
+
+    /** Its edges are shaded later. Those of four such objects are too many to keep, and the pass is given up. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void whatOnlyAWideObjectLedToIsStillKept(int count) {
+        fillWithLiveObjects(100_000);
+        long shipment = rig.allocate();
+        long filler = rig.allocate();
+        long[] wide = new long[count];
+        long[] refs = new long[250_000];
+        Arrays.fill(refs, filler);
+        for (int i = 0; i < count; i++) {
+            if (i == count - 1) refs[0] = shipment;
+            wide[i] = rig.allocate(refs);
+        }
+        rig.updateRoots(0, NOTHING, wide);
+        beginLocalCollection(10);
+        assertTrue(rig.leader.isTracingLocally());
+
+        long newPlan = rig.allocate(getRef(wide[count - 1]));
+        rig.setRoot(newPlan);
+        assertOutlivesACycle(wide[count - 1], newPlan, shipment);
     }
 
     private void beginLocalCollection(int turns) {

@@ -12,6 +12,7 @@ import io.driftwood.heap.Bitmap;
 import io.driftwood.heap.Heap;
 import io.driftwood.platform.Alarm;
 import io.driftwood.platform.MemoryBudget.Account;
+import io.driftwood.wire.LongQueue;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
@@ -34,6 +35,9 @@ public final class LocalCollector implements Tracer.Policy {
     /** A global sweep takes the same garbage, so the rest begins anew after each, up to this many times its length. */
     private static final int MAX_RESTS = 4;
 
+    /** Two of the widest objects, and a full outbox. */
+    private static final int MAX_POSTPONED = 5 << 17;
+
     private static final int MAX_FREES = 256;
     private static final int BATCHES_IN_FLIGHT = 8;
 
@@ -45,7 +49,13 @@ public final class LocalCollector implements Tracer.Policy {
     private final Account account;
     private final Tracer tracer;
     private final SweepBatcher batcher;
-    private final LongConsumer shade = this::onDelete;
+    private final LongConsumer shade = this::shadeLater;
+
+    /** References that this pass has yet to shade. It can't end before it has (L6). */
+    private final LongQueue postponed = new LongQueue();
+
+    /** One did not fit there, so this pass must free nothing. */
+    private boolean hasMissedOne;
 
     /** L1. No other shard can point to these. They were all allocated under this leader, which is L4. */
     private final Bitmap unexported = new Bitmap();
@@ -134,6 +144,13 @@ public final class LocalCollector implements Tracer.Policy {
         if (stage == Stage.TRACING && heap.contains(ref)) tracer.shade(Refs.slot(ref));
     }
 
+    /** As {@link #onDelete}, but in a later slice. If the object is freed meanwhile, its own edges come here in turn. */
+    public void shadeLater(long ref) {
+        if (stage != Stage.TRACING || !heap.isLocal(ref)) return;
+        if (postponed.size() < MAX_POSTPONED) postponed.add(ref);
+        else hasMissedOne = true;
+    }
+
     /** Something may have become garbage. */
     public void noteChange() {
         changed = true;
@@ -196,6 +213,15 @@ public final class LocalCollector implements Tracer.Policy {
             if (budget > 0) unshaded.remove();
         }
         if (!unshaded.isEmpty()) return;
+        if (hasMissedOne) {
+            changed = true;
+            rest(nowNs);
+            return;
+        }
+        long next = postponed.start();
+        for (; budget > 0 && next < postponed.end(); budget--) onDelete(postponed.get(next++));
+        postponed.dropBefore(next);
+        if (postponed.size() > 0) return;
         tracer.scan(budget);
         if (tracer.hasOnlyRoots()) rest(nowNs);
         else if (!tracer.hasGrey()) stage = Stage.FREEING;
@@ -244,11 +270,13 @@ public final class LocalCollector implements Tracer.Policy {
 
     private void rest(long nowNs) {
         stage = Stage.RESTING;
+        postponed.restartAt(0);
+        hasMissedOne = false;
         restingSinceNs = nowNs;
         paidOff = found > heap.objects() / 8;
     }
 
     public long residentBytes() {
-        return unexported.sizeBytes() + tracer.residentBytes();
+        return unexported.sizeBytes() + tracer.residentBytes() + Long.BYTES * postponed.size();
     }
 }

@@ -132,6 +132,11 @@ public final class LeaderCollector implements GcCommandHandler, SatbBarrier.List
     }
 
     @Override
+    public void onDeleteOfMany(long ref) {
+        local.shadeLater(ref);
+    }
+
+    @Override
     public boolean isTracingLocally() {
         return local.isTracing();
     }
