@@ -417,6 +417,29 @@ class ChannelsTest {
         stage.none(MessageType.WRITE);
     }
 
+    /** X5. The earlier send may wait for room until its deadline, and others would wait for the locks. */
+    @Test
+    void aTransactionGivesUpItsLocksRatherThanWaitLongBehindASend() {
+        Ref elsewhere = stage.lend(scope, id(2, 1));
+        List<Sent> earlier = sendAndTransactionInFlight();
+        var unused = send(4);
+        Sent plain = stage.one(MessageType.WRITE);
+        stage.reply(earlier.get(0), ok());
+        stage.reply(earlier.get(1), ok(new Writer().i64(id(1, 4))));
+        var committed = scope.async().transactOnce(tx -> {
+            tx.setLong(elsewhere, 0, 1);
+            tx.send(channel, Draft.of());
+            return CompletableFuture.completedFuture(true);
+        });
+        Sent prepare = stage.one(MessageType.WRITE);
+        stage.reply(plain, outcome(Outcome.CHANNEL_FULL));
+        stage.reply(prepare, ok());
+        stage.pass(150);
+        failure(ConflictException.class, committed);
+        assertTrue(stage.take(MessageType.WRITE).stream()
+                .anyMatch(write -> write.group() == 2 && write.requests().get(0)[0] == Op.ABORT.code()));
+    }
+
     /** Messages 2 and 3, once 0 and 1 have opened the window. */
     private List<Sent> sendAndTransactionInFlight() {
         var unused = send(0);

@@ -30,6 +30,12 @@ final class ProposalBatcher implements GcLog {
     /** Room that each priority leaves for the next, so that a flood of writes cannot starve the collector. */
     private static final int RESERVE_BYTES = 512 << 10;
 
+    /** M4. Bytes are no bound on time, so nor may more wait than the log would get through in so long, or twice that if small. */
+    private static final long MAX_WAIT_MS = 1000;
+
+    /** One stall says little of the pace. */
+    private static final long MAX_ENTRY_MS = 100;
+
     private static final int MAX_SPARE_ENTRIES = 16;
     private static final int MAX_SMALL_BYTES = 4 << 10;
 
@@ -51,6 +57,11 @@ final class ProposalBatcher implements GcLog {
     private int recordAt;
     private long proposed;
     private long applied;
+
+    /** How long each entry has lately kept the next waiting, and since when the oldest that is not applied has. */
+    private double entryMs;
+
+    private long oldestSinceMs;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
     private record Waiter(long entry, Runnable task) {}
@@ -88,7 +99,7 @@ final class ProposalBatcher implements GcLog {
     @Nullable
     Writer beginRecord(RecordKind kind, int bytes, Priority priority) {
         if (!records.admits(bytes, priority)) return null;
-        if (closedBytes + entry.length() + bytes > roomFor(priority)) {
+        if (closedBytes + entry.length() + bytes > roomFor(priority) || isTooSlowFor(priority)) {
             records.countRefusal();
             return null;
         }
@@ -100,6 +111,11 @@ final class ProposalBatcher implements GcLog {
         check(entry.length() + RECORD_HEADER_BYTES + bytes <= Group.MAX_ENTRY_BYTES, "a record fits in an entry");
         recordAt = entry.code(kind).beginLength();
         return entry;
+    }
+
+    private boolean isTooSlowFor(Priority priority) {
+        return priority != Priority.SYSTEM
+                && closed.size() * entryMs > (priority == Priority.BULK ? 1 : 2) * MAX_WAIT_MS;
     }
 
     private static int roomFor(Priority priority) {
@@ -178,7 +194,9 @@ final class ProposalBatcher implements GcLog {
     private void propose(Writer next) {
         byte[] bytes = next.array();
         bytes[0] = (byte) group.epoch();
-        Bytes.putI64(bytes, 1, clockMs.getAsLong());
+        long nowMs = clockMs.getAsLong();
+        if (applied == proposed) oldestSinceMs = nowMs;
+        Bytes.putI64(bytes, 1, nowMs);
         Bytes.putI64(bytes, 9, limitBytes());
         group.propose(bytes, next.length());
         proposed++;
@@ -194,6 +212,9 @@ final class ProposalBatcher implements GcLog {
     /** The next of this leader's entries has been applied. */
     void applied() {
         applied++;
+        long nowMs = clockMs.getAsLong();
+        entryMs += (Math.min(MAX_ENTRY_MS, nowMs - oldestSinceMs) - entryMs) / 4;
+        oldestSinceMs = nowMs;
         check(applied <= proposed, "a leader applies only its own entries");
         while (!waiters.isEmpty() && waiters.getFirst().entry() <= applied)
             waiters.remove().task().run();

@@ -79,6 +79,28 @@ class ShortTurnsTest {
         assertEquals(Outcome.OK, Outcome.read(rig.write(Rig.allocation(new Writer()))));
     }
 
+    /** Each entry takes a tenth of a second. The rest of the frames are dropped, as a network might. */
+    @Test
+    void onlyAboutASecondsWorthWaitsForASlowLog() {
+        int[] entries = {0};
+        rig.leaderObserver = new ShardObserver() {
+            @Override
+            public void applying(int shard, long count, byte[] entry, int offset, int length) {
+                rig.nowNs += 100 * MS;
+                entries[0]++;
+            }
+        };
+        rig.collects = false;
+        for (int i = 0; i < 20; i++) rig.allocate();
+        entries[0] = 0;
+        rig.isLogStuck = true;
+        byte[] fillsAnEntry = Rig.allocation(new Writer(), new long[5000]).toArray();
+        for (int i = 0; i < FRAMES; i++) rig.submit(MessageType.WRITE, List.of(fillsAnEntry));
+        rig.isLogStuck = false;
+        rig.settle();
+        assertTrue(entries[0] >= 10 && entries[0] < 15, entries[0] + " entries");
+    }
+
     @Test
     void anEntryThatIsAppliedOverManyTurnsHasTheSameEffect() {
         List<byte[]> entries = new ArrayList<>();

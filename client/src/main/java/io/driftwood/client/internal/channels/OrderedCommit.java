@@ -8,17 +8,25 @@ import java.util.List;
 
 /**
  * The deciding write of a commit that sends, while some earlier send to its channels has not ended (T2). It follows those
- * that are in flight. If one of them has been turned down, or it has itself, it waits for them all to end.
+ * that are in flight. If one of them has been turned down, or it has itself, it waits for them all to end. One that
+ * holds locks soon gives them up instead, and its next attempt waits with none.
  *
  * <p>It holds up no later send, nor is it refused when one passes it, since it may be waiting for any of its objects.
  */
 final class OrderedCommit implements Request.Sequencer {
     private static final long POLL_NS = 5 * ProgramLoop.MS;
 
+    /** X5: well within the least patience. The earlier send may be waiting for room in the channel, for seconds. */
+    private static final long MAX_WAIT_WITH_LOCKS_NS = 100 * ProgramLoop.MS;
+
+    private static final CallFailure MUST_LET_GO =
+            new CallFailure(CallFailure.Kind.CONFLICT, ChannelSender.HELD_UP.message());
+
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
     private final Request request;
     private final List<Position> positions;
+    private final long madeNs;
     private boolean isInFlight;
     private boolean isOver;
 
@@ -34,6 +42,7 @@ final class OrderedCommit implements Request.Sequencer {
         this.dispatcher = dispatcher;
         this.request = request;
         this.positions = positions;
+        madeNs = loop.now();
     }
 
     @Override
@@ -57,6 +66,8 @@ final class OrderedCommit implements Request.Sequencer {
         if (isOver) return;
         if (loop.now() - request.deadlineNs() >= 0) dispatcher.fail(request, ChannelSender.HELD_UP);
         else if (positions.stream().noneMatch(Position::hasSendsAhead)) dispatcher.dispatch(request);
+        else if (request.holdsOthersUp() && loop.now() - madeNs > MAX_WAIT_WITH_LOCKS_NS)
+            dispatcher.fail(request, MUST_LET_GO);
         else loop.after(POLL_NS, this::dispatchWhenFirst);
     }
 

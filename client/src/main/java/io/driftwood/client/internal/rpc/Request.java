@@ -117,6 +117,11 @@ public abstract class Request {
         return true;
     }
 
+    /** X5: whether others may be waiting for locks that it holds elsewhere. */
+    public final boolean holdsOthersUp() {
+        return !mayWait();
+    }
+
     /** Whether its sender would rather make another plan than have it wait for room on that shard. */
     protected boolean hasRoomElsewhere(int shard) {
         return false;
