@@ -22,6 +22,11 @@ public sealed interface GcCommand {
     /** G6: the verdict. The term that it names for each shard travels beside it. */
     record Sweep(long cycle) implements GcCommand {}
 
+    /** Whether a shard logs it before it answers. A leader whose log is stuck still answers the others. */
+    default boolean isLogged() {
+        return !(this instanceof Poll || this instanceof Sweep);
+    }
+
     default void write(Writer out) {
         switch (this) {
             case Poll _ -> out.u8(0);

@@ -70,6 +70,10 @@ public final class GcCoordinator {
         long periodNs = pacer.pollPeriodNs(latest);
         loop.schedule(Math.min(periodNs, settings.resendNs() / 4), this::tick);
         fences.tick(open);
+        // Marks and frees are logged too, so a stage that drags on may be waiting for a log that is stuck.
+        int[] suspects =
+                cycle != null && loop.nanoTime() - cycle.stageSinceNs > settings.absentNs() ? cycle.shards : new int[0];
+        tracker.probeLogs(open, suspects);
         if (cycle == null) {
             tracker.tick(open, periodNs);
             rest();
@@ -78,7 +82,9 @@ public final class GcCoordinator {
         // A program may be stuck on a shard that the cycle itself has nothing to ask just now.
         boolean awaitsPrograms = cycle.stage == GcCycle.Stage.ROOTS;
         tracker.tick(awaitsPrograms ? open : new int[0], Math.max(periodNs, settings.absentNs() / 4));
-        if (IntStream.of(cycle.shards).anyMatch(tracker::isShardAbsent)
+        // If every shard is absent there is nobody to go on with, so the work that was done is kept.
+        long absent = IntStream.of(cycle.shards).filter(tracker::isShardAbsent).count();
+        if ((absent > 0 && absent < cycle.shards.length)
                 || IntStream.of(cycle.waitingForPrograms()).anyMatch(tracker::isProgramAbsent)) {
             cycle.abandon();
             failed("it is stuck on a party that is silent");

@@ -1,6 +1,7 @@
 package io.driftwood.gc.coordinator;
 
 import io.driftwood.gc.CollectorSettings;
+import io.driftwood.gc.ExpiredPrograms;
 import io.driftwood.gc.GcCommand;
 import io.driftwood.gc.ShardGcStatus;
 import io.driftwood.platform.Loop;
@@ -26,6 +27,11 @@ final class ShardStatusTracker {
     /** For each shard that owes an answer, when it was first asked. */
     private final Map<Integer, Long> unansweredSinceNs = new TreeMap<>();
 
+    /** Q1. The same for what must be logged. No answer to a poll ends this silence, or a stuck log would fail every cycle. */
+    private final Map<Integer, Long> unloggedSinceNs = new TreeMap<>();
+
+    private @Nullable PollRound probe;
+    private long probedAtNs;
     private @Nullable PollRound round;
     private long askedAtNs;
     private long lastTickNs;
@@ -46,18 +52,37 @@ final class ShardStatusTracker {
             int[] shards,
             IntToLongFunction verdictTerms,
             Consumer<Map<Integer, ShardGcStatus>> done) {
-        PollRound started = new PollRound(tree, command, this::asked, this::heard, done);
+        PollRound started =
+                new PollRound(tree, command, shard -> asked(shard, command), answer -> heard(answer, command), done);
         started.start(shards, verdictTerms, loop.nanoTime());
         return started;
     }
 
-    private void asked(int shard) {
+    private void asked(int shard, GcCommand command) {
         unansweredSinceNs.putIfAbsent(shard, loop.nanoTime());
+        if (command.isLogged()) unloggedSinceNs.putIfAbsent(shard, loop.nanoTime());
     }
 
-    private void heard(ShardGcStatus answer) {
+    private void heard(ShardGcStatus answer, GcCommand command) {
         latest.put(answer.shard(), answer);
         unansweredSinceNs.remove(answer.shard());
+        if (command.isLogged()) unloggedSinceNs.remove(answer.shard());
+    }
+
+    /** Now and then gives something to log to the suspects, and to each open shard that has long owed that, whoever asked it. */
+    void probeLogs(int[] open, int[] suspects) {
+        long nowNs = loop.nanoTime();
+        if (probe != null) probe.repeatIfOlder(settings.resendNs(), nowNs);
+        if (probe != null && nowNs - probedAtNs < Math.max(settings.absentNs() / 4, 2 * settings.resendNs())) return;
+        int[] targets = IntStream.concat(
+                        IntStream.of(suspects),
+                        IntStream.of(open)
+                                .filter(shard ->
+                                        nowNs - unloggedSinceNs.getOrDefault(shard, nowNs) > settings.absentNs() / 2))
+                .distinct()
+                .toArray();
+        probedAtNs = nowNs;
+        probe = targets.length == 0 ? null : ask(new GcCommand.Open(ExpiredPrograms.NONE), targets, _ -> 0, _ -> {});
     }
 
     /** Polls these shards if the last poll is older than the period. */
@@ -84,7 +109,10 @@ final class ShardStatusTracker {
     }
 
     boolean isShardAbsent(int shard) {
-        Long sinceNs = unansweredSinceNs.get(shard);
+        return isOverdue(unansweredSinceNs.get(shard)) || isOverdue(unloggedSinceNs.get(shard));
+    }
+
+    private boolean isOverdue(@Nullable Long sinceNs) {
         return sinceNs != null && isTooLong(loop.nanoTime() - sinceNs);
     }
 

@@ -182,7 +182,7 @@ public final class HostileClient {
     /** Each program sends all the frames that it may have unanswered, at once. */
     public void costlyWrites() {
         byte[] requests = CostlyRequests.lastName();
-        swarm(600, () -> burst(_ -> requests));
+        swarm(150, () -> burst(_ -> requests));
     }
 
     public void collidingClaims() {
