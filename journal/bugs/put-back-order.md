@@ -5,8 +5,9 @@
 **Found by** review. It is the price of the fix of [client-4](client-4.md), before which that message was lost.
 
 **How it showed.** Two programs receive from one channel. One gives up a receive whose take has left, and gets message 1 for nobody. The
-other receives 2. The first closes, and puts 1 back, and the other then receives that. Promise 10 says that they arrive in order. A channel
-with one consumer at a time is not affected, if each has closed before the next begins.
+other receives 2. The first closes, and puts 1 back, and the other then receives that. Promise 10 says that they arrive in order. So it is
+if the first is killed, and its replacement begins before it has expired. A channel is not affected if each consumer has closed or expired
+before the next joins.
 
 **Cause.** Between a take and its hand-over, the shard gives later messages to others. Once it has, the first message can only be lost, or
 late.

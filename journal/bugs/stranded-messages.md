@@ -2,25 +2,27 @@
 
 **Status.** Fixed.
 
-**Found by** review.
+**Found by** review, and by a tester on real processes.
 
 **How it showed.** A program that expired while it kept such a message dropped it, though its client joined again. So did one whose JVM
 exited, or that was closed on its loop or by Spring, while the channel's shard was away for three seconds. There was only a warning.
 
-**Cause.** The messages belonged to the expired program's connection, which nobody closed where an exception could be seen. And `close` gave
-up as soon whether or not it had any in hand.
+**Cause.** The program had the only copy, for as long as it liked. Its expired connection was never closed where an exception could be seen.
+And `close` gave up as soon whether or not it had messages in hand.
 
-**Fix.** The successor inherits them, for its next receive from that channel. One that points to objects, or whose way back was not
-answered, can't be given out safely, and is thrown by `close`. With messages in hand, any close goes on trying for 30 s. What is left is a
-program that dies holding one: it is killed, or calls `System.exit` on the client's loop, or exits with its shard away for longer or with an
-inherited message that it never asked for. Promise 10 has always said that the message dies with it, and `receive` that it "has been taken
-by this program all the same". To have the shard keep each message until it is acknowledged would not help. A program that stops just before
-the hand-over and one that stops just after have sent the same frames, so a shard that returns the first's message delivers the second's
-twice. Only the program knows, and it can say so only by reaching the cluster, as it must to put one back. And to keep a message past an
-expiry, in case a successor asks, would keep every dead program's garbage, against promise 4.
+**Fix.** After 10 ms the program gives the message to its shard to keep (`KEEP_BACK`), at the head of the channel, where others pass over
+it. To hand it over, it must take it again. So whatever is kept back has reached no caller, and once the program is fenced, however it
+ended, anybody may take it, with all that it points to. For the moment before that: a successor inherits what was in hand at an expiry, or
+if that can't be given out safely, `close` throws it; and a close with messages in hand goes on trying for 30 s. What is left is a program
+that dies in that moment, or is cut off in it and dies before it is heard again. No protocol can help it. A program that stops just before a
+hand-over and one that stops just after have sent the same frames, so a shard that kept every message until it was acknowledged, and
+returned the first's, would deliver the second's twice. Promise 10 has always said that a message dies with a program that dies holding it,
+and `receive` that such a one "has been taken by this program all the same".
 
-**Tests.** `AbandonedReceivesTest`, with two expiries and a JVM that exits in an outage, and `ChannelsTest.aCloseWithAMessageInHand...`.
-They fail without it.
+**Tests.** `AbandonedReceivesTest`, with expiries and a JVM that exits in an outage;
+`StoppedConsumersFuzzTest.soItDoesWhenConsumersAreKilled`; `ChannelsTest.aCloseWithAMessageInHand...`. They fail without it.
 
-**Cost.** While the channel's shard is away, a close or an exit with such a message in hand takes up to 30 s, where it took 3. `close` can
-throw for an expiry long before. No format changes.
+**Cost.** Protocol and log: two operations, under wire version 6 and disk version 5. A message that no receive wants within 10 ms takes two
+writes more, and then needs its shard, and counts against the channel's capacity. A killed consumer's come [late](put-back-order.md), where
+they were lost. While the shard is away, a close with a message in hand takes up to 30 s, where it took 3. `close` can throw for an expiry
+long before.

@@ -278,7 +278,7 @@ class ChannelsTest {
         Sent take = stage.one(MessageType.WRITE);
         cancelled.cancel(false);
         stage.reply(take, MESSAGE);
-        stage.pass(2000);
+        stage.pass(5);
         stage.none(MessageType.WRITE);
 
         Ref again = stage.heap.scope().keep(channel);
@@ -321,9 +321,18 @@ class ChannelsTest {
         stage.pass(5400);
         failure(ClosedException.class, outcome);
 
+        Sent keepBack = stage.last(MessageType.WRITE);
+        assertArrayEquals(request(Op.KEEP_BACK, id(2, 9)), keepBack.requests().get(0));
         var next = scope.async().receive(channel, Duration.ZERO);
         stage.none(MessageType.WRITE);
+        stage.reply(keepBack, ok());
+        stage.reply(stage.one(MessageType.WRITE), MESSAGE);
         assertTrue(result(next).isPresent());
+
+        scope.close();
+        stage.pass(250);
+        byte[] release = new Writer().code(Op.RELEASE_KEPT).i64(channel.id()).toArray();
+        assertArrayEquals(release, stage.last(MessageType.WRITE).requests().get(0));
     }
 
     @Test
@@ -487,10 +496,14 @@ class ChannelsTest {
 
     /** The request that puts back messages with these references. */
     private byte[] putBack(long... refs) {
+        return request(Op.PUT_BACK, refs);
+    }
+
+    private byte[] request(Op op, long... refs) {
         Writer request = new Writer();
         for (long ref : refs) {
             Writer image = image(ref);
-            request.code(Op.PUT_BACK).i64(channel.id()).raw(image.array(), 0, image.length());
+            request.code(op).i64(channel.id()).raw(image.array(), 0, image.length());
         }
         return request.toArray();
     }

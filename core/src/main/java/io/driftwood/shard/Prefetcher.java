@@ -80,6 +80,8 @@ final class Prefetcher {
                         GROW,
                         SEND,
                         PUT_BACK,
+                        KEEP_BACK,
+                        RELEASE_KEPT,
                         TAKE,
                         GET_ENTRY,
                         EXPECT_ENTRY,

@@ -2,6 +2,7 @@ package io.driftwood.embedded;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,6 +55,28 @@ class AbandonedReceivesTest {
                 }));
     }
 
+    /** The same, and waits until the shard has it again. */
+    private static void abandonAndKeepBack(Driftwood heap, String name) throws InterruptedException {
+        try (Scope scope = heap.scope(PATIENCE)) {
+            Ref channel = find(scope, name);
+            long length = scope.getLong(channel, 0);
+            abandonOne(heap, name);
+            for (int tries = 0; tries < 3000 && scope.getLong(channel, 0) < length; tries++) Thread.sleep(10);
+        }
+    }
+
+    /** Leaves a receive waiting for the rest of the first message, which the shard therefore does not have. */
+    private static void beginToReadOne(Driftwood heap, String name) throws Exception {
+        Scope scope = heap.scope(PATIENCE);
+        Ref channel = find(scope, name);
+        CompletableFuture<Void> taken = new CompletableFuture<>();
+        Thread.startVirtualThread(new FutureTask<>(() -> scope.receive(channel, PATIENCE, _ -> {
+            taken.complete(null);
+            return new CompletableFuture<Message>();
+        })));
+        taken.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+    }
+
     private static void expireAndRejoin(EmbeddedCluster cluster, Driftwood heap) throws Exception {
         CompletableFuture<Void> rejoined = new CompletableFuture<>();
         heap.afterEachRejoin(() -> rejoined.complete(null));
@@ -76,13 +100,49 @@ class AbandonedReceivesTest {
     }
 
     @Test
-    void afterAnExpiryItGoesToTheNextReceiveAndOnlyOnce(EmbeddedCluster cluster, Driftwood sender) throws Exception {
+    void itIsKeptForItsOwnProgramWhileOthersGoOn(EmbeddedCluster cluster, Driftwood rival) throws Exception {
+        try (Scope scope = rival.scope(PATIENCE);
+                Driftwood consumer = cluster.connect()) {
+            Ref channel = openChannel(scope, "kept");
+            for (long number = 1; number <= 3; number++)
+                scope.send(channel, Draft.of().longs(number));
+            abandonAndKeepBack(consumer, "kept");
+            assertEquals(List.of(2L, 3L), drain(rival, "kept"));
+            scope.send(channel, Draft.of().longs(4));
+            assertEquals(List.of(1L, 4L), drain(consumer, "kept"));
+            assertEquals(0, scope.getLong(channel, 0));
+        }
+    }
+
+    @Test
+    void itOutlivesItsProgramWithWhatItPointsTo(EmbeddedCluster cluster, Driftwood heir) throws Exception {
+        try (Scope scope = heir.scope(PATIENCE);
+                Driftwood consumer = cluster.connect()) {
+            Ref channel = openChannel(scope, "outliving");
+            try (Scope brief = heir.scope(PATIENCE)) {
+                brief.send(channel, Draft.of().refs(brief.allocate(Draft.of().longs(7))));
+            }
+            abandonAndKeepBack(consumer, "outliving");
+            var waiting = scope.async().receive(channel, PATIENCE);
+            cluster.awaitCollection();
+            assertFalse(waiting.isDone());
+
+            expireAndRejoin(cluster, consumer);
+            assertEquals(
+                    7, scope.getLong(requireNonNull(waiting.get().orElseThrow().ref(0)), 0));
+            assertEquals(List.of(), drain(consumer, "outliving"));
+        }
+    }
+
+    @Test
+    void oneThatWasInHandAtAnExpiryGoesToTheNextReceiveAndOnlyOnce(EmbeddedCluster cluster, Driftwood sender)
+            throws Exception {
         try (Scope scope = sender.scope(PATIENCE);
                 Driftwood consumer = cluster.connect()) {
             Ref channel = openChannel(scope, "expiring");
             scope.send(channel, Draft.of().longs(1));
             scope.send(channel, Draft.of().longs(2));
-            abandonOne(consumer, "expiring");
+            beginToReadOne(consumer, "expiring");
             expireAndRejoin(cluster, consumer);
             expireAndRejoin(cluster, consumer);
             assertEquals(List.of(1L, 2L), drain(consumer, "expiring"));
@@ -99,7 +159,7 @@ class AbandonedReceivesTest {
             scope.send(
                     openChannel(scope, "pointing"),
                     Draft.of().refs(scope.allocate(Draft.of())).longs(1));
-            abandonOne(consumer, "pointing");
+            beginToReadOne(consumer, "pointing");
             expireAndRejoin(cluster, consumer);
             assertEquals(List.of(), drain(consumer, "pointing"));
 
@@ -160,7 +220,7 @@ class AbandonedReceivesTest {
             scope.send(channel, Draft.of().longs(2));
             List<Long> arrived;
             try (Driftwood leaving = cluster.connect()) {
-                abandonOne(leaving, "shared");
+                abandonAndKeepBack(leaving, "shared");
                 arrived = drain(rival, "shared");
             }
             arrived.addAll(drain(rival, "shared"));

@@ -48,7 +48,18 @@ class StoppedConsumersFuzzTest {
         return IntStream.rangeClosed(1, 12)
                 .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> {
                     try (Run run = new Run(seed)) {
-                        run.play();
+                        run.play(run::consume);
+                    }
+                }));
+    }
+
+    /** These linger first, so that their shard keeps back what they have given up, and are then killed. */
+    @TestFactory
+    Stream<DynamicTest> soItDoesWhenConsumersAreKilled() {
+        return IntStream.rangeClosed(1, 6)
+                .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> {
+                    try (Run run = new Run(seed)) {
+                        run.play(run::consumeAndDie);
                     }
                 }));
     }
@@ -68,10 +79,10 @@ class StoppedConsumersFuzzTest {
             cluster = new Cluster(world, net, random.split(), Tuning.PRODUCTION, shadows, 3);
         }
 
-        void play() {
+        void play(Runnable consumer) {
             assertTrue(world.runUntil(() -> cluster.openShards().length == 3, 10 * SECOND));
             fillChannel();
-            for (int consumer = 0; consumer < 10; consumer++) consume();
+            for (int i = 0; i < 10; i++) consumer.run();
             Scope scope = connect().scope();
             Ref channel = requireNonNull(await(scope.async().getRoot("channel")));
             for (boolean more = true; more; ) more = open(await(scope.async().receive(channel, Duration.ZERO)));
@@ -117,6 +128,30 @@ class StoppedConsumersFuzzTest {
             }
         }
 
+        private void consumeAndDie() {
+            SimulatedProcess process = startProcess();
+            Driftwood heap = connect(process, Options.seeds(cluster.seeds()).lease(Duration.ofSeconds(10)));
+            Scope scope = heap.scope();
+            Ref channel = requireNonNull(await(scope.async().getRoot("channel")));
+            for (int left = random.oneOf(1, 2, 4); left > 0; left--) {
+                List<CompletableFuture<?>> receives = new ArrayList<>();
+                for (int count = random.oneOf(1, 2, 3); count > 0; count--) {
+                    var receive = scope.async().receive(channel, Duration.ofMinutes(1));
+                    var _ = receive.thenAccept(this::open);
+                    receives.add(receive);
+                }
+                Runnable mend = disturb();
+                world.runFor(random.oneOf(1, 2, 3, 5) * MS);
+                receives.forEach(receive -> receive.cancel(false));
+                world.runFor(random.oneOf(0, 12, 300) * MS);
+                mend.run();
+                world.runFor(random.oneOf(0, 12, 300) * MS);
+            }
+            world.runFor(3 * SECOND);
+            process.kill(true);
+            passCycles();
+        }
+
         /** Returns what mends it. */
         private Runnable disturb() {
             Machine leader = cluster.leaderOf(1);
@@ -141,9 +176,15 @@ class StoppedConsumersFuzzTest {
         }
 
         private Driftwood connect() {
-            SimulatedProcess process =
-                    net.addHost("program-" + ++programs, Link.Role.PROGRAM).start(random.split());
-            var embedded = Driftwood.embed(Options.seeds(cluster.seeds()), process, process, process::wake);
+            return connect(startProcess(), Options.seeds(cluster.seeds()));
+        }
+
+        private SimulatedProcess startProcess() {
+            return net.addHost("program-" + ++programs, Link.Role.PROGRAM).start(random.split());
+        }
+
+        private Driftwood connect(SimulatedProcess process, Options options) {
+            var embedded = Driftwood.embed(options, process, process, process::wake);
             process.begin(embedded.actor(), () -> {});
             return await(embedded.connected());
         }

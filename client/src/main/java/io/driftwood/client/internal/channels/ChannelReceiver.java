@@ -30,8 +30,9 @@ import org.slf4j.LoggerFactory;
  * The program's receives from one channel (T2). It takes while there are messages, and otherwise asks to be woken.
  *
  * <p>A take that has left cannot be called back, so a receive never times out while one is in flight for it, and none is
- * made for a receive that has ended. A message that finds nobody left is kept for the next receive. It goes back to the
- * head of the channel if the program closes first, or lets go of the handle that it last received by.
+ * made for a receive that has ended. A message that finds nobody left is kept for the next receive: here for a
+ * moment, and then by the shard, where it outlives the program. Anybody may have it once the program has gone, or has let go of the
+ * handle that it last received by.
  */
 final class ChannelReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(ChannelReceiver.class);
@@ -40,6 +41,9 @@ final class ChannelReceiver {
     private static final long WATCH_NS = 250 * MS;
     /** Lets a take that shares a receive's deadline be refused first. */
     private static final long GRACE_NS = 50 * MS;
+
+    /** A next receive that comes so soon saves two writes. */
+    private static final long KEEP_HERE_NS = 10 * MS;
 
     private static final long LIVELY_NS = 10 * MS;
     private static final int MAX_WIDTH = 1024;
@@ -75,6 +79,8 @@ final class ChannelReceiver {
     private boolean lively;
     private long lastMessageNs;
     private long nextWatchNs;
+    private long keepHereUntilNs;
+    private boolean isKeepingHere;
     private long alarmNs;
     private boolean alarmSet;
 
@@ -142,7 +148,7 @@ final class ChannelReceiver {
 
     /** Whether it has no message, and none can come. */
     boolean isSettled() {
-        return takes.isEmpty() && kept.count() == 0;
+        return takes.isEmpty() && kept.isSettled();
     }
 
     boolean hasMessages() {
@@ -194,7 +200,9 @@ final class ChannelReceiver {
         kept.offer(deliver);
         while (!waiters.isEmpty() && isGone(waiters.get(0))) waiters.remove(0);
         for (int left = width - takes.size(); left > 0 && !seemsEmpty && mayTake(); left--) take();
-        if (kept.count() > 0) lookAfterKept();
+        if (kept.hasUnclaimed() && !isKeepingHere) keepHereUntilNs = loop.now() + KEEP_HERE_NS;
+        isKeepingHere = kept.hasUnclaimed();
+        if (!kept.isSettled()) lookAfterKept();
         if (table.isClosing()) {
             table.checkSettled();
         } else if (waiters.isEmpty()) {
@@ -208,9 +216,11 @@ final class ChannelReceiver {
     }
 
     private void lookAfterKept() {
+        boolean isForGood = table.isClosing() || lastHolder.isReleased();
+        boolean isEarly = isKeepingHere && loop.now() - keepHereUntilNs < 0;
         // A take in flight may bring a later message, which must go back first.
-        if (takes.isEmpty() && (table.isClosing() || lastHolder.isReleased())) kept.putBack(loop.now() + PUT_BACK_NS);
-        setAlarm(loop.now() + WATCH_NS);
+        if (takes.isEmpty() && (isForGood || !isEarly)) kept.putBack(isForGood, loop.now() + PUT_BACK_NS);
+        setAlarm(isEarly ? keepHereUntilNs : loop.now() + WATCH_NS);
     }
 
     /** Whether some receive that still waits has no take in flight for it. */
@@ -337,6 +347,7 @@ final class ChannelReceiver {
             byte[] image = empty ? NOTHING : Arrays.copyOfRange(in.array(), at, at + ObjectLayout.skip(in));
             end();
             if (empty) {
+                kept.foundEmpty();
                 lastEmptyTake = Math.max(lastEmptyTake, number);
                 // Halving for each empty take of a wide round would leave two, and it takes many round trips to regrow.
                 width = width > NARROW ? width - 1 : Math.max(2, width / 2);

@@ -149,7 +149,10 @@ public final class ChannelTable {
         ChannelReceiver receiver = receivers.get(channel);
         if (receiver == null) return;
         receiver.callOff(caller);
-        loop.after(CALL_OFF_NS, () -> caller.done(null));
+        loop.after(CALL_OFF_NS, () -> {
+            // It may have been reading a message, which is now nobody's.
+            if (caller.done(null) && receivers.get(channel) == receiver) receiver.woken();
+        });
     }
 
     /**
