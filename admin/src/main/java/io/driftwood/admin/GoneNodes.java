@@ -104,7 +104,7 @@ public final class GoneNodes {
                     + " unless --accept-loss names it.";
         if (has(plan, Action.FORCE))
             return "Nothing confirmed can be lost, provided that no node that is left was started on an old copy of"
-                    + " its disk, or has lost the end of its log, as in a repair of the file system.";
+                    + " its disk.";
         return plan.nodes().isEmpty() ? "The cluster does not list " + names + "." : "Nothing confirmed can be lost.";
     }
 

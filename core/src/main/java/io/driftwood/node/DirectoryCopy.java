@@ -38,6 +38,8 @@ public record DirectoryCopy(String place, SavedCluster owner, long[] starts, Sor
         if (!storage.lost().isEmpty())
             throw new IllegalArgumentException(
                     place + " is damaged: " + storage.lost().firstEntry().getValue() + remedy);
+        if (storage.hasLostItsEnd())
+            throw new IllegalArgumentException(place + " is damaged: its log has lost its end" + remedy);
         SortedMap<Integer, LogEnd> logs = new TreeMap<>();
         for (GroupLog group : storage.groups()) {
             var log = new RaftLog(group.id(), storage, new EntryCache(1));

@@ -300,7 +300,8 @@ public final class ServerNode implements Actor {
         boolean busy = groups != null && groups.endTurn();
         busy |= early.release();
         self.router.flush();
-        self.storage.flush();
+        // S12. Until the groups have noted the loss, a batch would hide it from the next start.
+        if (groups != null || !self.storage.hasLostItsEnd()) self.storage.flush();
         return busy;
     }
 

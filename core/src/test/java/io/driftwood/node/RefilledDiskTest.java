@@ -3,12 +3,12 @@ package io.driftwood.node;
 import static io.driftwood.node.TestCluster.MS;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.platform.Link.Role;
 import io.driftwood.raft.MemberStatus;
-import io.driftwood.testing.KnownBug;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.Reader;
@@ -104,17 +104,23 @@ class RefilledDiskTest {
     }
 
     @Test
-    @KnownBug("tester-raft-4")
     void norDoesOneWhoseNewestFileIsCutShort() {
         RemovalPlan.Step step = removeANodeBesideALogThatIsCutShort();
+        assertTrue(member("n2").lastIndex() < committed && member("n3").lastIndex() < committed);
         assertEquals(Action.FORCE_WITH_LOSS, step.action());
     }
 
     @Test
-    void noAssuranceLeavesOutThatALogMayBeCutShort() {
-        RemovalPlan.Step step = removeANodeBesideALogThatIsCutShort();
-        assertTrue(member("n2").lastIndex() < committed && member("n3").lastIndex() < committed);
-        assertTrue(step.action() == Action.FORCE_WITH_LOSS || step.text().contains("has lost its end"), step.text());
+    void aNodeThatStopsBeforeItsGroupsHaveStartedStillKnowsOfTheLoss() {
+        TestCluster.SEEDS.forEach(cluster::kill);
+        cluster.files("n2").keySet().removeIf(name -> name.startsWith("record-end"));
+        cluster.knownCopies.add("n2");
+        cluster.start("n2");
+        cluster.run(1000 * MS);
+        cluster.kill("n2");
+        cluster.knownCopies.clear();
+        cluster.start("n2");
+        assertFalse(member("n2").whole());
     }
 
     /** Only n1 and n2 have the shard's last entries. Then n1 is lost, and so is what n2 added to its file for them. */

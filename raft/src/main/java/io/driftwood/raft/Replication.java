@@ -86,11 +86,10 @@ public final class Replication {
                 new CheckpointPace(clock, storage, settings.copyBytesPerSecond() / 3),
                 new Writer());
         newMachine = machines;
-        for (GroupLog stored : storage.groups()) {
-            Member member = add(stored.id());
-            // R4. What is left may yet be the best copy, but it is no witness of what this node has acknowledged.
-            if (storage.hasLostItsEnd()) member.log().refillFor(List.of(self.incarnation()));
-        }
+        for (GroupLog stored : storage.groups()) add(stored.id());
+        // R4. What is left may yet be the best copy, but it is no witness of what this node has acknowledged.
+        if (storage.hasLostItsEnd())
+            storage.inOneBatch(() -> members.forEach(member -> member.log().refillFor(List.of(self.incarnation()))));
     }
 
     /** F5. Call it before the first turn, if the disk is a copy: no log on it shows all that the node has acknowledged. */

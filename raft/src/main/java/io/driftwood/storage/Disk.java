@@ -17,7 +17,9 @@ public interface Disk {
     enum IoQueue {
         LOG,
         BULK,
-        READ
+        READ,
+        /** For the record of the log's end, which is written beside the log (S12). */
+        LOG_END
     }
 
     /** Called on the node's loop, never within the call that started the operation. */

@@ -244,6 +244,12 @@ public final class DiskBudget {
         unappliedBytes += entryBytes;
     }
 
+    /** Whether a file may grow by so much with nothing removed for it, and at no cost to the log. */
+    boolean hasUnused(long bytes) {
+        return usedBytes() + pendingLogBytes.getAsLong() + bytes + segmentBytes <= limitBytes()
+                && logRoomBytes() > bytes;
+    }
+
     private long freeBytes() {
         return limitBytes() - disk.usedBytes() + disk.bytes(Use.SPARE);
     }

@@ -17,6 +17,7 @@ final class DiskHealth {
 
     enum Part {
         LOG,
+        LOG_END,
         RECORDS,
         CHECKPOINTS
     }
@@ -72,7 +73,13 @@ final class DiskHealth {
     }
 
     private static String words(Part part) {
-        return part.name().toLowerCase(Locale.ROOT);
+        return part.name().toLowerCase(Locale.ROOT).replace("_", "'s ");
+    }
+
+    /** Why no batch can become durable, or null. */
+    @Nullable
+    String logFailure() {
+        return failures.containsKey(Part.LOG) ? failures.get(Part.LOG) : failures.get(Part.LOG_END);
     }
 
     @Nullable

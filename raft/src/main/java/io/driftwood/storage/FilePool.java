@@ -44,9 +44,17 @@ final class FilePool {
         this.prefix = prefix;
         this.use = use;
         this.maxSpares = maxSpares;
-        for (String file : existing()) {
-            nextNumber = Math.max(nextNumber, Long.parseLong(file.substring(prefix.length())) + 1);
-        }
+        existing().forEach(this::countPast);
+    }
+
+    private void countPast(String file) {
+        nextNumber = Math.max(nextNumber, Long.parseLong(file.substring(prefix.length())) + 1);
+    }
+
+    /** For a file that recovery has found to be in use. It may not be there yet (S12). */
+    void claim(String file) {
+        countPast(file);
+        disk.mark(file, use);
     }
 
     /** The files of this kind on the disk. For recovery only. */

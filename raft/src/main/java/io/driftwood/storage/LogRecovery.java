@@ -13,15 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the log at start-up. A group comes back as it was after some batch, no earlier than the last durable one, or
- * else is reported lost. There is one exception, which no disk could reveal and R4 covers: the loss of the last
- * batches, however many, looks like a crash just before they were written. So does the loss of whole newest segments,
- * which only {@link Storage#hasLostItsEnd} tells apart.
+ * else is reported lost. There is one exception: here the loss of the last batches, however many, looks like a crash
+ * just before they were written. The {@link EndRecord} tells the two apart.
  */
 final class LogRecovery {
     /**
      * @param unreadable why the newest part of the log can't be replayed, so that any group may have been in it; or null
      * @param segments the ones replayed, oldest first
      * @param end the position after the last sound batch, or 0
+     * @param unwritten that batch, if only the {@link EndRecord} has it
      */
     record Result(
             SortedMap<Integer, RecoveredGroup> groups,
@@ -29,7 +29,11 @@ final class LogRecovery {
             @Nullable String unreadable,
             List<Segment> segments,
             long end,
+            @Nullable Unwritten unwritten,
             long highestSequence) {}
+
+    /** @param after where the log's own sound batches end */
+    record Unwritten(BatchHeader header, ByteBuffer bytes, long after) {}
 
     /** A group as replayed so far. Its entries are consecutive, and end at {@code lastIndex} if there are any. */
     static final class RecoveredGroup {
@@ -82,15 +86,15 @@ final class LogRecovery {
     }
 
     /** It also fills in the quarantine, as the log last had it. */
-    static Result of(Disk disk, List<String> segmentFiles, int pageBytes, Quarantine quarantine) {
+    static Result of(Disk disk, List<String> segmentFiles, EndRecord end, int pageBytes, Quarantine quarantine) {
         try {
-            return new LogRecovery(disk, pageBytes, quarantine).run(segmentFiles);
+            return new LogRecovery(disk, pageBytes, quarantine).run(segmentFiles, end.foundCopy());
         } catch (MalformedException e) {
             throw new StorageException("the log passes its checksums but makes no sense: " + e.getMessage(), e);
         }
     }
 
-    private Result run(List<String> segmentFiles) {
+    private Result run(List<String> segmentFiles, EndRecord.@Nullable Copy copy) {
         for (String file : segmentFiles) {
             BatchHeader header = scanner.identify(file);
             if (header != null) segments.put(header.segment().sequence(), header.segment());
@@ -98,26 +102,49 @@ final class LogRecovery {
         long highestSequence = segments.isEmpty() ? 0 : segments.lastKey();
         while (!segments.isEmpty() && wasNeverBegun(segments.lastEntry().getValue())) segments.pollLastEntry();
         if (segments.isEmpty())
-            return new Result(groups, lost, "no segment of the log was found", List.of(), 0, highestSequence);
+            return new Result(groups, lost, "no segment of the log was found", List.of(), 0, null, highestSequence);
 
+        Unwritten unwritten =
+                copy == null ? null : unwritten(copy, segments.lastEntry().getValue());
+        boolean beginsSegment = unwritten != null && unwritten.header.offset() == 0;
+        if (unwritten != null && beginsSegment) {
+            // Its file may still hold a segment that had been trimmed.
+            Segment begun = unwritten.header.segment();
+            segments.values().removeIf(segment -> segment.file().equals(begun.file()));
+            segments.put(begun.sequence(), begun);
+        }
         List<Segment> chain = chainTo(segments.lastEntry().getValue());
         for (int i = 0; i + 1 < chain.size(); i++) {
             replayOlder(chain.get(i), Segment.offsetOf(chain.get(i + 1).previousEnd()));
         }
         Segment newest = chain.getLast();
-        int end = scanner.replay(newest, Integer.MAX_VALUE, this::apply);
-        if (scanner.continuesAfter(newest, end)) {
+        int end = beginsSegment ? 0 : scanner.replay(newest, Integer.MAX_VALUE, this::apply);
+        if (!beginsSegment && scanner.continuesAfter(newest, end)) {
             // Any group may have had records in the batch that can't be read.
             for (int group : groups.keySet()) lost.put(group, corruptAt(newest, end));
             groups.clear();
-            return new Result(groups, lost, corruptAt(newest, end), chain, 0, highestSequence);
+            return new Result(groups, lost, corruptAt(newest, end), chain, 0, null, highestSequence);
+        }
+        if (copy != null && unwritten != null) {
+            SegmentScanner.replay(copy, this::apply);
+            end = copy.header().offset() + copy.header().length();
         }
         groups.forEach((group, found) -> {
             String damage = damage(found);
             if (damage != null) lost.put(group, damage);
         });
         groups.keySet().removeAll(lost.keySet());
-        return new Result(groups, lost, null, chain, newest.position(end), highestSequence);
+        return new Result(groups, lost, null, chain, newest.position(end), unwritten, highestSequence);
+    }
+
+    /** S12. The copy, if it is of the very next batch after those that the log has. */
+    private @Nullable Unwritten unwritten(EndRecord.Copy copy, Segment newest) {
+        BatchHeader header = copy.header();
+        int end = scanner.replay(newest, Integer.MAX_VALUE, (_, _, _) -> {});
+        boolean isNext = header.offset() == 0
+                ? header.segment().previousEnd() == newest.position(end)
+                : header.segment().equals(newest) && header.offset() == FileFormat.roundUp(end, disk.blockBytes());
+        return isNext ? new Unwritten(header, copy.bytes(), newest.position(end)) : null;
     }
 
     private boolean wasNeverBegun(Segment segment) {

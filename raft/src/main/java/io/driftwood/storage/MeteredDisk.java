@@ -131,7 +131,7 @@ final class MeteredDisk implements Disk {
     }
 
     private Completion counted(IoQueue queue, Completion completion) {
-        if (queue == IoQueue.LOG) return completion;
+        if (queue == IoQueue.LOG || queue == IoQueue.LOG_END) return completion;
         begun[queue.ordinal()]++;
         return (@Nullable String failure) -> {
             ended[queue.ordinal()]++;

@@ -57,6 +57,15 @@ final class SegmentScanner {
         return end;
     }
 
+    /** Passes on the records of a copy that is known to be sound. */
+    static void replay(EndRecord.Copy copy, Records records) {
+        BatchHeader header = copy.header();
+        for (int at = LogFormat.BATCH_HEADER_BYTES; at < header.length(); ) {
+            records.accept(copy.bytes(), at, header.segment().position(header.offset() + at));
+            at += LogFormat.RECORD_HEADER_BYTES + LogFormat.payloadBytes(copy.bytes(), at);
+        }
+    }
+
     /**
      * Whether the segment went on after the unsound batch that follows {@code end}. By S1 that batch was durable
      * before a later one was written, so it is then corrupt and not just torn.

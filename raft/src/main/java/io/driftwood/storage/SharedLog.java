@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A write-ahead log with group commit: it appends records to segments, and commits all that gathered during one write
- * with the next (S1). All of a node's groups share it, so that they share syncs.
+ * with the next (S1). All of a node's groups share it, so that they share syncs. A batch is durable once its end has
+ * been recorded too (S12).
  */
 final class SharedLog {
     private static final int SPARE_BATCHES = 12;
@@ -33,6 +34,7 @@ final class SharedLog {
     private final FilePool files;
     private final SegmentPreallocator next;
     private final DiskHealth health;
+    private final EndRecord end;
     private final Linger linger;
     private final LogFormat format = new LogFormat();
     private final Packer packer = new Packer();
@@ -42,6 +44,8 @@ final class SharedLog {
     private final ArrayDeque<WriteBuffer> spareBatches = new ArrayDeque<>();
     private final PriorityQueue<Waiter> waiters = new PriorityQueue<>();
     private final Disk.Completion onWritten = this::written;
+    private final Runnable onRecorded = this::recorded;
+    private final Runnable onNotRecorded = this::notRecorded;
     private final Runnable onAlarm = this::alarmed;
 
     private Segment head;
@@ -60,23 +64,50 @@ final class SharedLog {
     private long syncs;
     private long writtenBytes;
     private boolean writing;
+
+    // How far the first pending batch has come.
+    private boolean isSynced;
+    private boolean isRecording;
+    private boolean isRecorded;
+
     private boolean isLingering;
     private boolean hasAlarm;
 
     /** Goes on in a new segment, so that a torn tail is never written over. */
     SharedLog(
-            DiskBudget budget, Loop loop, FilePool files, DiskHealth health, LogRecovery.Result found, long sequence) {
+            DiskBudget budget,
+            Loop loop,
+            FilePool files,
+            DiskHealth health,
+            EndRecord end,
+            LogRecovery.Result found,
+            long sequence) {
         disk = budget.disk();
         this.loop = loop;
         this.budget = budget;
         this.files = files;
         this.health = health;
+        this.end = end;
         linger = new Linger(disk.blockBytes());
         next = new SegmentPreallocator(disk, files, budget.settings());
         for (Segment segment : found.segments()) segments.put(segment.sequence(), segment);
         position = found.end();
         durable = found.end();
+        if (found.unwritten() != null) writeAgain(found.unwritten());
         head = beginSegment(sequence, found.end());
+    }
+
+    /** S12. Its only copy stays as it is until the segment has it too. */
+    private void writeAgain(LogRecovery.Unwritten unwritten) {
+        var batch = new WriteBuffer(disk, unwritten.header().segment());
+        batch.buffer = unwritten.bytes();
+        batch.offset = unwritten.header().offset();
+        batch.length = unwritten.header().length();
+        batch.unpackedBytes = batch.length;
+        pending.addLast(batch);
+        pendingBytes += batch.unpackedBytes;
+        durable = unwritten.after();
+        isRecorded = true;
     }
 
     private Segment beginSegment(long sequence, long previousEnd) {
@@ -185,6 +216,7 @@ final class SharedLog {
         writing = true;
         batch.buffer.limit(batch.paddedLength());
         disk.write(Disk.IoQueue.LOG, batch.segment.file(), batch.offset, batch.buffer, true, onWritten);
+        if (!isRecording && !isRecorded) isRecording = end.putBeside(batch, durable, onRecorded, onNotRecorded);
     }
 
     private void written(@Nullable String failure) {
@@ -194,6 +226,35 @@ final class SharedLog {
             loop.schedule(DiskHealth.RETRY_NS, this::writeFirst);
             return;
         }
+        isSynced = true;
+        proceed();
+    }
+
+    private void recorded() {
+        isRecording = false;
+        isRecorded = true;
+        proceed();
+    }
+
+    private void notRecorded() {
+        isRecording = false;
+        proceed();
+    }
+
+    private void proceed() {
+        if (!isSynced || isRecording) return;
+        if (isRecorded) {
+            finishFirst();
+        } else {
+            // S12: with no copy, only after the sync, or a power cut between the two would look like a loss.
+            isRecording = true;
+            end.put(pending.getFirst(), onRecorded);
+        }
+    }
+
+    private void finishFirst() {
+        isSynced = false;
+        isRecorded = false;
         WriteBuffer batch = pending.removeFirst();
         Invariants.check(batch.end() > durable, "S1: batches become durable in order");
         durable = batch.end();
@@ -240,8 +301,8 @@ final class SharedLog {
     /** Where the segment's last durable batch ends; or 0 if it has none, or was found corrupt at start-up. */
     int durableBytes(Segment segment) {
         var next = segments.higherEntry(segment.sequence());
-        long end = Math.min(durable, next == null ? durable : next.getValue().previousEnd());
-        return Segment.sequenceOf(end) == segment.sequence() ? Segment.offsetOf(end) : 0;
+        long last = Math.min(durable, next == null ? durable : next.getValue().previousEnd());
+        return Segment.sequenceOf(last) == segment.sequence() ? Segment.offsetOf(last) : 0;
     }
 
     /** The batch in memory that holds a position which is not durable yet. */

@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 public final class Storage {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
-    /** The record of the newest segment's sequence number. It follows that segment's first sync. */
+    /** The record of the newest segment's sequence number. It follows that segment's first sync. A byte after the number says
+     * that there is an {@link EndRecord} by now, which earlier releases did not keep. */
     private static final String HEAD_RECORD = "head";
 
     private final Loop loop;
@@ -34,6 +35,7 @@ public final class Storage {
     private final NamedRecords records;
     private final CheckpointStore checkpoints;
     private final IntHashSet releasing = new IntHashSet();
+    private final EndRecord end;
     private final SharedLog log;
     private final LogReader reader;
     private final Scrubber scrubber;
@@ -42,6 +44,7 @@ public final class Storage {
     private long damagedSequence;
 
     private String segmentDamage = "";
+    private boolean isInOneBatch;
 
     /**
      * Recovers what the disk holds, and checks every entry and checkpoint that is still needed. What it finds is
@@ -69,7 +72,8 @@ public final class Storage {
         List<String> unusedSegments = new ArrayList<>(segmentFiles.existing());
         List<String> unusedCheckpoints = new ArrayList<>(checkpoints.files.existing());
 
-        LogRecovery.Result found = LogRecovery.of(disk, unusedSegments, settings.pageBytes(), quarantine);
+        end = new EndRecord(budget, loop, health);
+        LogRecovery.Result found = LogRecovery.of(disk, unusedSegments, end, settings.pageBytes(), quarantine);
         lost = Collections.unmodifiableSortedMap(found.lost());
         // S7. A damaged log may not say which files are whose, so all are kept.
         List<String> all = Stream.concat(unusedSegments.stream(), unusedCheckpoints.stream())
@@ -79,15 +83,17 @@ public final class Storage {
             quarantine.add(Quarantine.UNKNOWN_GROUPS, found.unreadable(), all);
         for (Segment segment : found.segments()) {
             unusedSegments.remove(segment.file());
-            disk.mark(segment.file(), MeteredDisk.Use.LOG);
+            segmentFiles.claim(segment.file());
         }
         unusedSegments.forEach(file -> segmentFiles.giveBack(file, FilePool.ANYONE));
         byte[] head = records.get(HEAD_RECORD);
         long noted = head == null ? 0 : Reader.of(head).i64();
-        hasLostItsEnd = noted
-                > (found.segments().isEmpty() ? 0 : found.segments().getLast().sequence());
-        if (hasLostItsEnd) LOG.error("The newest part of the log is missing. This counts as a lost disk");
-        log = new SharedLog(budget, loop, segmentFiles, health, found, Math.max(noted, found.highestSequence()) + 1);
+        hasLostItsEnd = noted > Segment.sequenceOf(found.end())
+                || !end.vouchesFor(found.end(), head != null && head.length > Long.BYTES);
+        if (hasLostItsEnd)
+            LOG.error("The newest part of the log is missing, or the record of its end is. This counts as a lost disk");
+        long sequence = Math.max(Math.max(noted, end.foundSequence()), found.highestSequence()) + 1;
+        log = new SharedLog(budget, loop, segmentFiles, health, end, found, sequence);
         budget.leaveRoomFor(log::pendingBytes);
         reader = new LogReader(disk, loop, log, health, settings.pageBytes(), this::giveUp);
         scrubber = new Scrubber(disk, loop, settings.pageBytes(), this::checks);
@@ -119,9 +125,19 @@ public final class Storage {
         return lost;
     }
 
-    /** Whether {@link #open} found a newest segment missing, so that any group may lack what was once durable. */
+    /**
+     * S12. Whether any group may lack what was once durable. The next start will not know, once a batch has been written. So
+     * the caller must note it in the groups, {@link #inOneBatch}, before it changes anything else.
+     */
     public boolean hasLostItsEnd() {
         return hasLostItsEnd;
+    }
+
+    /** Makes small changes, other than appends, durable all together or not at all. */
+    public void inOneBatch(Runnable changes) {
+        isInOneBatch = true;
+        changes.run();
+        isInOneBatch = false;
     }
 
     public Quarantine quarantine() {
@@ -134,8 +150,7 @@ public final class Storage {
         StoredCheckpoint checkpoint = group.checkpoint();
         if (checkpoint != null) files.add(checkpoint.file().name());
         quarantine.add(group.id(), why, files);
-        log.endSegment();
-        openSegment();
+        endSegment();
         announce(group.id());
     }
 
@@ -227,7 +242,7 @@ public final class Storage {
     }
 
     private boolean keepsUp() {
-        return log.pendingBytes() < settings.pendingBytes() && health.failure(DiskHealth.Part.LOG) == null;
+        return log.pendingBytes() < settings.pendingBytes() && health.logFailure() == null;
     }
 
     /**
@@ -235,7 +250,7 @@ public final class Storage {
      * A checkpoint's failure is told only to its writer: no other may ever follow, to show that the disk is well again.
      */
     public @Nullable String writeTrouble() {
-        String ofLog = health.failure(DiskHealth.Part.LOG);
+        String ofLog = health.logFailure();
         String failure = ofLog != null ? ofLog : health.failure(DiskHealth.Part.RECORDS);
         if (failure == null) failure = health.writeStall();
         return failure != null ? failure : budget.trouble();
@@ -249,8 +264,7 @@ public final class Storage {
     /** S9. The newest segment is never trimmed, and with no room it would never end. So it must not be what takes the room. */
     public void endOversizedSegment() {
         if (!isOutOfRoom() || !log.isHeadOversized()) return;
-        log.endSegment();
-        openSegment();
+        endSegment();
     }
 
     /** Whether writes take so long that no more should be begun than must be. */
@@ -295,7 +309,8 @@ public final class Storage {
     }
 
     private List<FileCheck> checks() {
-        List<FileCheck> checks = new ArrayList<>(records.checks());
+        List<FileCheck> checks = new ArrayList<>(end.checks(this::endSegment));
+        checks.addAll(records.checks());
         for (GroupLog group : groups.values()) {
             StoredCheckpoint checkpoint = group.checkpoint();
             if (checkpoint != null) checks.add(new CheckpointCheck(group, checkpoint));
@@ -311,9 +326,7 @@ public final class Storage {
         if (isGivingUp(segment)) return;
         damagedSequence = segment.sequence();
         segmentDamage = why;
-        if (damagedSequence != log.headSequence()) return;
-        log.endSegment();
-        openSegment();
+        if (damagedSequence == log.headSequence()) endSegment();
     }
 
     boolean isGivingUp(Segment segment) {
@@ -325,7 +338,7 @@ public final class Storage {
         return damagedSequence == 0 || log.segment(damagedSequence) == null ? null : segmentDamage;
     }
 
-    /** Syncs of the log since start-up. */
+    /** Batches of the log that have been synced since start-up. */
     public long syncs() {
         return log.syncs();
     }
@@ -351,7 +364,12 @@ public final class Storage {
     }
 
     void advance() {
-        if (log.advance()) openSegment();
+        if (!isInOneBatch && log.advance()) openSegment();
+    }
+
+    private void endSegment() {
+        log.endSegment();
+        openSegment();
     }
 
     private void openSegment() {
@@ -362,7 +380,7 @@ public final class Storage {
     }
 
     private void noteHead() {
-        byte[] sequence = new Writer().i64(log.headSequence()).toArray();
+        byte[] sequence = new Writer().i64(log.headSequence()).bool(true).toArray();
         log.whenDurable(log.position(), () -> records.put(HEAD_RECORD, sequence, () -> {}));
     }
 

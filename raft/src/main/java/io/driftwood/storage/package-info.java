@@ -21,6 +21,8 @@
  *   <li><b>S10.</b> All that a restart would need is read back in the background. A file that fails is replaced from
  *       memory: a record by writing it again, a checkpoint by another, and a segment by checkpoints that make it needless.
  *   <li><b>S11.</b> Work that takes far longer than on a busy disk is reported as a failure is, until it is quick again.
+ *   <li><b>S12.</b> A batch counts as durable only once its end is recorded in another file: after its own sync, or with a copy of it. A log
+ *       that ends before that record, or whose record is lost, counts as a lost disk.
  * </ul>
  */
 package io.driftwood.storage;

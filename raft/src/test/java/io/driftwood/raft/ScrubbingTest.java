@@ -3,6 +3,7 @@ package io.driftwood.raft;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Map;
@@ -77,6 +78,7 @@ class ScrubbingTest {
         for (TestNode node : cluster.nodes) {
             node.restartWith(node.copyOfDisk());
             assertEquals(Map.of(), node.storage().lost());
+            assertFalse(node.storage().hasLostItsEnd());
             assertArrayEquals(VALUE, node.storage().record("name"));
         }
         cluster.writing = true;

@@ -126,9 +126,10 @@ class StorageTest {
         }
         rig.loop.run(200_000_000_000L, storage::flush);
         assertEquals(
-                4,
+                6,
                 rig.disk.list().size(),
-                () -> "a segment, a checkpoint, and the record of the head twice: " + rig.disk.list());
+                () -> "a segment, a checkpoint, and the records of the head and the end, twice each: "
+                        + rig.disk.list());
     }
 
     @Test
@@ -199,7 +200,7 @@ class StorageTest {
     }
 
     @Test
-    void everyFlippedByteIsHarmlessOrReportedOrInTheLastBatch() {
+    void everyFlippedByteIsHarmlessOrReported() {
         storage.putRecord("identity", new byte[] {1, 2, 3}, () -> {});
         rig.append(1, 10);
         rig.checkpoint(1, 5);
@@ -213,6 +214,8 @@ class StorageTest {
                 next.checkRecovered();
                 assertTrue(lost.contains(1) || next.storage.group(1).lastIndex() == 20, file + " at " + at);
                 assertTrue(lost.contains(2) || next.storage.group(2).lastIndex() >= 14, file + " at " + at);
+                boolean isReported = lost.contains(2) || next.storage.hasLostItsEnd();
+                assertTrue(isReported || next.storage.group(2).lastIndex() == 15, file + " at " + at);
                 assertArrayEquals(new byte[] {1, 2, 3}, next.storage.record("identity"));
             }
         }

@@ -234,9 +234,7 @@ public final class NodeRemoval {
         String start = "is stuck, and is forced on from the best log of " + StatusFormat.nodes(present) + ". ";
         if (known && absent.size() < 2)
             return step(
-                    group,
-                    Action.FORCE,
-                    start + "Nothing confirmed can be lost, unless one of those is an old copy or has lost its end.");
+                    group, Action.FORCE, start + "Nothing confirmed can be lost, unless one of those is an old copy.");
         String which = known
                 ? "any entries that only " + StatusFormat.nodes(absent) + " had. "
                 : "there may be entries that it lacks. ";

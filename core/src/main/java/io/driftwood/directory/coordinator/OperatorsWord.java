@@ -31,8 +31,7 @@ public final class OperatorsWord {
         String name = StatusFormat.group(group.id());
         String terms = name
                 + " goes on from its best log. That loses nothing, provided that the cluster has no nodes but" + " the "
-                + map.nodes().size() + " that have answered, and that none has a disk that was put back from a copy,"
-                + " or a log that has lost its end, as in a repair of the file system.";
+                + map.nodes().size() + " that have answered, and that none has a disk that was put back from a copy.";
         if (!request.isForced()) {
             request.answerText("Nothing has been done yet. With --force, " + terms);
             return true;

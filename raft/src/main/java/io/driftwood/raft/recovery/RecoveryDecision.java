@@ -105,7 +105,7 @@ record RecoveryDecision(
         return "nodes " + lost + " " + FullRestartRecovery.NO_WHOLE_COPY
                 + ", so the rest can't tell whether it went on without them."
                 + " Start every node that has been in the cluster. If it still waits, only an operator can make it go"
-                + " on: that loses nothing, unless a second disk is lost, was put back from a copy, or has lost the end of its log";
+                + " on: that loses nothing, unless a second disk is lost, or was put back from a copy";
     }
 
     private static LostCopies lostCopies(Map<Integer, RecoveryReport> reports, RecoveryReport best) {

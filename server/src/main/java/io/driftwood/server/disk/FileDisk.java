@@ -98,15 +98,18 @@ public final class FileDisk implements Disk, AutoCloseable {
         this.directory = directory;
         this.lock = lock;
         this.direct = direct;
-        recovering = new OpenFiles(directory, direct, false);
+        recovering = new OpenFiles(directory, direct, false, 1);
         threads = Arrays.stream(IoQueue.values())
                 .map(queue -> threadFor(queue, loop))
                 .toList();
     }
 
     private IoThread threadFor(IoQueue queue, Executor loop) {
+        // The record of the log's end has two files, which are written in turn.
+        int maxOpen = queue == IoQueue.LOG_END ? 2 : 1;
+        boolean isOfLog = queue == IoQueue.LOG || queue == IoQueue.LOG_END;
         // Without direct I/O, syncing each page of a checkpoint is what keeps dirty pages from piling up.
-        var files = new OpenFiles(directory, direct, queue == IoQueue.LOG || !direct);
+        var files = new OpenFiles(directory, direct, isOfLog || !direct, maxOpen);
         return new IoThread("disk-" + queue.name().toLowerCase(Locale.ROOT), files, loop);
     }
 
@@ -214,8 +217,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** On the loop. */
     public DiskWrites writes() {
         DiskWrites log = threads.get(IoQueue.LOG.ordinal()).writes();
-        long bulkBytes = threads.get(IoQueue.BULK.ordinal()).writes().bytes();
-        return new DiskWrites(log.bytes() + bulkBytes, log.syncs(), log.syncNs(), log.stalledNs());
+        long otherBytes = threads.get(IoQueue.BULK.ordinal()).writes().bytes()
+                + threads.get(IoQueue.LOG_END.ordinal()).writes().bytes();
+        return new DiskWrites(log.bytes() + otherBytes, log.syncs(), log.syncNs(), log.stalledNs());
     }
 
     @Override

@@ -14,28 +14,43 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One thread's blocking access to the directory. It keeps open the file that it used last. */
+/** One thread's blocking access to the directory. It keeps open the files that it used last. */
 final class OpenFiles {
     /** Freeing a large file at once stalls every sync on the disk for tens of milliseconds, so it goes in steps. */
     private static final long SHRINK_STEP_BYTES = 4 << 20;
 
     private static final long SHRINK_PAUSE_NS = 10_000_000;
 
+    private static final long LOOK_EVERY_NS = 500_000_000;
+
+    private record Open(
+            String name,
+            boolean writable,
+            FileChannel channel,
+            @Nullable Object key) {}
+
     private final Path directory;
     private final boolean direct;
     private final boolean syncsEveryWrite;
-    private @Nullable FileChannel channel;
-    private String name = "";
-    private boolean writable;
+    private final int maxOpen;
+    private final List<Open> open = new ArrayList<>();
+
     /** Files whose names this thread has made durable. */
     private final Set<String> named = new HashSet<>();
 
-    OpenFiles(Path directory, boolean direct, boolean syncsEveryWrite) {
+    private long lookedNs = System.nanoTime();
+
+    OpenFiles(Path directory, boolean direct, boolean syncsEveryWrite, int maxOpen) {
+        this.maxOpen = maxOpen;
         this.syncsEveryWrite = syncsEveryWrite;
         this.directory = directory;
         this.direct = direct;
@@ -73,6 +88,7 @@ final class OpenFiles {
     }
 
     void write(String file, long offset, ByteBuffer from, boolean sync) throws IOException {
+        if (maxOpen > 1) closeIfReplaced();
         FileChannel to = open(file, true);
         for (from.position(0); from.hasRemaining(); ) to.write(from, offset + from.position());
         if (!sync) return;
@@ -81,6 +97,22 @@ final class OpenFiles {
         syncDirectory(directory);
         if (named.size() >= 4096) named.clear();
         named.add(file);
+    }
+
+    /** S10. Files that stay open for good would still be written to after someone had deleted them. */
+    private void closeIfReplaced() throws IOException {
+        if (System.nanoTime() - lookedNs < LOOK_EVERY_NS) return;
+        lookedNs = System.nanoTime();
+        if (open.stream().anyMatch(each -> !Objects.equals(each.key, keyOf(each.name)))) close();
+    }
+
+    private @Nullable Object keyOf(String file) {
+        try {
+            return Files.readAttributes(directory.resolve(file), BasicFileAttributes.class)
+                    .fileKey();
+        } catch (IOException e) {
+            return null;
+        }
     }
 
     void shrink(String file, long bytes) throws IOException {
@@ -122,22 +154,22 @@ final class OpenFiles {
     }
 
     private FileChannel open(String file, boolean write) throws IOException {
-        if (channel != null && name.equals(file) && writable == write) return channel;
-        close();
+        for (int i = 0; i < open.size(); i++) {
+            Open each = open.get(i);
+            if (each.name.equals(file) && each.writable == write) return each.channel;
+        }
+        if (open.size() == maxOpen) close();
         Set<OpenOption> options = new HashSet<>(write ? Set.of(WRITE, CREATE) : Set.of(READ));
         if (write && syncsEveryWrite) options.add(DSYNC);
         if (direct) options.add(directOption());
         // If someone has deleted it, it is made anew, and its name is not durable.
         if (write && !Files.exists(directory.resolve(file))) named.remove(file);
-        channel = FileChannel.open(directory.resolve(file), options, OwnerOnly.FILE);
-        name = file;
-        writable = write;
+        FileChannel channel = FileChannel.open(directory.resolve(file), options, OwnerOnly.FILE);
+        open.add(new Open(file, write, channel, maxOpen > 1 ? keyOf(file) : null));
         return channel;
     }
 
     void close() throws IOException {
-        FileChannel closing = channel;
-        channel = null;
-        if (closing != null) closing.close();
+        while (!open.isEmpty()) open.removeLast().channel.close();
     }
 }

@@ -91,6 +91,19 @@ public final class SimulatedDisk {
         files.remove(List.copyOf(files.keySet()).get(random.nextInt(files.size())));
     }
 
+    /** Spoils, in one way, all that the log's files have been given since that copy was made. Says how. */
+    public String loseEndOfLog(SimulatedDisk earlier) {
+        SimulatedFile.Loss[] losses = SimulatedFile.Loss.values();
+        SimulatedFile.Loss loss = losses[random.nextInt(losses.length)];
+        hasRotted = true;
+        files.forEach((name, file) -> {
+            if (name.startsWith("log-"))
+                file.loseChangesSince(earlier.files.getOrDefault(name, new SimulatedFile()), loss);
+        });
+        files.values().removeIf(file -> file.size() == 0);
+        return loss.toString();
+    }
+
     /** What a node would find if the power failed now, and no unsynced write was kept. It is for looking at: nothing that it writes is done. */
     public Storage inspect(StorageSettings settings) {
         Loop stopped = new Loop() {

@@ -8,7 +8,19 @@ import java.util.random.RandomGenerator;
 
 /** A file's bytes as reads see them, and how to take back the writes that were not synced. */
 final class SimulatedFile {
-    private record Undo(int offset, byte[] before) {}
+    enum Loss {
+        CUT_SHORT,
+        ZEROED,
+        LAST_BYTE_CHANGED,
+        OLD_VERSION,
+        GONE
+    }
+
+    private record Undo(int offset, byte[] before) {
+        Undo from(int start) {
+            return new Undo(start, Arrays.copyOfRange(before, Math.min(start - offset, before.length), before.length));
+        }
+    }
 
     private final List<Undo> unsynced = new ArrayList<>();
     /** A failed sync gave up on these. They can be read, but no later sync makes them durable. */
@@ -36,7 +48,9 @@ final class SimulatedFile {
         int end = offset + count;
         if (end > bytes.length) bytes = Arrays.copyOf(bytes, Math.max(end, 2 * bytes.length));
         size = Math.max(size, end);
-        abandoned.removeIf(undo -> undo.offset >= offset && undo.offset + undo.before.length <= end);
+        // A failed write is no danger to blocks that have been written again since.
+        abandoned.replaceAll(undo -> undo.offset >= offset && undo.offset < end ? undo.from(end) : undo);
+        abandoned.removeIf(undo -> undo.before.length == 0);
         unsynced.add(new Undo(offset, Arrays.copyOfRange(bytes, offset, end)));
         from.get(0, bytes, offset, count);
     }
@@ -75,6 +89,25 @@ final class SimulatedFile {
 
     void flipBit(int offset, int bit) {
         bytes[offset] ^= (byte) (1 << bit);
+    }
+
+    /** After a crash, when nothing is left to take back. */
+    void loseChangesSince(SimulatedFile earlier, Loss loss) {
+        byte[] before = Arrays.copyOf(earlier.bytes, size);
+        int first = Arrays.mismatch(bytes, 0, size, before, 0, size);
+        if (first < 0) return;
+        int last = size - 1;
+        while (bytes[last] == before[last]) last--;
+        switch (loss) {
+            case CUT_SHORT -> shrink(first);
+            case ZEROED -> Arrays.fill(bytes, first, size, (byte) 0);
+            case LAST_BYTE_CHANGED -> flipBit(last, 0);
+            case OLD_VERSION -> {
+                bytes = before;
+                shrink(earlier.size);
+            }
+            case GONE -> shrink(0);
+        }
     }
 
     /** A copy without any of the writes that a power cut could take back. */

@@ -3,12 +3,14 @@ package io.driftwood.simulator.faults;
 import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 
+import io.driftwood.node.ServerNode;
 import io.driftwood.raft.MemberStatus;
 import io.driftwood.simulator.cluster.Cluster;
 import io.driftwood.simulator.cluster.Machine;
 import io.driftwood.simulator.disk.SimulatedDisk;
 import io.driftwood.simulator.world.SeededRandom;
 import io.driftwood.simulator.world.World;
+import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +49,7 @@ public final class DiskScenes {
             case SECOND_EMPTY_DISK -> emptyTwoDisks(first, second, third);
             case FORMER_MEMBERS -> bringBackFormerMembers(first, second, third);
             case UNSEEN_DAMAGE -> damageInTurn(List.of(first, second, third));
+            case LOST_END -> loseEndOfLog(first);
             default -> throw new IllegalArgumentException(scene + " is no scene of disks");
         };
         if (wasPlayed) world.count("fault: " + scene.word());
@@ -108,10 +111,34 @@ public final class DiskScenes {
         return true;
     }
 
+    /** S12. The log must not pass for a whole one. Then the cluster has one lost disk to make good. */
+    private boolean loseEndOfLog(Machine victim) {
+        SimulatedDisk earlier = victim.disk().copy();
+        world.runFor(random.spread(MS, SECOND));
+        ServerNode node = victim.node();
+        if (node == null) return false;
+        // Until then the disk may have more than the node has called durable.
+        for (int i = 0; i < 10_000 && node.storage().durable() < node.storage().position(); i++) world.runFor(MS / 10);
+        if (node.storage().durable() < node.storage().position()) return false;
+        List<Long> durable = lastIndexes(node.storage());
+        victim.crash(true);
+        if (random.chance(50)) cluster.machines().forEach(machine -> machine.crash(true));
+        String how = victim.disk().loseEndOfLog(earlier);
+        askedOperator.spoilt(victim);
+        Storage found = victim.disk().inspect(cluster.tuning().storage());
+        if (!lastIndexes(found).equals(durable) && found.lost().isEmpty() && !found.hasLostItsEnd())
+            world.fail("a log that has lost its end passes for a whole one", victim + ": " + how);
+        return true;
+    }
+
+    private static List<Long> lastIndexes(Storage storage) {
+        return storage.groups().stream().map(GroupLog::lastIndex).toList();
+    }
+
     /** Whether a restart would find every copy, with all that had been applied. */
     private boolean couldRestart(Machine machine, List<MemberStatus> before) {
         Storage found = machine.disk().inspect(cluster.tuning().storage());
-        if (!found.quarantine().isEmpty() || found.record("cluster") == null) return false;
+        if (!found.quarantine().isEmpty() || found.hasLostItsEnd() || found.record("cluster") == null) return false;
         for (MemberStatus member : before) {
             if (machine.member(member.group()) != null
                     && found.group(member.group()).lastIndex() < member.appliedIndex()) return false;

@@ -63,7 +63,9 @@ public enum FaultKind {
     /** After the storm: a node stays down across two replacements, and returns after a power cut with an old disk. */
     FORMER_MEMBERS,
     /** After the storm: each of a shard's disks in turn is damaged under its running node, and then the power fails. */
-    UNSEEN_DAMAGE;
+    UNSEEN_DAMAGE,
+    /** After the storm: a node's log loses the end of what it has synced, often in a power cut. */
+    LOST_END;
 
     /** As on the command line, such as {@code power-cut}. */
     public String word() {
@@ -85,6 +87,6 @@ public enum FaultKind {
 
     /** See {@link DiskScenes}. */
     public boolean isDiskScene() {
-        return this == SECOND_EMPTY_DISK || this == FORMER_MEMBERS || this == UNSEEN_DAMAGE;
+        return this == SECOND_EMPTY_DISK || this == FORMER_MEMBERS || this == UNSEEN_DAMAGE || this == LOST_END;
     }
 }

@@ -3,6 +3,7 @@ package io.driftwood.simulator.disk;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
@@ -192,6 +193,7 @@ final class StorageUser {
         loop = new Boot();
         storage = Storage.open(disk.mount(loop), loop, TINY);
         assertEquals(Map.of(), storage.lost());
+        assertFalse(storage.hasLostItsEnd(), "S12: no crash looks like a loss");
         groups.clear();
         for (GroupLog log : storage.groups()) {
             StoredCheckpoint checkpoint = log.checkpoint();

@@ -1,0 +1,112 @@
+package io.driftwood.storage;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.wire.Writer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** S12. A log that lacks a durable batch never passes for a whole one. {@code StorageCrashTest} shows that no crash looks like that. */
+class LostEndTest {
+    private final Rig rig = new Rig();
+    private int putBack;
+
+    /** Again and again, so that the last batch is sometimes large, the first of a segment, or in a file that is reused. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5})
+    void anyLossOfTheLastBatchesIsMadeGoodOrNoticed(int batches) {
+        for (int round = 1; round <= 60; round++) {
+            if (round % 20 == 0) rig.checkpoint(1, 1);
+            Map<String, byte[]> before = rig.disk.copy(rig.loop).files();
+            long handle = rig.append(1, batches).getFirst().handle();
+            String name = requireNonNull(rig.storage.log().segment(Segment.sequenceOf(handle)))
+                    .file();
+            int at = Segment.offsetOf(handle);
+            byte[] bytes = requireNonNull(rig.disk.files().get(name));
+            byte[] changed = bytes.clone();
+            changed[at] ^= 1;
+            List<byte[]> versions = List.of(
+                    Arrays.copyOf(bytes, at),
+                    Arrays.copyOf(Arrays.copyOf(bytes, at), bytes.length),
+                    changed,
+                    before.getOrDefault(name, new byte[0]));
+            for (byte[] version : versions)
+                checkWithEachRecordLost(disk -> disk.files().put(name, version.clone()));
+            checkWithEachRecordLost(disk -> disk.files().remove(name));
+            assertFalse(rig.restart(_ -> {}).storage.hasLostItsEnd());
+        }
+        assertEquals(batches == 1, putBack > 0);
+    }
+
+    private void checkWithEachRecordLost(Consumer<MemoryDisk> damage) {
+        check(damage);
+        check(damage.andThen(LostEndTest::loseTheRecord));
+        for (String file : EndRecord.FILES) {
+            check(damage.andThen(disk -> disk.files().remove(file)));
+            check(damage.andThen(disk -> Arrays.fill(requireNonNull(disk.files().get(file)), (byte) 0)));
+        }
+    }
+
+    private void check(Consumer<MemoryDisk> damage) {
+        Rig next = rig.restart(damage);
+        if (next.storage.hasLostItsEnd() || next.storage.lost().containsKey(1)) return;
+        putBack++;
+        assertEquals(rig.storage.group(1).lastIndex(), next.storage.group(1).lastIndex());
+        next.checkRecovered();
+        // The segment must have it by the time that its copy is written over.
+        next.append(1, 2);
+        Rig last = next.restart(_ -> {});
+        assertEquals(rig.storage.group(1).lastIndex() + 2, last.storage.group(1).lastIndex());
+        last.checkRecovered();
+    }
+
+    private static void loseTheRecord(MemoryDisk disk) {
+        disk.files().keySet().removeAll(EndRecord.FILES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000})
+    void aBatchIsNotDurableBeforeItsEndIsRecorded(int bytes) {
+        rig.append(1, 1);
+        byte[] log = requireNonNull(rig.disk.files().get("log-1")).clone();
+        byte[] entry = new byte[bytes];
+        Arrays.fill(entry, (byte) 1);
+        long durable = rig.storage.durable();
+        rig.storage.group(1).append(2, 1, 0, entry, 0, bytes);
+        while (rig.storage.durable() == durable) rig.loop.run(10_000, rig.storage::flush);
+        Storage found = rig.restart(disk -> disk.files().put("log-1", log)).storage;
+        assertTrue(found.hasLostItsEnd() || found.group(1).lastIndex() == 2);
+    }
+
+    @Test
+    void aDirectoryFromBeforeThereWasSuchARecordIsWhole() {
+        rig.append(1, 3);
+        Rig next = rig.restart(disk -> {
+            loseTheRecord(disk);
+            disk.files().putAll(Storage.recordFiles("head", new Writer().i64(1).toArray(), disk.blockBytes()));
+        });
+        assertFalse(next.storage.hasLostItsEnd());
+        next.settle();
+        assertTrue(next.restart(LostEndTest::loseTheRecord).storage.hasLostItsEnd());
+    }
+
+    @Test
+    void theLossIsRememberedUntilEveryGroupHasNotedIt() {
+        for (int group = 1; group <= 40; group++) rig.append(group, 1);
+        Rig next = rig.restart(LostEndTest::loseTheRecord);
+        next.storage.inOneBatch(() -> next.storage.groups().forEach(group -> group.setState(new byte[1])));
+        while (next.storage.durable() < next.storage.position()) {
+            next.loop.run(50_000, next.storage::flush);
+            Storage found = next.restart(_ -> {}).storage;
+            assertTrue(found.hasLostItsEnd() || found.groups().stream().allMatch(group -> group.state().length == 1));
+        }
+    }
+}
