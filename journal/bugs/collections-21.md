@@ -23,5 +23,5 @@ no answer, and a watch. Without the fix, six of its cases fail.
 
 **Cost.** For a collection that is opened by name: a round trip to the roots' shard for each read or page, two for each write, and one a
 second for each watch that waits. That shard's leader serves all of them, so it bounds their total rate. Availability: while it has no
-leader or is out of reach, every such collection refuses calls, wherever its keys are. One that is opened by `ref()` pays none of this. The
+leader or is out of reach, every such collection refuses calls, wherever its keys are, which breaks promise 6 ([tester-record-9](tester-record-9.md)). One that is opened by `ref()` pays none of this. The
 speed was not measured. The API gains `NamedRoot` and three calls that take one. No format changes.

@@ -1,11 +1,9 @@
 package io.driftwood.client;
 
-import io.driftwood.client.UnreturnedMessagesException.Unreturned;
 import io.driftwood.client.internal.channels.StrandedMessage;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.platform.Link;
 import io.driftwood.transport.EventLoop;
-import io.driftwood.wire.Refs;
 import java.lang.ref.Cleaner;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -128,15 +126,7 @@ final class Connection {
     /** T2: once it has closed, throws the messages that it could not put back. Only the first caller gets them. */
     void handOverStranded() {
         List<StrandedMessage> messages = stranded.getAndSet(List.of());
-        if (messages.isEmpty()) return;
-        HandleOwner owner = HandleOwner.scoped(engine);
-        owner.close();
-        throw new UnreturnedMessagesException(messages.stream()
-                .map(each -> new Unreturned(
-                        each.channel(),
-                        new Message(new View(owner, Refs.NULL, 0, each.image(), 0, ReadPath.NONE)),
-                        each.mayBeBack()))
-                .toList());
+        if (!messages.isEmpty()) throw StrandedMessages.exception(engine, messages);
     }
 
     void close() {

@@ -31,6 +31,8 @@ final class ReceiveCall<T> implements Caller<TakenMessage> {
 
     /** On the loop. */
     void start(long untilNs, long timeoutNs) {
+        if (engine.program.reportStranded(channel.id, all -> promise.fail(StrandedMessages.exception(engine, all))))
+            return;
         engine.program.receive(channel.id, channel.owner.rootSet, owner.rootSet, untilNs, timeoutNs, this);
     }
 

@@ -3,8 +3,8 @@ package io.driftwood.client;
 import java.util.List;
 
 /**
- * The client has closed, but had messages that no receive was left to get, and that it could not put back in time, or since its program had expired. They are
- * in this exception and nowhere else, so handle them, or send them again by another client.
+ * The program closed or expired with messages that no receive had, and that it could not put back. They are in this exception and
+ * nowhere else, so handle them, or send them again. It comes from {@code close}, or after an expiry from their channel's next receive.
  */
 public final class UnreturnedMessagesException extends DriftwoodException {
     private static final long serialVersionUID = 1;
@@ -19,7 +19,10 @@ public final class UnreturnedMessagesException extends DriftwoodException {
     public record Unreturned(long channelId, Message message, boolean mayBeBack) {}
 
     public UnreturnedMessagesException(List<Unreturned> messages) {
-        super("the client has closed, but could not put back " + messages.size() + " messages that it had taken", true);
+        super(
+                "the program has closed or expired, and could not put back " + messages.size()
+                        + " messages that it had taken",
+                true);
         this.messages = List.copyOf(messages);
     }
 

@@ -161,13 +161,32 @@ class AbandonedReceivesTest {
                     Draft.of().refs(scope.allocate(Draft.of())).longs(1));
             beginToReadOne(consumer, "pointing");
             expireAndRejoin(cluster, consumer);
-            assertEquals(List.of(), drain(consumer, "pointing"));
-
             var unreturned = assertThrows(UnreturnedMessagesException.class, consumer::close)
                     .messages();
             assertEquals(
                     List.of(1L),
                     unreturned.stream().map(each -> number(each.message())).toList());
+        }
+    }
+
+    @Test
+    void orToTheNextReceiveBeforeAnyLaterMessage(EmbeddedCluster cluster, Driftwood sender) throws Exception {
+        try (Scope scope = sender.scope(PATIENCE);
+                Driftwood consumer = cluster.connect()) {
+            Ref channel = openChannel(scope, "in turn");
+            scope.send(channel, Draft.of().refs(scope.allocate(Draft.of())).longs(1));
+            scope.send(channel, Draft.of().longs(2));
+            scope.send(channel, Draft.of().longs(3));
+            beginToReadOne(consumer, "in turn");
+            beginToReadOne(consumer, "in turn");
+            expireAndRejoin(cluster, consumer);
+
+            var unreturned = assertThrows(UnreturnedMessagesException.class, () -> drain(consumer, "in turn"))
+                    .messages();
+            assertEquals(
+                    List.of(1L, 2L),
+                    unreturned.stream().map(each -> number(each.message())).toList());
+            assertEquals(List.of(3L), drain(consumer, "in turn"));
         }
     }
 

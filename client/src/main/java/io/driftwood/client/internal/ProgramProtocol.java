@@ -57,6 +57,7 @@ import io.driftwood.wire.message.TermCheckReplyMessage;
 import io.driftwood.wire.message.WakeMessage;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -209,6 +210,11 @@ public final class ProgramProtocol implements Actor {
     public void receive(
             long channel, RootSet holder, RootSet rootSet, long untilNs, long timeoutNs, Caller<TakenMessage> caller) {
         if (isRunning(caller)) channels.receive(channel, holder, rootSet, untilNs, timeoutNs, caller);
+    }
+
+    /** See {@link ChannelTable#reportStranded}. */
+    public boolean reportStranded(long channel, Predicate<List<StrandedMessage>> caller) {
+        return isRunning() && channels.reportStranded(channel, caller);
     }
 
     /** See {@link ChannelTable#callOff}. */

@@ -14,11 +14,11 @@ import io.driftwood.client.internal.rpc.ShardSessions;
 import io.driftwood.wire.Refs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -117,13 +117,27 @@ public final class ChannelTable {
     private ChannelReceiver newReceiver(long channel) {
         var receiver = new ChannelReceiver(loop, dispatcher, roots, this, sessions.get(Refs.shard(channel)), channel);
         // T1: only now does the program hold the channel, and so could put them back.
-        for (Iterator<StrandedMessage> each = stranded.iterator(); each.hasNext(); ) {
-            StrandedMessage message = each.next();
-            if (message.channel() != channel || !message.outlivesProgram()) continue;
-            receiver.inherit(message.image());
-            each.remove();
-        }
+        for (StrandedMessage message : strandedFrom(channel)) receiver.inherit(message.image());
+        stranded.removeIf(message -> message.channel() == channel);
         return receiver;
+    }
+
+    /**
+     * Before each receive. If any inherited message of this channel can't be given out, the receive is to fail with all of them, so
+     * that no later one comes first. Returns whether that is so.
+     *
+     * @param caller says whether it has been told, and had not given up
+     */
+    public boolean reportStranded(long channel, Predicate<List<StrandedMessage>> caller) {
+        if (stranded.isEmpty()) return false;
+        List<StrandedMessage> all = strandedFrom(channel);
+        if (all.stream().allMatch(StrandedMessage::outlivesProgram)) return false;
+        if (caller.test(all)) stranded.removeIf(message -> message.channel() == channel);
+        return true;
+    }
+
+    private List<StrandedMessage> strandedFrom(long channel) {
+        return stranded.stream().filter(message -> message.channel() == channel).toList();
     }
 
     /** As the program expires, just before it {@link #end ends}. Gives up all its messages, for its successor to {@link #inherit}. */

@@ -1,0 +1,17 @@
+# tester-record-7: a program that expired, joined again and later exited still lost the messages that it had kept
+
+**Status.** Fixed.
+
+**Found by** a tester, in the first fix of [stranded-messages](stranded-messages.md).
+
+**How it showed.** Eight messages never came, though every node was in reach at the exit.
+
+**Cause.** The successor had the only copies, and could not put them back without a handle on their channel.
+
+**Fix.** The shard keeps them from 10 ms after they are given up, and lets anybody take them once their program has expired. Only one that
+was in hand at the expiry is still inherited, and dies with a client that never receives from that channel again and leaves closing to the
+exit.
+
+**Tests.** `AbandonedReceivesTest.itOutlivesItsProgram...` fails without it.
+
+**Cost.** That of stranded-messages.
