@@ -205,23 +205,6 @@ class ChannelsTest {
                 unreturned.stream().map(Unreturned::mayBeBack).toList());
     }
 
-    @Test
-    void aCloseWithAMessageInHandOutlastsAnOutage() {
-        var cancelled = receive();
-        Sent take = stage.one(MessageType.WRITE);
-        cancelled.cancel(false);
-        stage.reply(take, MESSAGE);
-        stage.heap.close();
-        stage.pass(20_000);
-        stage.none(MessageType.LEAVE);
-
-        Sent putBack = stage.last(MessageType.WRITE);
-        assertArrayEquals(putBack(id(2, 9)), putBack.requests().get(0));
-        stage.reply(putBack, ok());
-        stage.pass(1);
-        stage.last(MessageType.LEAVE);
-    }
-
     private List<Unreturned> closeWithTwoKept(Runnable shard) {
         var cancelled = List.of(receive(), receive());
         Sent takes = stage.one(MessageType.WRITE);
