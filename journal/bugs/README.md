@@ -140,6 +140,9 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-ops-6](tester-ops-6.md) | in a secured cluster, one wrong clock kept everything down | fixed |
 | [tester-ops-7](tester-ops-7.md) | `recover --gone` waited in silence when no spare had room | fixed |
 | [tester-ops-failing-disk](tester-ops-failing-disk.md) | `recover SHARD` could start a shard empty over a good copy | fixed |
+| [tester-programs-1](tester-programs-1.md) | a call of several writes said that it had no effect, when it had some | fixed |
+| [tester-programs-2](tester-programs-2.md) | a record could be taken out of a sealed interface | fixed |
+| [tester-programs-3](tester-programs-3.md) | a program was not told that its collection had been deleted | fixed |
 | [tester-raft-1](tester-raft-1.md) | an old order to force a group on was used again, with nobody asked | fixed |
 | [tester-raft-2](tester-raft-2.md) | a power cut stopped a shard until an operator spoke, though no disk was lost | fixed |
 | [tester-raft-3](tester-raft-3.md) | the tests' operators helped any group that asked | fixed |

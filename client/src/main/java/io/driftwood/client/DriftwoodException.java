@@ -21,7 +21,7 @@ public class DriftwoodException extends RuntimeException {
         return this;
     }
 
-    /** True of an unknown outcome, of a message that was taken and cannot be read, and of a write that was on its way when the program expired or closed. */
+    /** True of an unknown outcome, of a call that was partly done, of a message that was taken and cannot be read, and of a write that was on its way when the program expired or closed. */
     public final boolean mayHaveTakenEffect() {
         return mayHaveTakenEffect;
     }

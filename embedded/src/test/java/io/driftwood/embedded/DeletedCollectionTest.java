@@ -22,6 +22,7 @@ import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -232,6 +233,25 @@ class DeletedCollectionTest {
             assertEquals(next.ref(), scope.raw().getRoot("rotated"));
             assertEquals(new Crate(1), next.get(scope, "A1"));
             assertThrows(ClosedException.class, () -> old.get(scope, "A1"));
+        }
+    }
+
+    /** Were it told "expired", it would follow the advice for that, and open new scopes for ever. */
+    @Test
+    void aProgramThatHasRejoinedIsToldTheSame(EmbeddedCluster cluster) {
+        try (Driftwood heap = cluster.connect()) {
+            Schema schema = Schema.declare(heap, Crate.class);
+            var map = HeapMap.open(schema, "outlived", String.class, Crate.class);
+            try (Scope scope = heap.scope(PATIENCE)) {
+                scope.removeRoot("outlived");
+            }
+            CompletableFuture<Void> rejoined = new CompletableFuture<>();
+            heap.afterEachRejoin(() -> rejoined.complete(null));
+            cluster.expire(heap);
+            rejoined.join();
+            try (TypedScope scope = schema.in(heap.scope(PATIENCE))) {
+                assertThrows(ClosedException.class, () -> map.get(scope, "A1"));
+            }
         }
     }
 

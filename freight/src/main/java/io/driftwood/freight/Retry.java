@@ -2,6 +2,7 @@ package io.driftwood.freight;
 
 import io.driftwood.client.DriftwoodException;
 import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.PartlyDoneException;
 import io.driftwood.client.RefusedException;
 import java.time.Duration;
 import java.util.Optional;
@@ -26,7 +27,7 @@ public final class Retry {
         while (true) {
             try {
                 return work.get();
-            } catch (RefusedException | OutcomeUnknownException e) {
+            } catch (RefusedException | PartlyDoneException | OutcomeUnknownException e) {
                 if (System.nanoTime() - deadlineNs > 0) throw e;
                 // A write that is still on its way could otherwise land after the repeat, and after what follows that.
                 if (e instanceof OutcomeUnknownException unknown) succeeded(unknown);
@@ -79,7 +80,7 @@ public final class Retry {
             unknown.outcome().get(LIMIT.toSeconds(), TimeUnit.SECONDS);
             return true;
         } catch (ExecutionException e) {
-            if (e.getCause() instanceof RefusedException) return false;
+            if (e.getCause() instanceof RefusedException || e.getCause() instanceof PartlyDoneException) return false;
             throw new DriftwoodException(String.valueOf(e.getCause()), true);
         } catch (TimeoutException e) {
             throw new DriftwoodException("a write has had no answer for " + LIMIT.toSeconds() + " s", true);

@@ -10,6 +10,7 @@ import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.Options;
 import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.PartlyDoneException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
@@ -150,7 +151,11 @@ class LateOutcomesTest extends SmallCluster {
         assertEquals(old, outcomes.get(0).join());
         assertEquals(true, outcomes.get(1).join());
         assertEquals(3L, outcomes.get(2).join());
-        assertRefused(outcomes.get(3));
+        assertInstanceOf(
+                PartlyDoneException.class,
+                assertThrows(CompletionException.class, outcomes.get(3)::join).getCause());
+        assertEquals(
+                List.of(next, next, old), List.of(list.handle(scope, 0), list.handle(scope, 1), list.handle(scope, 2)));
         int loser = outcomes.get(4).handle((_, failure) -> failure != null).join() ? 4 : 5;
         assertRefused(outcomes.get(loser));
         assertEquals(true, outcomes.get(9 - loser).join());

@@ -10,10 +10,10 @@ import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.PartlyDoneException;
 import io.driftwood.client.Place;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
-import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.Transaction;
 import io.driftwood.client.View;
@@ -29,10 +29,12 @@ import io.driftwood.wire.Utf8;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -222,7 +224,10 @@ public final class HeapList<T> implements AutoCloseable {
                         && setIn(tx, pages(tx).make(tx, pageNumber(index)), offset(index), element));
     }
 
-    /** Sets elements from an index on. In a scope that is one atomic batch for each page, so a failure may leave some set. */
+    /**
+     * Sets elements from an index on. In a scope that is one atomic batch for each page, so a refusal of any but the first
+     * is a {@link PartlyDoneException}.
+     */
     public void setAll(Context context, long from, List<Handle<T>> elements) {
         if (!elements.isEmpty()) write(context, () -> setFrom(context, from, elements));
     }
@@ -238,23 +243,39 @@ public final class HeapList<T> implements AutoCloseable {
             return;
         }
         for (int done = 0; done < elements.size(); ) {
-            Ref page = pages(scope).make(scope, pageNumber(from + done));
-            Batch batch = scope.raw().batch();
-            for (int at = offset(from + done); at < pageSize && done < elements.size(); at++)
-                batch.setRef(page, at, elements.get(done++).ref());
-            commitPage(batch, done == elements.size());
+            int count = Math.min(pageSize - offset(from + done), elements.size() - done);
+            UnaryOperator<RuntimeException> meaning =
+                    done == 0 ? failure -> failure : failure -> Parts.afterSomeEffect("setAll", failure);
+            try {
+                setInOnePage(scope, from + done, elements.subList(done, done + count));
+            } catch (OutcomeUnknownException e) {
+                throw late(e, meaning, done + count == elements.size());
+            } catch (RuntimeException e) {
+                throw meaning.apply(e);
+            }
+            done += count;
         }
     }
 
-    private static void commitPage(Batch batch, boolean last) {
-        try {
-            batch.commit();
-        } catch (OutcomeUnknownException e) {
-            if (last) throw e;
-            throw e.map(done -> {
-                throw new RefusedException("a page was set too late, and those after it were not");
-            });
-        }
+    private void setInOnePage(TypedScope scope, long from, List<Handle<T>> elements) {
+        Ref page = pages(scope).make(scope, pageNumber(from));
+        Batch batch = scope.raw().batch();
+        for (int i = 0; i < elements.size(); i++)
+            batch.setRef(page, offset(from) + i, elements.get(i).ref());
+        batch.commit();
+    }
+
+    private static OutcomeUnknownException late(
+            OutcomeUnknownException page, UnaryOperator<RuntimeException> meaning, boolean isLast) {
+        return new OutcomeUnknownException(
+                String.valueOf(page.getMessage()), page.outcome().handle((result, thrown) -> {
+                    Throwable failure = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+                    if (failure instanceof RuntimeException known) throw meaning.apply(known);
+                    if (failure != null) throw new CompletionException(failure);
+                    if (isLast) return result;
+                    throw new PartlyDoneException(
+                            "a page was set too late, and those after it were not, so call setAll again");
+                }));
     }
 
     /** Appends an object and returns its index. Appends contend for the last page: to load a long list, size it first. */

@@ -378,8 +378,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
     /** Removes an index from the heap, for every program, and returns whether there was one. If it fails, call it again. */
     public final boolean dropIndex(String name) {
         try (TypedScope scope = schema.scope()) {
-            return Parts.reshape(() ->
-                    opened.name.write(scope, () -> opened.get(scope).indexes.drop(name)));
+            return opened.name.write(scope, () -> opened.get(scope).indexes.drop(name));
         }
     }
 

@@ -99,8 +99,8 @@ final class Indexes<V> implements AutoCloseable {
             if (!index.isBuiltAtOpen) continue;
             Stored found = named(index.name);
             // By its number, since another program may finish this too, and build its successor.
-            if (found != null && isBeingDropped(scope, found)) Parts.reshape(() -> drop(found));
-            if (!isReady(named(index.name))) Parts.reshape(() -> build(index));
+            if (found != null && isBeingDropped(scope, found)) dropInSteps(found);
+            if (!isReady(named(index.name))) Parts.inSteps("the build of index " + index.name, () -> build(index));
         }
     }
 
@@ -343,7 +343,11 @@ final class Indexes<V> implements AutoCloseable {
     boolean drop(String name) {
         reload();
         Stored target = named(name);
-        return target != null && drop(target);
+        return target != null && dropInSteps(target);
+    }
+
+    private boolean dropInSteps(Stored target) {
+        return Parts.inSteps("the drop of an index", () -> drop(target));
     }
 
     private boolean drop(Stored target) {

@@ -1,10 +1,14 @@
 package io.driftwood.client.collections;
 
+import io.driftwood.client.ClosedException;
 import io.driftwood.client.ConflictException;
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.ExpiredException;
 import io.driftwood.client.Node;
 import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.PartlyDoneException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
@@ -64,6 +68,28 @@ final class Parts {
         } catch (OutcomeUnknownException e) {
             throw new RefusedException("a change to the collection's shape was not answered: " + e.getMessage());
         }
+    }
+
+    /** Runs writes that each can be seen, and can be made again. So no failure on the way may say that nothing happened. */
+    static <T> T inSteps(String what, Supplier<T> steps) {
+        try {
+            return steps.get();
+        } catch (DriftwoodException e) {
+            throw e instanceof OutcomeUnknownException ? partlyDone(what, e) : afterSomeEffect(what, e);
+        }
+    }
+
+    /** What a failure means to a caller for whom earlier writes have been made. */
+    static RuntimeException afterSomeEffect(String what, RuntimeException failure) {
+        if (failure instanceof RefusedException refusal) return partlyDone(what, refusal);
+        if (failure instanceof ExpiredException)
+            return new ExpiredException(String.valueOf(failure.getMessage()), true);
+        if (failure instanceof ClosedException) return new ClosedException(String.valueOf(failure.getMessage()), true);
+        return failure;
+    }
+
+    private static PartlyDoneException partlyDone(String what, DriftwoodException cause) {
+        return new PartlyDoneException(what + " may be partly done, so call it again: " + cause.getMessage());
     }
 
     /** Commits the batch that decides a call. Should it lose its race after the caller has been told "unknown", the call is refused. */

@@ -1,7 +1,7 @@
 package io.driftwood.client.collections;
 
+import io.driftwood.client.ClosedException;
 import io.driftwood.client.Driftwood;
-import io.driftwood.client.ExpiredException;
 import io.driftwood.client.NamedRoot;
 import io.driftwood.client.Ref;
 import io.driftwood.client.typed.Context;
@@ -53,8 +53,8 @@ final class Reopening<T> {
         try (TypedScope scope = schema.in(Parts.scopeFor(heap, caller))) {
             Ref header = scope.raw().getRoot(root.name());
             if (header == null || header.id() != root.id())
-                throw new ExpiredException(
-                        "the program expired, and '" + root.name() + "' is no longer the collection that it had open",
+                throw new ClosedException(
+                        "the collection '" + root.name() + "' has been deleted: its root no longer points to it",
                         false);
             fresh = open.apply(scope, header);
         }

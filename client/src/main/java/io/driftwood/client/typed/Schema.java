@@ -67,7 +67,9 @@ public final class Schema {
         for (Class<?> type : types) gather(type, closure);
         List<RecordLayout> declared =
                 closure.stream().filter(Class::isRecord).map(RecordLayout::of).toList();
-        List<Class<?>> enums = closure.stream().filter(Class::isEnum).toList();
+        List<Class<?>> enums = closure.stream()
+                .filter(type -> type.isEnum() || type.isSealed())
+                .toList();
         Set<String> names = new LinkedHashSet<>();
         for (RecordLayout layout : declared) {
             String name = RecordShape.nameOf(layout.type);

@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 /**
  * The declarations that a heap knows, under one named root. They are one object that never changes, with a line of text
  * for each type, and a program that declares something new replaces it by compare-and-set. A type's number is its line's.
- * An enum has a line too, with its constants for fields, though no object has its number.
+ * An enum has a line too, with its constants for fields, though no object has its number. A sealed interface
+ * counts as an enum of its records.
  */
 final class TypeRegistry {
     static final String ROOT = Roots.TYPES;
@@ -78,7 +79,7 @@ final class TypeRegistry {
             // Only an older program may lack any, and that has all the first ones, and none that is new.
             for (String needed : all.equals(fields) ? fields.subList(0, original) : fields) {
                 if (!declared.contains(needed))
-                    throw conflict("its constant " + needed
+                    throw conflict("its alternative " + needed
                             + " is missing, and objects may hold it. If it was renamed, mark it @HeapName(\"" + needed
                             + "\")");
             }
@@ -152,7 +153,7 @@ final class TypeRegistry {
 
     private static void mergeEnum(List<Entry> entries, Class<?> type) {
         String name = Entry.ENUM + RecordShape.nameOf(type);
-        List<String> constants = List.copyOf(ValueTypes.constantsOf(type).keySet());
+        List<String> constants = ValueTypes.alternativesOf(type);
         int index = entries.stream().map(Entry::name).toList().indexOf(name);
         if (index < 0) entries.add(new Entry(name, false, constants.size(), constants));
         else entries.set(index, entries.get(index).reconcileConstants(constants));

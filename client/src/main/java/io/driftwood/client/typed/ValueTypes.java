@@ -163,6 +163,13 @@ final class ValueTypes {
                 });
     }
 
+    /** The names that a value of an enum or a sealed interface is stored under. */
+    static List<String> alternativesOf(Class<?> type) {
+        return type.isEnum()
+                ? List.copyOf(constantsOf(type).keySet())
+                : leavesOf(type).map(leaf -> nameOf(leaf)).distinct().toList();
+    }
+
     private static Stream<Class<?>> leavesOf(Class<?> type) {
         return type.isSealed()
                 ? Stream.of(type.getPermittedSubclasses()).flatMap(ValueTypes::leavesOf)

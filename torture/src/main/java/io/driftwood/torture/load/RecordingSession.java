@@ -11,6 +11,7 @@ import io.driftwood.client.ExpiredException;
 import io.driftwood.client.FreedException;
 import io.driftwood.client.NoTicketException;
 import io.driftwood.client.OutcomeUnknownException;
+import io.driftwood.client.PartlyDoneException;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.RefusedException;
@@ -236,7 +237,7 @@ final class RecordingSession implements AutoCloseable {
     private CallOutcome classify(Throwable cause) {
         return switch (cause) {
             case RefusedException _, NoTicketException _ -> CallOutcome.REFUSED;
-            case OutcomeUnknownException _ -> CallOutcome.UNKNOWN;
+            case OutcomeUnknownException _, PartlyDoneException _ -> CallOutcome.UNKNOWN;
             case ExpiredException _ -> CallOutcome.EXPIRED;
             case FreedException _ -> CallOutcome.FREED;
             case WrongValueException _, WrongAnswerException _ -> CallOutcome.WRONG;
