@@ -84,10 +84,11 @@ final class Returns {
         if (rejoined.getCount() > 0) return;
         try (Scope scope = Program.heap.scope()) {
             for (String name : names) {
-                Returns tray = find(scope, name);
-                for (int left = 6; left > 0; left--) tray.receive(scope);
+                for (int left = 6; left > 0; left--) try {
+                    find(scope, name).receive(scope);
+                } catch (Call.Failed _) {
+                }
             }
-        } catch (Call.Failed _) {
         }
     }
 
