@@ -133,6 +133,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-manual-2](tester-manual-2.md) | `evict --silent` evicted a program that had been back for half a minute | fixed |
 | [tester-manual-3](tester-manual-3.md) | Nodes that waited as copies said that they were healthy, and the manual had gaps | fixed |
 | [tester-nodes-1](tester-nodes-1.md) | a shard that could not log stopped all collection | fixed |
+| [tester-nodes-3](tester-nodes-3.md) | a wide object that got shorter made every cycle give up | fixed |
 | [tester-ops-1](tester-ops-1.md) | nodes that restarted on each other's IP addresses stopped the cluster for good | fixed |
 | [tester-ops-2](tester-ops-2.md) | `why` said that no named root led to an object, though one always did | fixed |
 | [tester-ops-3](tester-ops-3.md) | a node that had lost its newest log file counted as a witness | fixed |
@@ -154,6 +155,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-shard-2](tester-shard-2.md) | readers still kept out a writer that found its object by a key | fixed |
 | [tester-shard-3](tester-shard-3.md) | a leader whose checkpoint was far behind held up every write of its shard | fixed |
 | [tester-shard-4](tester-shard-4.md) | a transaction could still freeze its client, in two other ways | fixed |
+| [tester-tools-5](tester-tools-5.md) | a program that kept asking for the status locked the operator out | fixed |
 
 ## Found while fixing the others
 
@@ -175,6 +177,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [recovery-4](recovery-4.md) | a directory that had been forced on without could free what the new one's programs held | fixed |
 | [recovery-5](recovery-5.md) | two programs could get one id, after the directory had been forced twice | fixed |
 | [shards-7](shards-7.md) | `get` could show a committed object as a reserved blank | fixed |
+| [shifted-wide-object](shifted-wide-object.md) | shifting the references of a very wide object often enough stops cycles | **open** |
 | [slow-failover](slow-failover.md) | a failover took more round trips than it needs | fixed |
 | [starved-reader](starved-reader.md) | a leader never got to read its log for its followers | fixed |
 | [stranded-messages](stranded-messages.md) | a message that was taken for an abandoned receive was lost at an expiry or an exit | fixed |

@@ -41,6 +41,11 @@ public record AdminRequest(Link from, long id, AdminCommand command, List<String
         return null;
     }
 
+    /** Whether a queue of this length has room for it. Operators have as many places again, which programs can't fill. */
+    public boolean fitsBehind(int waiting, int maxWaiting) {
+        return waiting < (from.role() == Link.Role.OPERATOR ? 2 * maxWaiting : maxWaiting);
+    }
+
     /** The word at the index, or an empty one. */
     public String argument(int index) {
         return index < arguments.size() ? arguments.get(index) : "";

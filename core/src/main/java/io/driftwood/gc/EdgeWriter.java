@@ -19,10 +19,16 @@ public final class EdgeWriter {
 
     private final Heap heap;
     private final SatbBarrier barrier;
+    private boolean isOldEntry;
 
     public EdgeWriter(Heap heap, SatbBarrier barrier) {
         this.heap = heap;
         this.barrier = barrier;
+    }
+
+    /** In an entry from disk version 4, a wide object that loses any field loses all its edges. It must be replayed so. */
+    public void beginEntry(boolean isOld) {
+        isOldEntry = isOld;
     }
 
     public void setRef(int slot, int field, long ref) {
@@ -80,7 +86,7 @@ public final class EdgeWriter {
         int has = ObjectLayout.refs(Bytes.i64(image, at));
         boolean isWide = Tracer.scansInPieces(had);
         // A scan may be half way through it. Once it was narrow, its edges could shift to behind that point.
-        if (isWide && has < had) {
+        if (isWide && has < had && (isOldEntry || !Tracer.scansInPieces(has))) {
             cutAll(slot);
             return;
         }

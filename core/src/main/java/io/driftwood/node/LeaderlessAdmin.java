@@ -65,7 +65,7 @@ final class LeaderlessAdmin {
     }
 
     void handle(AdminRequest request) {
-        if (waiting.size() == MAX_WAITING) return;
+        if (!request.fitsBehind(waiting.size(), MAX_WAITING)) return;
         waiting.add(request);
         if (waiting.size() > 1) return;
         reports.clear();

@@ -193,7 +193,7 @@ final class ProposalBatcher implements GcLog {
 
     private void propose(Writer next) {
         byte[] bytes = next.array();
-        bytes[0] = (byte) group.epoch();
+        bytes[0] = (byte) (group.epoch() | RecordKind.SINCE_VERSION_5);
         long nowMs = clockMs.getAsLong();
         if (applied == proposed) oldestSinceMs = nowMs;
         Bytes.putI64(bytes, 1, nowMs);

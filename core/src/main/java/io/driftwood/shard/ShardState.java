@@ -58,7 +58,9 @@ final class ShardState implements RootProvider {
     void applyHeader(Reader entry) {
         observer.applying(heap.shard(), entries + 1, entry.array(), entry.position(), entry.remaining());
         entries++;
-        int epoch = entry.u8();
+        int first = entry.u8();
+        int epoch = first & ~RecordKind.SINCE_VERSION_5;
+        collector.edges().beginEntry(first == epoch);
         if (epoch > heap.epoch()) {
             heap.raiseEpoch(epoch);
             collector.giveUpCycle();

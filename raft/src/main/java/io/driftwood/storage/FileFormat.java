@@ -14,7 +14,7 @@ final class FileFormat {
     static final int VERSION = 5;
     static final int STAMP_BYTES = 12;
 
-    /** Version 5 only added kinds of record. */
+    /** Version 5 only added kinds of record, and a flag on entries that go by its rules. */
     private static final int OLDEST_READ_VERSION = 4;
 
     private static final int MAGIC = 0x44575244; // "DRWD"

@@ -32,7 +32,7 @@ public final class StatusService {
     }
 
     public void handle(AdminRequest request) {
-        if (waiting.size() == MAX_WAITING) return; // as if it had been lost
+        if (!request.fitsBehind(waiting.size(), MAX_WAITING)) return; // as if it had been lost
         waiting.add(request);
         if (!busy) writeNext();
     }

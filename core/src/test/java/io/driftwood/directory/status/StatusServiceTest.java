@@ -61,8 +61,23 @@ class StatusServiceTest {
         assertEquals(20, cyclesAnswered.size());
     }
 
+    @Test
+    void programsCannotTakeAnOperatorsPlace() {
+        for (int i = 0; i < 10_000; i++) ask();
+        settle();
+        int most = cyclesAnswered.size();
+        for (int i = 0; i < 10_000; i++) ask();
+        ask(Link.Role.OPERATOR);
+        settle();
+        assertEquals(2 * most + 1, cyclesAnswered.size());
+    }
+
     private void ask() {
-        service.handle(new AdminRequest(new Asker(), 1, AdminCommand.STATUS, List.of()));
+        ask(Link.Role.PROGRAM);
+    }
+
+    private void ask(Link.Role role) {
+        service.handle(new AdminRequest(new Asker(role), 1, AdminCommand.STATUS, List.of()));
     }
 
     private void settle() {
@@ -109,9 +124,15 @@ class StatusServiceTest {
         /** The type, group, id, success and length. */
         private static final int ANSWER_HEADER_BYTES = 16;
 
+        private final Role role;
+
+        Asker(Role role) {
+            this.role = role;
+        }
+
         @Override
         public Role role() {
-            return Role.PROGRAM;
+            return role;
         }
 
         @Override
