@@ -166,6 +166,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [collections-22](collections-22.md) | a watch missed a change if its caller had changed the last value | fixed |
 | [collections-23](collections-23.md) | a `BigDecimal` key of 100 came back as 1E+2 | fixed |
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
+| [dropped-learner](dropped-learner.md) | a learner that was dropped just after a forced recovery stayed for ever | fixed |
 | [kept-cycle](kept-cycle.md) | a cycle whose shards were all absent kept new shards from opening | fixed |
 | [locks-behind-a-send](locks-behind-a-send.md) | a commit held its locks while it waited behind a send | fixed |
 | [long-pieces](long-pieces.md) | three pieces of collection took tens of milliseconds | fixed |

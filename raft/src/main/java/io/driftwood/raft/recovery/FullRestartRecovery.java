@@ -186,10 +186,14 @@ public final class FullRestartRecovery {
         if (member.isHalted()) return;
         RecoveryReport leader = reports.get(leaderNode());
         if (leader != null) {
-            if (isRemoved(own, leader)
-                    && member.mayYieldTo(leader.configuration().epoch())) {
+            if (!isRemoved(own, leader)) return;
+            if (member.mayYieldTo(leader.configuration().epoch())) {
                 log.remember(leader.committed());
                 member.remove();
+            } else if (!own.isRecovering()) {
+                // R8. A learner may have only the older epoch's part of the log, and only one that recovers is
+                // compared.
+                member.newIncarnation("the group has gone on without it");
             }
             return;
         }
