@@ -129,6 +129,8 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-client-7](tester-client-7.md) | the example confirmed a scan with no time, and then failed every later one | fixed |
 | [tester-client-8](tester-client-8.md) | on a full heap, a transaction could not read a list whose last page was full | fixed |
 | [tester-core-1](tester-core-1.md) | one lost disk and a restart together stop a group until an operator speaks | **open** |
+| [tester-kept-1](tester-kept-1.md) | a message that was kept for an idle or departed consumer stopped a small channel, and came late to the next | fixed |
+| [tester-kept-3](tester-kept-3.md) | an index build that met a limit said that it had had no effect | fixed |
 | [tester-manual-1](tester-manual-1.md) | a shard whose three nodes were put back from a backup served the past | fixed |
 | [tester-manual-2](tester-manual-2.md) | `evict --silent` evicted a program that had been back for half a minute | fixed |
 | [tester-manual-3](tester-manual-3.md) | Nodes that waited as copies said that they were healthy, and the manual had gaps | fixed |
@@ -171,7 +173,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [locks-behind-a-send](locks-behind-a-send.md) | a commit held its locks while it waited behind a send | fixed |
 | [long-pieces](long-pieces.md) | three pieces of collection took tens of milliseconds | fixed |
 | [open-read-verdict](open-read-verdict.md) | The simulator took what an open read held for garbage | fixed |
-| [put-back-order](put-back-order.md) | a message that is put back can reach a rival consumer after a later one | **open** |
+| [put-back-order](put-back-order.md) | a message that is put back can reach a rival consumer, and after a later one | **open** |
 | [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
 | [recovery-1](recovery-1.md) | a forced recovery that a restart cuts short must be forced again | **open** |
 | [recovery-2](recovery-2.md) | the writes of members that a forced recovery had left out were deleted when they came back, under "All is well" | fixed |

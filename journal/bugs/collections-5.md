@@ -18,3 +18,4 @@ The limits weaken no promise. No document offered any number of keys: a write to
 limits, applied when the value goes in and not when it can no longer come out. A `put` that replaces a value changes the keys of both, each perhaps in a leaf of its
 own on one shard, and twice 2,048 is the 4,096 objects that a transaction may lock there. The bytes likewise allow for the 4 MiB that a request may rewrite. Some larger values used to go
 into a small index, and are now refused, with no effect and by the limit's name. To accept them would break the promise that a key can be removed.
+A build that meets such a value stops [partly done](tester-kept-3.md).

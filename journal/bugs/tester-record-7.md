@@ -8,7 +8,7 @@
 
 **Cause.** The successor had the only copies, and could not put them back without a handle on their channel.
 
-**Fix.** The shard keeps them from 10 ms after they are given up, and lets anybody take them once their program has expired. Only one that
+**Fix.** They go back to their channel 10 ms after they are given up. Only one that
 was in hand at the expiry is still inherited, and dies with a client that never receives from that channel again and leaves closing to the
 exit.
 

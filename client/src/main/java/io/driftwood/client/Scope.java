@@ -267,8 +267,8 @@ public final class Scope implements AutoCloseable {
      *
      * <p>An interrupt waits up to a second for a take that has left already. If that brings a message, it is returned, and
      * the thread stays interrupted. One that arrives later, or for a receive that was cancelled or whose scope has closed, is
-     * kept for this program's next receive. Others may have it once the program has closed or expired, or the scope of
-     * the handle on the channel has closed.
+     * kept for this program's next receive. It soon goes back to the head of the channel, so that it does not die with
+     * the program. Another program may then take it.
      */
     public Optional<Message> receive(Ref channel, Duration timeout) throws InterruptedException {
         return receive(channel, timeout, CompletableFuture::completedFuture);

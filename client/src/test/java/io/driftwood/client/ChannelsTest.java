@@ -304,18 +304,13 @@ class ChannelsTest {
         stage.pass(5400);
         failure(ClosedException.class, outcome);
 
-        Sent keepBack = stage.last(MessageType.WRITE);
-        assertArrayEquals(request(Op.KEEP_BACK, id(2, 9)), keepBack.requests().get(0));
+        Sent putBack = stage.last(MessageType.WRITE);
+        assertArrayEquals(putBack(id(2, 9)), putBack.requests().get(0));
         var next = scope.async().receive(channel, Duration.ZERO);
         stage.none(MessageType.WRITE);
-        stage.reply(keepBack, ok());
+        stage.reply(putBack, ok());
         stage.reply(stage.one(MessageType.WRITE), MESSAGE);
         assertTrue(result(next).isPresent());
-
-        scope.close();
-        stage.pass(250);
-        byte[] release = new Writer().code(Op.RELEASE_KEPT).i64(channel.id()).toArray();
-        assertArrayEquals(release, stage.last(MessageType.WRITE).requests().get(0));
     }
 
     @Test
@@ -479,14 +474,10 @@ class ChannelsTest {
 
     /** The request that puts back messages with these references. */
     private byte[] putBack(long... refs) {
-        return request(Op.PUT_BACK, refs);
-    }
-
-    private byte[] request(Op op, long... refs) {
         Writer request = new Writer();
         for (long ref : refs) {
             Writer image = image(ref);
-            request.code(op).i64(channel.id()).raw(image.array(), 0, image.length());
+            request.code(Op.PUT_BACK).i64(channel.id()).raw(image.array(), 0, image.length());
         }
         return request.toArray();
     }

@@ -5,7 +5,6 @@ import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Outcome;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
-import java.util.function.IntPredicate;
 
 /**
  * T2. A channel is a linked queue of ordinary objects, so a message in flight is an ordinary edge and the collector
@@ -13,19 +12,8 @@ import java.util.function.IntPredicate;
  *
  * <p>Only this class can touch the queue. Its cells have a type of the runtime's, and so has a message for as long as it
  * waits, which makes every other operation refuse them, however it came by their references.
- *
- * <p>A message that a program took for nobody may be kept back for it, at the head of the queue. The program must take it again to
- * hand it over. So if it dies first, the message has reached no caller, and can go to another.
  */
 final class ChannelQueues {
-    /** No program has this id. */
-    static final int ANYBODY = 0;
-
-    static final int WORK_BYTES_PER_CELL = 8;
-
-    /** M4: how far into a queue a message can be kept from others. */
-    private static final int MAX_KEPT = 4096;
-
     // A channel's references, and its longs.
     private static final int FIRST = 0;
     private static final int LAST = 1;
@@ -35,15 +23,12 @@ final class ChannelQueues {
     // A cell's.
     private static final int NEXT = 0;
     private static final int MESSAGE = 1;
-    /** The message's type, and in the upper half the program that it is kept for. */
-    private static final int LABEL = 0;
+    private static final int MESSAGE_TYPE = 0;
 
     private final Heap heap;
     private final Mutator mutator;
-    private final IntPredicate isFenced;
 
-    ChannelQueues(Heap heap, Mutator mutator, IntPredicate isFenced) {
-        this.isFenced = isFenced;
+    ChannelQueues(Heap heap, Mutator mutator) {
         this.heap = heap;
         this.mutator = mutator;
     }
@@ -59,7 +44,7 @@ final class ChannelQueues {
         long length = heap.getLong(channel, LENGTH);
         long capacity = heap.getLong(channel, CAPACITY);
         if (length >= capacity) throw new RequestFailure(Outcome.CHANNEL_FULL, capacity);
-        long newLast = cellFor(body, ANYBODY);
+        long newLast = cellFor(body);
         if (length == 0) mutator.setRef(channel, FIRST, newLast);
         else mutator.setRef(part(channel, LAST), NEXT, newLast);
         mutator.setRef(channel, LAST, newLast);
@@ -67,9 +52,9 @@ final class ChannelQueues {
     }
 
     /** Undoes a take. Senders may have used its room since, so this alone can pass the capacity. */
-    void putBack(long ref, long message, int keeper) {
+    void putBack(long ref, long message) {
         int channel = channel(ref);
-        long newFirst = cellFor(body(message), keeper);
+        long newFirst = cellFor(body(message));
         long length = heap.getLong(channel, LENGTH);
         if (length == 0) mutator.setRef(channel, LAST, newFirst);
         else mutator.setRef(Refs.slot(newFirst), NEXT, heap.refAt(part(channel, FIRST)));
@@ -84,70 +69,28 @@ final class ChannelQueues {
         return body;
     }
 
-    private long cellFor(int body, int keeper) {
+    private long cellFor(int body) {
         long ref = mutator.create();
         int cell = mutator.fill(ref, ObjectLayout.CELL, 2, 1);
         mutator.setRef(cell, MESSAGE, heap.refAt(body));
-        mutator.setLong(cell, LABEL, ((long) keeper << 32) | heap.type(body));
+        mutator.setLong(cell, MESSAGE_TYPE, heap.type(body));
         mutator.setType(body, ObjectLayout.MESSAGE);
         return ref;
     }
 
-    /** Null if there is no message for this program. */
-    long take(long ref, int program) {
+    /** Null if there is no message. */
+    long take(long ref) {
         int channel = channel(ref);
         long length = heap.getLong(channel, LENGTH);
-        int passed = countKeptFrom(ref, program);
-        if (passed > 0) mutator.charge(passed * WORK_BYTES_PER_CELL);
-        if (passed == length) return Refs.NULL;
-        int before = channel;
-        int link = FIRST;
-        for (int i = 0; i < passed; i++) {
-            before = part(before, link);
-            link = NEXT;
-        }
-        int cell = part(before, link);
-        mutator.setType(part(cell, MESSAGE), typeIn(cell));
-        mutator.setRef(before, link, heap.getRef(cell, NEXT));
-        if (passed == length - 1) mutator.setRef(channel, LAST, passed == 0 ? Refs.NULL : heap.refAt(before));
+        if (length == 0) return Refs.NULL;
+        int cell = part(channel, FIRST);
+        mutator.setType(part(cell, MESSAGE), (int) heap.getLong(cell, MESSAGE_TYPE));
+        mutator.setRef(channel, FIRST, heap.getRef(cell, NEXT));
+        if (length == 1) mutator.setRef(channel, LAST, Refs.NULL);
         // Or one exported cell (L4) would keep every later one from local collection.
         mutator.setRef(cell, NEXT, Refs.NULL);
         mutator.setLong(channel, LENGTH, length - 1);
         return heap.getRef(cell, MESSAGE);
-    }
-
-    void release(long ref, int program) {
-        long cell = heap.getRef(channel(ref), FIRST);
-        int count = 0;
-        for (; count < MAX_KEPT && heap.contains(cell); count++) {
-            if (keeperOf(cell) == program) mutator.setLong(Refs.slot(cell), LABEL, typeIn(Refs.slot(cell)));
-            cell = next(cell);
-        }
-        mutator.charge(count * WORK_BYTES_PER_CELL);
-    }
-
-    /** How many messages at the head of a channel are kept for other programs. */
-    int countKeptFrom(long channel, int program) {
-        long cell = heap.getRef(Refs.slot(channel), FIRST);
-        int count = 0;
-        for (; count < MAX_KEPT && heap.contains(cell); count++) {
-            int keeper = keeperOf(cell);
-            if (keeper == ANYBODY || keeper == program || isFenced.test(keeper)) break;
-            cell = next(cell);
-        }
-        return count;
-    }
-
-    private int typeIn(int cell) {
-        return (int) heap.getLong(cell, LABEL);
-    }
-
-    private int keeperOf(long cell) {
-        return (int) (heap.getLong(Refs.slot(cell), LABEL) >>> 32);
-    }
-
-    private long next(long cell) {
-        return heap.getRef(Refs.slot(cell), NEXT);
     }
 
     /** The image that programs are shown: the longs without the references. */
@@ -156,8 +99,10 @@ final class ChannelQueues {
         out.i64(heap.getLong(channel, LENGTH)).i64(heap.getLong(channel, CAPACITY));
     }
 
-    long length(long channel) {
-        return heap.getLong(Refs.slot(channel), LENGTH);
+    /** Whether there is anything to wait for: true only of a channel that is empty. */
+    boolean isEmpty(long ref) {
+        int slot = Refs.slot(ref);
+        return heap.contains(ref) && heap.type(slot) == ObjectLayout.CHANNEL && heap.getLong(slot, LENGTH) == 0;
     }
 
     private int channel(long ref) {

@@ -240,9 +240,7 @@ final class Interpreter {
                 results.ref(ref);
             }
             case SEND -> state.channels.send(operands.target(in), operands.own(in));
-            case PUT_BACK -> putBack(operands.target(in), ChannelQueues.ANYBODY);
-            case KEEP_BACK -> putBack(operands.target(in), program);
-            case RELEASE_KEPT -> state.channels.release(operands.target(in), program);
+            case PUT_BACK -> putBack(operands.target(in));
             case TAKE -> take(operands.target(in));
             case ISSUE_TICKET -> issueTicket(operands.target(in));
             case REDEEM_TICKET -> redeemTicket(in.i64());
@@ -340,16 +338,16 @@ final class Interpreter {
     }
 
     /** T2: others may have used the room that the take freed. */
-    private void putBack(long channel, int keeper) {
+    private void putBack(long channel) {
         mutator.withOverdraft(() -> {
             long message = mutator.create();
             operands.fill(Refs.slot(message), in);
-            state.channels.putBack(channel, message, keeper);
+            state.channels.putBack(channel, message);
         });
     }
 
     private void take(long channel) {
-        long message = state.channels.take(channel, program);
+        long message = state.channels.take(channel);
         results.ref(message);
         results.plain().bool(message != Refs.NULL);
         if (message != Refs.NULL) results.image(Refs.slot(message));

@@ -80,8 +80,6 @@ final class Prefetcher {
                         GROW,
                         SEND,
                         PUT_BACK,
-                        KEEP_BACK,
-                        RELEASE_KEPT,
                         TAKE,
                         GET_ENTRY,
                         EXPECT_ENTRY,

@@ -47,7 +47,7 @@ final class ShardState implements RootProvider {
         mutator = new Mutator(heap, collector, locks);
         sessions = new ClientSessions(heap);
         prefetcher = new Prefetcher(heap);
-        channels = new ChannelQueues(heap, mutator, collector::isFenced);
+        channels = new ChannelQueues(heap, mutator);
         outgoing = new OutgoingMigrations(heap, collector, mutator);
         incoming = new IncomingMigrations(heap, collector, mutator);
         outbox = new Outbox(collector);

@@ -124,16 +124,12 @@ final class Watches {
             if (waiter == null) {
                 // W2: the change may have come between the program's read and this frame, or its WAKE may have been
                 // lost.
-                if (!wait.conditions().stream().allMatch(condition -> holds(condition, program))) {
+                if (!wait.conditions().stream().allMatch(this::holds)) {
                     wake(from, name);
                     continue;
                 }
                 if (!takeRoom(wait.conditions())) continue;
                 waiter = add(name, from, wait.conditions());
-            } else if (hasMessage(waiter)) {
-                forget(waiter);
-                wake(from, name);
-                continue;
             }
             waiter.link = from;
             waiter.askedNs = nowNs;
@@ -142,32 +138,19 @@ final class Watches {
         }
     }
 
-    /** T2: a message that was kept for another program becomes this one's to take with no change to its channel. */
-    private boolean hasMessage(Waiter waiter) {
-        if (waiter.conditions.isEmpty()) return false;
-        Condition first = waiter.conditions.getFirst().condition;
-        return first.kind() == Condition.Kind.EMPTY && !holds(first, waiter.name.program);
-    }
-
     /** It pays no heed to locks. A prepare's write wakes the program, whose read then waits for the decision (X7). */
-    private boolean holds(Condition condition, int program) {
+    private boolean holds(Condition condition) {
         if (workBytes > Condition.MAX_WORK_BYTES || !heap.contains(condition.object())) return false;
         workBytes += Condition.WORK_BYTES_PER_CHECK + condition.key().length;
         int slot = Refs.slot(condition.object());
         // T4: among the runtime's own objects is the forwarder of one that has moved.
         boolean isUsers = heap.type(slot) <= ObjectLayout.MAX_USER_TYPE;
         return switch (condition.kind()) {
-            case EMPTY -> heap.type(slot) == ObjectLayout.CHANNEL && isEmptyFor(condition.object(), program);
+            case EMPTY -> channels.isEmpty(condition.object());
             case IMAGE -> isUsers && digest(slot) == condition.expected();
             case FIELD -> isUsers && fieldOrNull(slot, condition.field()) == condition.expected();
             case ENTRY -> isUsers && tables.hasEntry(slot, condition.key(), condition.expected());
         };
-    }
-
-    private boolean isEmptyFor(long channel, int program) {
-        int kept = channels.countKeptFrom(channel, program);
-        workBytes += kept * ChannelQueues.WORK_BYTES_PER_CELL;
-        return kept == channels.length(channel);
     }
 
     private long digest(int slot) {
@@ -247,8 +230,7 @@ final class Watches {
             if (chain == null) continue;
             chain.hasChanged = false;
             for (Chained each = chain.first; each != null; each = each.next)
-                if (each.condition.kind() == Condition.Kind.IMAGE || !holds(each.condition, each.waiter.name.program))
-                    stale.add(each.waiter);
+                if (each.condition.kind() == Condition.Kind.IMAGE || !holds(each.condition)) stale.add(each.waiter);
         }
         changed.clear();
         for (Waiter waiter : stale) if (forget(waiter)) wake(waiter.link, waiter.name);

@@ -82,8 +82,7 @@ final class HostileRequests {
     }
 
     private void prepareFor(Op op) {
-        boolean needsChannel =
-                op == Op.SEND || op == Op.PUT_BACK || op == Op.KEEP_BACK || op == Op.RELEASE_KEPT || op == Op.TAKE;
+        boolean needsChannel = op == Op.SEND || op == Op.PUT_BACK || op == Op.TAKE;
         if (needsChannel && Refs.isName(existing(type -> type == ObjectLayout.CHANNEL))) {
             add(Op.OPEN_CHANNEL);
             out.code(Op.SWAP_ROOT).string("channel").i64(Refs.name(allocated - 1));
@@ -117,9 +116,9 @@ final class HostileRequests {
             case FILL -> this::fill;
             case GROW -> () -> userObject().i32(number(6)).i32(number(6)).i32(number(4));
             case OPEN_CHANNEL -> this::openChannel;
-            case PUT_BACK, KEEP_BACK -> () -> object(allocated).write(channel());
+            case PUT_BACK -> () -> object(allocated).write(channel());
             case SEND -> () -> channel().i64(isWild() ? anyRef() : Refs.name(Math.max(0, allocated - 1)));
-            case TAKE, RELEASE_KEPT -> this::channel;
+            case TAKE -> this::channel;
             case ISSUE_TICKET -> () -> target(_ -> true).i64(number(6)).i64(number(3000));
             case REDEEM_TICKET -> () -> out.i64(number(6));
             case MIGRATE -> () -> userObject().i64(home()).u16(peer());

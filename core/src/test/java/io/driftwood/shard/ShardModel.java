@@ -115,9 +115,7 @@ final class ShardModel {
             case SWAP_ROOT, CAS_ROOT -> writeRoot(op, rootName());
             case OPEN_CHANNEL -> openChannel(make(allocated++), in.i32());
             case SEND -> send(target(), in.i64());
-            // The model has one program, so nothing is kept from it.
-            case PUT_BACK, KEEP_BACK -> putBack(target());
-            case RELEASE_KEPT -> channel(target());
+            case PUT_BACK -> putBack(target());
             case TAKE -> take(channel(target()));
             case ISSUE_TICKET -> issueTicket(target(), in.i64(), in.i64());
             case REDEEM_TICKET -> redeemTicket(in.i64());

@@ -7,17 +7,44 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.ClosedException;
 import io.driftwood.client.Driftwood;
+import io.driftwood.client.PartlyDoneException;
 import io.driftwood.client.collections.HeapList;
+import io.driftwood.client.collections.HeapMap;
+import io.driftwood.client.collections.Index;
 import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.Immutable;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
+import io.driftwood.wire.Limit;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A call of several writes must not say that nothing happened once one is made. {@code LateOutcomesTest} has a late page. */
 @WithDriftwood
 class PartlyDoneTest {
     record Item(String name) {}
+
+    @Immutable
+    record Tagged(int tags) {}
+
+    @Test
+    void aBuildThatMeetsALimitHalfwaySaysSo(Driftwood heap) {
+        Schema schema = Schema.declare(heap, Tagged.class);
+        Index<Tagged, Integer> byTag = Index.ofEach(
+                "tag",
+                Integer.class,
+                value -> IntStream.range(0, value.tags()).boxed().toList());
+        try (TypedScope scope = schema.scope();
+                var map = HeapMap.create(schema, String.class, Tagged.class)) {
+            map.put(scope, "many", new Tagged(Limit.INDEX_KEYS.max() + 1));
+            var failure = assertThrows(
+                    PartlyDoneException.class,
+                    () -> HeapMap.open(schema, map.ref(), String.class, Tagged.class, byTag));
+            assertTrue(String.valueOf(failure.getMessage()).contains("index keys of a value"));
+            assertTrue(map.dropIndex("tag"));
+        }
+    }
 
     @Test
     void setAllSaysWhetherAPageWasWritten(Driftwood heap) {

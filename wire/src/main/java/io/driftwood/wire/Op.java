@@ -105,10 +105,6 @@ public enum Op implements Coded {
      * channel is full, and may take the shard a little past its limit.
      */
     PUT_BACK(47, Access.WRITES),
-    /** {@code target image ->}. The same, but other programs' takes pass over it until this one releases it, leaves or expires. */
-    KEEP_BACK(48, Access.WRITES),
-    /** {@code target ->}. Lets anybody take the messages that this program has kept back. */
-    RELEASE_KEPT(49, Access.WRITES),
     /** {@code target -> ref present:bool [image]}. The ref is null if the channel is empty. */
     TAKE(29, Access.WRITES),
     /** {@code ref ticket:i64 lifeMs:i64 ->}. Pins an object of this shard under a number that the program made up. */

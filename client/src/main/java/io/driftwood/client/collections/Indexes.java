@@ -100,6 +100,9 @@ final class Indexes<V> implements AutoCloseable {
             Stored found = named(index.name);
             // By its number, since another program may finish this too, and build its successor.
             if (found != null && isBeingDropped(scope, found)) dropInSteps(found);
+            // Before the steps, since it can still say that nothing has happened.
+            if (named(index.name) == null && stored.size() >= Limit.MAP_INDEXES.max())
+                throw new BadArgumentException(Limit.MAP_INDEXES.reached());
             if (!isReady(named(index.name))) Parts.inSteps("the build of index " + index.name, () -> build(index));
         }
     }

@@ -85,6 +85,9 @@ final class Parts {
         if (failure instanceof ExpiredException)
             return new ExpiredException(String.valueOf(failure.getMessage()), true);
         if (failure instanceof ClosedException) return new ClosedException(String.valueOf(failure.getMessage()), true);
+        if (failure instanceof DriftwoodException error && !error.mayHaveTakenEffect())
+            return new PartlyDoneException(
+                    what + " may be partly done, and can't be finished as it is: " + error.getMessage());
         return failure;
     }
 

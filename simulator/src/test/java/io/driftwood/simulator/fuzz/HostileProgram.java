@@ -148,7 +148,7 @@ final class HostileProgram implements Actor {
 
     private static String signature(Op op) {
         return switch (op) {
-            case READ, VISIT, LOCATE, TAKE, RELEASE_KEPT -> "r";
+            case READ, VISIT, LOCATE, TAKE -> "r";
             case FOLLOW -> "rp";
             case GET_REF, GET_LONG, GET_BYTES -> "ri";
             case EXPECT_REF, SET_REF, SWAP_REF -> "rir";
@@ -158,7 +158,7 @@ final class HostileProgram implements Actor {
             case LIST_ROOTS -> "si";
             case ALLOCATE -> "o";
             case RESERVE -> "h";
-            case FILL, POST, EXPECT_IMAGE, SET_IMAGE, PUT_BACK, KEEP_BACK -> "ro";
+            case FILL, POST, EXPECT_IMAGE, SET_IMAGE, PUT_BACK -> "ro";
             case GET_ENTRY -> "rsp";
             case EXPECT_ENTRY -> "rsr";
             case SET_ENTRY, SWAP_ENTRY -> "rszr";

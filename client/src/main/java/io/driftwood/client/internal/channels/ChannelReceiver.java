@@ -30,9 +30,9 @@ import org.slf4j.LoggerFactory;
  * The program's receives from one channel (T2). It takes while there are messages, and otherwise asks to be woken.
  *
  * <p>A take that has left cannot be called back, so a receive never times out while one is in flight for it, and none is
- * made for a receive that has ended. A message that finds nobody left is kept for the next receive: here for a
- * moment, and then by the shard, where it outlives the program. Anybody may have it once the program has gone, or has let go of the
- * handle that it last received by.
+ * made for a receive that has ended. A message that finds nobody left is kept for the next receive, but only for a
+ * moment, since it would die with the program. Then it goes back to the head of the channel. So it does at once if the program closes,
+ * or lets go of the handle that it last received by.
  */
 final class ChannelReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(ChannelReceiver.class);
@@ -148,7 +148,7 @@ final class ChannelReceiver {
 
     /** Whether it has no message, and none can come. */
     boolean isSettled() {
-        return takes.isEmpty() && kept.isSettled();
+        return takes.isEmpty() && kept.count() == 0;
     }
 
     boolean hasMessages() {
@@ -202,7 +202,7 @@ final class ChannelReceiver {
         for (int left = width - takes.size(); left > 0 && !seemsEmpty && mayTake(); left--) take();
         if (kept.hasUnclaimed() && !isKeepingHere) keepHereUntilNs = loop.now() + KEEP_HERE_NS;
         isKeepingHere = kept.hasUnclaimed();
-        if (!kept.isSettled()) lookAfterKept();
+        if (kept.count() > 0) lookAfterKept();
         if (table.isClosing()) {
             table.checkSettled();
         } else if (waiters.isEmpty()) {
@@ -216,10 +216,10 @@ final class ChannelReceiver {
     }
 
     private void lookAfterKept() {
-        boolean isForGood = table.isClosing() || lastHolder.isReleased();
+        boolean hasLetGo = table.isClosing() || lastHolder.isReleased();
         boolean isEarly = isKeepingHere && loop.now() - keepHereUntilNs < 0;
         // A take in flight may bring a later message, which must go back first.
-        if (takes.isEmpty() && (isForGood || !isEarly)) kept.putBack(isForGood, loop.now() + PUT_BACK_NS);
+        if (takes.isEmpty() && (hasLetGo || !isEarly)) kept.putBack(loop.now() + PUT_BACK_NS);
         setAlarm(isEarly ? keepHereUntilNs : loop.now() + WATCH_NS);
     }
 
@@ -347,7 +347,6 @@ final class ChannelReceiver {
             byte[] image = empty ? NOTHING : Arrays.copyOfRange(in.array(), at, at + ObjectLayout.skip(in));
             end();
             if (empty) {
-                kept.foundEmpty();
                 lastEmptyTake = Math.max(lastEmptyTake, number);
                 // Halving for each empty take of a wide round would leave two, and it takes many round trips to regrow.
                 width = width > NARROW ? width - 1 : Math.max(2, width / 2);

@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The messages that the program has taken from one channel, and that no caller has yet (T2). It holds their references until the shard has them again. */
+/** The messages that the program has taken from one channel, and that no caller has yet (T2). It holds their references. */
 final class KeptMessages {
     private static final int PUT_BACK_BYTES = 64 << 10;
     private static final Comparator<TakenMessage> OLDEST_FIRST = Comparator.comparingLong(message -> message.number);
@@ -39,9 +39,6 @@ final class KeptMessages {
     private @Nullable PutBack putBack;
     private long lastNumber;
 
-    /** Whether the shard may be keeping any for this program. They are newer than all that are here. */
-    private boolean hasKeptBack;
-
     KeptMessages(Dispatcher dispatcher, ProgramRoots roots, long channel, Runnable changed) {
         this.dispatcher = dispatcher;
         this.roots = roots;
@@ -55,21 +52,11 @@ final class KeptMessages {
 
     /** A take that left now could overtake those. */
     boolean isPuttingBack() {
-        return putBack != null;
+        return !returning.isEmpty();
     }
 
     boolean hasUnclaimed() {
         return !unclaimed.isEmpty();
-    }
-
-    /** Whether there is nothing to do before the program lets go of the channel. */
-    boolean isSettled() {
-        return count() == 0 && !hasKeptBack && !isPuttingBack();
-    }
-
-    /** A take has found nothing. None overlaps a put-back. */
-    void foundEmpty() {
-        hasKeptBack = false;
     }
 
     /** Takes the image from the reply that is being read. */
@@ -115,12 +102,8 @@ final class KeptMessages {
         changed.run();
     }
 
-    /**
-     * Begins to put back the unclaimed. The newest go first, since each goes ahead of all that the channel has.
-     *
-     * @param isForGood whether anybody may take them, and those that were kept back before
-     */
-    void putBack(boolean isForGood, long deadlineNs) {
+    /** Begins to put back the unclaimed. The newest go first, since each goes ahead of all that the channel has. */
+    void putBack(long deadlineNs) {
         if (isPuttingBack()) return;
         // One that is lent may yet have to go back, and so the older ones wait for it.
         long newestLent =
@@ -128,13 +111,13 @@ final class KeptMessages {
         int bytes = 0;
         while (!unclaimed.isEmpty() && unclaimed.last().number > newestLent) {
             TakenMessage message = unclaimed.last();
-            if (!returning.isEmpty() && bytes + message.image().length > PUT_BACK_BYTES) break;
+            if (isPuttingBack() && bytes + message.image().length > PUT_BACK_BYTES) break;
             bytes += message.image().length;
             unclaimed.remove(message);
             returning.add(message);
         }
-        if (returning.isEmpty() && !(isForGood && hasKeptBack)) return;
-        putBack = new PutBack(isForGood, bytes);
+        if (!isPuttingBack()) return;
+        putBack = new PutBack(bytes);
         dispatcher.submit(putBack, deadlineNs);
     }
 
@@ -164,17 +147,10 @@ final class KeptMessages {
     }
 
     private final class PutBack extends Request {
-        private final boolean isForGood;
-
-        PutBack(boolean isForGood, int imageBytes) {
-            super(imageBytes + 9 * (returning.size() + 1));
-            this.isForGood = isForGood;
-            if (isForGood && hasKeptBack) {
-                op(Op.RELEASE_KEPT);
-                ref(channel, Use.TARGET);
-            }
+        PutBack(int imageBytes) {
+            super(imageBytes + 9 * returning.size());
             for (TakenMessage message : returning) {
-                op(isForGood ? Op.PUT_BACK : Op.KEEP_BACK);
+                op(Op.PUT_BACK);
                 ref(channel, Use.TARGET);
                 Access.storeImage(this, message.image(), LongUnaryOperator.identity());
             }
@@ -184,8 +160,6 @@ final class KeptMessages {
         protected void onReply(Reader in) {
             returning.forEach(KeptMessages.this::release);
             returning.clear();
-            putBack = null;
-            hasKeptBack = !isForGood;
             changed.run();
         }
 
@@ -195,8 +169,6 @@ final class KeptMessages {
             if (failure.mayHaveRun()) returning.forEach(KeptMessages.this::release);
             else unclaimed.addAll(returning);
             returning.clear();
-            putBack = null;
-            if (failure.kind() == CallFailure.Kind.FREED) hasKeptBack = false;
         }
     }
 }
