@@ -24,3 +24,6 @@ one "has been taken by this program all the same".
 **Cost.** A message that no receive wants within 10 ms takes two writes more, and [a rival may get it](put-back-order.md). While the shard
 is away, a close with a message in hand takes up to 30 s, where it took 3. A receive or `close` can throw for an earlier expiry. No format
 changes.
+
+On real processes, one run of the outside check's `expire_with_kept_messages` still missed two messages. Their receives were cancelled just as the program was cut
+off, for longer than its lease, and it seems never to have had the takes' replies. That is what is left, as above: a take whose outcome was never known.
