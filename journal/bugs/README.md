@@ -175,7 +175,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [open-read-verdict](open-read-verdict.md) | The simulator took what an open read held for garbage | fixed |
 | [put-back-order](put-back-order.md) | a message that is put back can reach a rival consumer, and after a later one | **open** |
 | [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
-| [recovery-1](recovery-1.md) | a forced recovery that a restart cuts short must be forced again | **open** |
+| [recovery-1](recovery-1.md) | a forced recovery that a restart cut short had to be forced again | fixed |
 | [recovery-2](recovery-2.md) | the writes of members that a forced recovery had left out were deleted when they came back, under "All is well" | fixed |
 | [recovery-3](recovery-3.md) | a shard that is forced on without members that are only cut off has two pasts, of which one is served | **open** |
 | [recovery-4](recovery-4.md) | a directory that had been forced on without could free what the new one's programs held | fixed |

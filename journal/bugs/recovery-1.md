@@ -1,15 +1,21 @@
-# recovery-1: a forced recovery that a restart cuts short must be forced again
+# recovery-1: a forced recovery that a restart cut short had to be forced again
 
-**Status.** Open. It is the price of using an order only once ([operations-7](operations-7.md)).
+**Status.** Fixed.
 
 **Found by** `RandomFaultsTest`, at seed 646, once its operator was strict ([tester-raft-3](tester-raft-3.md)).
 
-**How it showed.** Two of three members were gone, and the group was forced on with two empty nodes. They restarted before they had the new epoch's first entry, and the group waited for an operator again.
+**How it showed.** Two of three members were gone, and the group was forced on with two empty nodes. They restarted before they had the new
+epoch's first entry, and the group waited for an operator again.
 
-**Cause.** The survivor and two empty nodes can't tell this from an epoch that began, and whose two copies were then lost.
+**Cause.** An order names processes, so that it is used only once ([tester-raft-1](tester-raft-1.md)). After a restart an empty node could
+not show that it still had the disk of the process that was named.
 
-**Fix.** None was tried. The marks of a refill show what a disk has kept since an identity began, but the order would have to name those identities, and the rule be proved again.
+**Fix.** The log lists the latest 16 processes since whose start it has lost nothing (`IntactStarts`), and any loss clears the list. A node
+that finds the named process there marks its copy as kept for that epoch, and such a copy counts as a whole one ([the
+argument](../../docs/replication.md#where-this-is-not-raft-and-why-that-is-safe)). So does a survivor's that is set aside as it joins. A
+disk that is really lost meanwhile still stops the order, as it must.
 
-**Tests.** `NewMemberTest.aPowerCutBeforeAForcedRecoveryHasFilledItsNewMembers` is the known bug.
+**Tests.** `InterruptedOrderTest` cuts the power at every stage of four kinds of order, and `NewMemberTest` has the case that was the known
+bug. They fail without the fix. `RandomFaultsTest` no longer excuses the new members, and passes seed 646.
 
-**Cost.** Availability, and one more of the group's forced recoveries. Nothing more is lost.
+**Cost.** One record of up to 164 bytes in each segment of the log, in disk version 5. A recovery's report has two fields fewer.

@@ -17,4 +17,4 @@ If every copy is whole and from before the epoch, the order is still used. For a
 
 **Tests.** `OldOrderTest`, whose two cases fail on the old code. The tester's script exits with 0 in both of its cases, run once each. The tests of `raft` now name the processes in their orders, as the directory does.
 
-**Cost.** If a node with no whole copy restarts between the command and the election, the command must be repeated, which takes another epoch. No format has changed.
+**Cost.** If a node with no whole copy restarts between the command and the election, the command must be repeated, which takes another epoch. [That has been fixed since](recovery-1.md). No format has changed.

@@ -62,6 +62,7 @@ final class NodeContext {
                 loop, network, memory, (program, key) -> keys != null && keys.isValid(program, key), relayed);
         routes = new Routes(router);
         incarnation = loop.random().nextLong(1, 1L << 53);
+        storage.noteStart(incarnation); // An order to force the directory on may name a process that has no id yet.
         SavedCluster saved = SavedCluster.load(storage);
         if (saved != null) {
             saved.checkOwner(settings);

@@ -68,6 +68,14 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         fence(next.epoch());
         boolean untouched = isRecovering() && log.isEmpty() && log.term() == 0 && fenceEpoch == 0;
         if (untouched && next.founders().size() >= 2 && next.founders().contains(identity())) found(next.founders());
+        if (next.epoch() > 0 && next.founders().stream().anyMatch(named -> isKeptSince(named, next.epoch())))
+            log.keepForEpoch(next.epoch());
+    }
+
+    /** R4. Whether an order names a process of this disk, which has lost nothing of the order's epoch since. */
+    private boolean isKeptSince(Identity named, int epoch) {
+        if (named.equals(context.process()) && Terms.epoch(log.term()) < epoch) return true;
+        return named.node() == context.node() && context.storage().isIntactSince(named.incarnation());
     }
 
     /** Every founder writes the same first entry, so it is committed from the start. */
@@ -113,10 +121,8 @@ final class Member implements Group, FullRestartRecovery.Seeker {
 
     private RaftPeer join() {
         if (role instanceof Recovering recovering) {
-            if (!recovering.mayKeepLogIn(fenceEpoch))
-                setAside("it is of epoch " + epoch() + ", and an operator has begun epoch " + fenceEpoch);
+            recovering.enter(fenceEpoch);
             overtaken.forgetComparison();
-            log.raiseTerm(Terms.of(fenceEpoch, 0));
             log.keepFor(identity().incarnation());
             become(new Follower(shared, new RaftPeer(shared)));
         }
@@ -136,8 +142,13 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         recovery = null;
     }
 
-    private void setAside(String why) {
-        check(isRecovering(), "R1: an identity that has acknowledged a log keeps it");
+    /** R1: an identity that has acknowledged a log keeps it, so this one ends. */
+    private void setAsideAsDamaged(String why) {
+        newIncarnation("its copy is damaged");
+        context.storage().noteLoss();
+        // R4. It may be the very log that an order was to go on from.
+        if (report().isKeptFor(fenceEpoch)) log.refillFor(List.of(identity().incarnation()));
+        log.remember(log.committed());
         applier.close();
         log.setAside(why);
     }
@@ -282,11 +293,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     /** The part of a turn that others are waiting for. Says whether another turn is wanted at once. */
     boolean sendMessages() {
         String damage = log.damageAfter(applier.isLoading() ? 0 : applier.appliedIndex());
-        if (damage != null) {
-            newIncarnation("its copy is damaged");
-            log.remember(log.committed());
-            setAside(damage);
-        }
+        if (damage != null) setAsideAsDamaged(damage);
         // R4. The entry that names this identity comes after all that the node acknowledged before it lost its copy.
         if (!log.refillingFor().isEmpty() && isNamedInLog()) log.refillFor(List.of());
         boolean isTick = context.clock().isTick();
@@ -393,8 +400,6 @@ final class Member implements Group, FullRestartRecovery.Seeker {
             case Leader leader ->
                 leader.isEstablished() ? RecoveryReport.Standing.ESTABLISHED : RecoveryReport.Standing.LEADING;
         };
-        GroupPlacement placement = placement();
-        boolean founder = placement != null && placement.founders().contains(context.process());
         boolean isUntouched = log.isEmpty() && log.refillingFor().isEmpty();
         return new RecoveryReport(
                 identity(),
@@ -403,10 +408,8 @@ final class Member implements Group, FullRestartRecovery.Seeker {
                 log.positionAt(log.lastIndex()),
                 log.committed(),
                 log.possibleMembers(),
-                placement,
-                founder,
+                placement(),
                 isUntouched ? List.of(identity().incarnation()) : log.refillingFor(),
-                role instanceof Recovering recovering ? recovering.epochAtBirth() : Terms.epoch(log.term()),
                 isVouchedFor);
     }
 

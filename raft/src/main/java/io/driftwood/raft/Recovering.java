@@ -1,5 +1,6 @@
 package io.driftwood.raft;
 
+import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.config.Terms;
 import io.driftwood.raft.log.RaftLog;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class Recovering implements Role {
     private final MemberContext member;
     private final RaftLog log;
-    private final int epochAtBirth;
 
     /** The latest request for a vote that was granted. */
     private @Nullable RaftHeader grant;
@@ -25,12 +25,6 @@ final class Recovering implements Role {
     Recovering(MemberContext member) {
         this.member = member;
         log = member.log();
-        epochAtBirth = Terms.epoch(log.term());
-    }
-
-    /** The latest in which an earlier identity on this disk took any part. */
-    int epochAtBirth() {
-        return epochAtBirth;
     }
 
     /** Grants one candidate in each term. */
@@ -55,8 +49,28 @@ final class Recovering implements Role {
                                         new RecoveryVoteGrantedMessage()));
     }
 
+    /**
+     * Leaves the log fit for the epoch. The term comes first, so that no disk shows a copy as set aside, and still takes
+     * part in the epoch of that copy.
+     */
+    void enter(int epoch) {
+        boolean mayKeep = mayKeepLogIn(epoch);
+        GroupPlacement placement = member.placement();
+        // Every later attempt at this order needs that candidate too, and so finds the log that this one yields to.
+        boolean yieldsToPlaced = log.isWhole()
+                && grant != null
+                && grant.epoch() == epoch
+                && placement != null
+                && placement.nodes().contains(grant.from().node());
+        log.raiseTerm(Terms.of(epoch, 0));
+        if (mayKeep) return;
+        member.applier().close();
+        log.setAside("it is of epoch " + log.configuration().epoch() + ", and an operator has begun epoch " + epoch);
+        if (yieldsToPlaced) log.keepForEpoch(epoch);
+    }
+
     /** What an older epoch committed may not be what the new one went on from, unless its first leader has said so. */
-    boolean mayKeepLogIn(int epoch) {
+    private boolean mayKeepLogIn(int epoch) {
         boolean isContinued =
                 grant != null && isContinuedByCandidate && grant.term() == log.term() && grant.epoch() == epoch;
         return log.isEmpty() || log.configuration().epoch() >= epoch || isContinued;

@@ -86,6 +86,7 @@ public final class Replication {
                 new CheckpointPace(clock, storage, settings.copyBytesPerSecond() / 3),
                 new Writer());
         newMachine = machines;
+        storage.noteStart(self.incarnation());
         for (GroupLog stored : storage.groups()) add(stored.id());
         // R4. What is left may yet be the best copy, but it is no witness of what this node has acknowledged.
         if (storage.hasLostItsEnd())
@@ -94,6 +95,8 @@ public final class Replication {
 
     /** F5. Call it before the first turn, if the disk is a copy: no log on it shows all that the node has acknowledged. */
     public void markAsOldCopies() {
+        context.storage().noteLoss();
+        context.storage().noteStart(context.process().incarnation());
         for (Member member : members) {
             RaftLog log = member.log();
             log.refillFor(

@@ -32,6 +32,9 @@ final class LogFormat {
     /** Its payload is the whole {@link Quarantine}. */
     static final int QUARANTINE = 5;
 
+    /** Its payload is the {@link IntactStarts}. */
+    static final int STARTS = 6;
+
     private final FileFormat format = new FileFormat();
 
     record BatchHeader(Segment segment, int offset, int length) {}

@@ -113,6 +113,24 @@ class ForgetfulWitnessTest {
         startWithTwoEmptyDisks();
     }
 
+    /**
+     * Every node answers, the members have never changed, and the second has never restarted. The first is just as it
+     * would be had it lost power, with the third, at the moment of its backup.
+     */
+    @Test
+    void anOldDiskAndALostOneDoNotGoOnThoughEveryNodeAnswers() {
+        cluster.run(500);
+        cluster.isolate(2);
+        MemoryDisk backup = first.copyOfDisk();
+        cluster.run(1000);
+        cluster.awaitWrite();
+        first.restartWith(backup);
+        third.restartWith(third.emptyDisk());
+        cluster.cuts.clear();
+        cluster.run(10_000);
+        assertTrue(cluster.asksForOperator());
+    }
+
     /** Its disk shows that it has lost nothing since the log that is found took it in. */
     @Test
     void aLearnerThatWasBeingFilledHoldsUpNoRecovery() {

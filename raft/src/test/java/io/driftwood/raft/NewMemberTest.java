@@ -3,7 +3,6 @@ package io.driftwood.raft;
 import static java.util.Objects.requireNonNull;
 
 import io.driftwood.raft.config.GroupPlacement;
-import io.driftwood.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -54,7 +53,6 @@ class NewMemberTest {
     }
 
     @Test
-    @KnownBug("recovery-1")
     void aPowerCutBeforeAForcedRecoveryHasFilledItsNewMembers() {
         Cluster cluster = new Cluster(1, 5, 3, ReplicationSettings.DEFAULT);
         cluster.writing = false;

@@ -101,8 +101,6 @@ class RandomFaultsTest {
             for (int node : placed) if (!next.contains(node)) gone.add(cluster.node(node));
             gone.forEach(TestNode::crash);
             for (int node = 1; node <= NODES && next.size() < 3; node++) if (!placed.contains(node)) next.add(node);
-            // Until they are filled, the new members stand for the disks that are gone (journal/bugs/recovery-1.md).
-            next.stream().filter(node -> !placed.contains(node)).forEach(cluster.lostDisks::add);
             int epoch = cluster.placement.epoch() + 1;
             cluster.history.rewindTo(survived, epoch);
             cluster.forceOn(next);

@@ -131,14 +131,20 @@ public final class ForcedRecovery {
                 : inEpoch.stream().noneMatch(status -> isStuck(status, liveness));
     }
 
-    /** R4. An order lapses once a node has no whole copy, and is not the very process that it names. */
+    /** R4. An order lapses if a node has no whole copy, and not the disk that it names. After a restart, only the members can tell. */
     private static boolean mayBeginEpoch(ShardEntry group, NodeLiveness liveness, List<MemberReport> survivors) {
         for (int i = 0; i < group.nodes().length; i++) {
             int node = group.nodes()[i];
             boolean isNamed = i < group.founders().length && group.founders()[i] == liveness.incarnation(node);
-            if (!isNamed && !hasWholeCopy(node, survivors)) return false;
+            if (!isNamed && !hasWholeCopy(node, survivors) && !hasNoProblem(node, group, liveness)) return false;
         }
         return true;
+    }
+
+    private static boolean hasNoProblem(int node, ShardEntry group, NodeLiveness liveness) {
+        return liveness.members(group.id()).stream()
+                .anyMatch(member ->
+                        member.node() == node && member.status().problem().isEmpty());
     }
 
     /** Whether it waits for a node that is not up, or has heard from them all and still can't go on. */

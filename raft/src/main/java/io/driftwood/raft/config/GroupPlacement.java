@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes those that should have a member, at least two; the first should lead. None abandons the group, and
  *     deletes its data.
  * @param epoch raised by an operator to force the group on from the best log that survives
- * @param founders the only processes that may begin the epoch with no whole copy. If they are all of the nodes, they may
+ * @param founders the processes whose disks alone may begin the epoch with no whole copy. If they are all of the nodes, they may
  *     start the group empty. Name them until the epoch has a leader, and never afterwards.
  */
 public record GroupPlacement(List<Integer> nodes, int epoch, List<Identity> founders) {

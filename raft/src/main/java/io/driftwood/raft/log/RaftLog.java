@@ -191,11 +191,23 @@ public final class RaftLog {
         return true;
     }
 
+    /** The mark of a copy that is not whole, but hides nothing which its node has acknowledged in that epoch, from 1. */
+    public static long markOfEpoch(int epoch) {
+        return OLD_COPY - epoch;
+    }
+
+    /** Gives a copy that is not whole the {@link #markOfEpoch}. An operator has accepted even one that is known to be old. */
+    public void keepForEpoch(int epoch) {
+        if (isWhole() || refillingFor.contains(markOfEpoch(epoch))) return;
+        refillingFor = Stream.concat(Stream.of(markOfEpoch(epoch)), refillingFor.stream())
+                .toList();
+        saveState();
+    }
+
     /** Replaces the marks. With none, a copy that is not empty is whole. */
     public void refillFor(List<Long> incarnations) {
         // An old copy that is being caught up is still no worse than an old disk.
-        if (isOldCopy() && !incarnations.isEmpty()) return;
-        refillingFor = incarnations;
+        refillingFor = isOldCopy() && !incarnations.isEmpty() ? List.of(OLD_COPY) : incarnations;
         saveState();
     }
 

@@ -19,10 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param end the end of its log
  * @param committed the latest place that it knows to be committed, even if it has since deleted its copy
  * @param possibleMembers the nodes that may have acknowledged entries which this log lacks
- * @param founder its placement names its process as a founder
  * @param keptSince none if its copy is whole. Otherwise incarnations since whose start the node has lost nothing, or
- *     {@link RaftLog#OLD_COPY}
- * @param enteredEpoch the latest in which this disk has taken any part, but for this identity's votes in a recovery
+ *     {@link RaftLog#OLD_COPY}, or {@link RaftLog#markOfEpoch}
  * @param vouchedFor see {@link VouchMessage}
  */
 public record RecoveryReport(
@@ -33,9 +31,7 @@ public record RecoveryReport(
         LogPosition committed,
         List<Integer> possibleMembers,
         @Nullable GroupPlacement placement,
-        boolean founder,
         List<Long> keptSince,
-        int enteredEpoch,
         boolean vouchedFor) {
     public static final Comparator<RecoveryReport> BY_LOG =
             Comparator.comparing(RecoveryReport::end, LogPosition.ORDER);
@@ -82,6 +78,11 @@ public record RecoveryReport(
         return keptSince.isEmpty();
     }
 
+    /** Whether a copy that is not whole has been kept since before this epoch could begin. */
+    public boolean isKeptFor(int epoch) {
+        return epoch > 0 && keptSince.contains(RaftLog.markOfEpoch(epoch));
+    }
+
     public boolean isOldCopy() {
         return keptSince.contains(RaftLog.OLD_COPY) && !isEmpty();
     }
@@ -98,10 +99,7 @@ public record RecoveryReport(
         end.write(out.code(standing));
         committed.write(out);
         GroupPlacement.writeOptional(placement, out.list(possibleMembers, (node, to) -> to.i32(node)));
-        out.bool(founder)
-                .list(keptSince, (each, to) -> to.i64(each))
-                .u8(enteredEpoch)
-                .bool(vouchedFor);
+        out.list(keptSince, (each, to) -> to.i64(each)).bool(vouchedFor);
     }
 
     static RecoveryReport read(RaftHeader header, Reader in) {
@@ -113,9 +111,7 @@ public record RecoveryReport(
                 LogPosition.read(in),
                 in.list(Reader::i32),
                 GroupPlacement.readOptional(in),
-                in.bool(),
                 in.list(Reader::i64),
-                in.u8(),
                 in.bool());
     }
 }

@@ -24,6 +24,7 @@ record LostCopies(List<Integer> nodes, List<Configuration> configurations) {
     }
 
     private static boolean isLost(RecoveryReport report, RecoveryReport best, Configuration committed) {
+        if (report.isKeptFor(best.configuration().epoch())) return false;
         if (report.isOldCopy()) return true;
         GroupPlacement placement = report.placement();
         boolean isNew = placement != null && placement.isForming();

@@ -65,14 +65,13 @@ record RecoveryDecision(
                 .filter(reports::containsKey)
                 .map(reports::get)
                 .toList();
-        // Starting empty takes the very processes that the operator's command named, so it can't happen twice.
-        boolean mayStart = !best.isEmpty() || placed.stream().allMatch(RecoveryReport::founder);
+        // Starting empty takes the very disks that the operator's command named, so it can't happen twice.
+        boolean mayStart = !best.isEmpty() || placed.stream().allMatch(report -> report.isKeptFor(placement.epoch()));
         if (!mayStart || placement.nodes().size() < 2) return "no member has any of its data";
-        // An order stays in the map, but is good only once. If the epoch may have begun, lost disks may have had its
-        // log. They forget that too, so only a process that the order names is taken at its word that it has not.
-        boolean mayHaveBegun = reports.values().stream().anyMatch(report -> report.enteredEpoch() >= placement.epoch());
+        // An order stays in the map, but is good only once. A lost disk may have had the epoch's log, and forgets that
+        // too. So only one that has been kept since the order was given is taken at its word that it has not.
         List<Integer> lost = placed.stream()
-                .filter(report -> !report.isWhole() && (mayHaveBegun || !report.founder()))
+                .filter(report -> !report.isWhole() && !report.isKeptFor(placement.epoch()))
                 .map(RecoveryReport::node)
                 .toList();
         return lost.isEmpty() ? "" : askingForOperator(lost);
