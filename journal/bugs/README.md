@@ -157,6 +157,8 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-shard-2](tester-shard-2.md) | readers still kept out a writer that found its object by a key | fixed |
 | [tester-shard-3](tester-shard-3.md) | a leader whose checkpoint was far behind held up every write of its shard | fixed |
 | [tester-shard-4](tester-shard-4.md) | a transaction could still freeze its client, in two other ways | fixed |
+| [tester-tools-2](tester-tools-2.md) | after a recovery with a loss, a type's number was given out twice | fixed |
+| [tester-tools-3](tester-tools-3.md) | after a recovery with a loss, one reference named two objects | fixed |
 | [tester-tools-5](tester-tools-5.md) | a program that kept asking for the status locked the operator out | fixed |
 
 ## Found while fixing the others

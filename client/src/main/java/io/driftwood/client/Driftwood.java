@@ -154,6 +154,16 @@ public final class Driftwood implements AutoCloseable {
         return engine().nodeOf(shard);
     }
 
+    /** For {@code Schema}, and not for programs: the shard that keeps the named roots. */
+    public int rootShard() {
+        return engine().topology().rootShard;
+    }
+
+    /** The same for how many forced recoveries that shard has had, as last heard. */
+    public int rootEpoch() {
+        return engine().topology().rootEpoch;
+    }
+
     /** How many times it has written to a socket. Calls that are made together share these. */
     public long packetsSent() {
         return membership.current().connection().packetsSent();

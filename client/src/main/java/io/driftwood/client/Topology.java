@@ -11,6 +11,8 @@ import java.util.Map;
 /** One version of the cluster's map, in the form that callers ask about. Any thread may read it. */
 final class Topology {
     final long cluster;
+    final int rootShard;
+    final int rootEpoch;
     final List<Node> nodes;
     /** Whether any open shard is not full. */
     final boolean hasRoom;
@@ -20,6 +22,9 @@ final class Topology {
 
     Topology(ClusterMap map) {
         cluster = map.cluster();
+        rootShard = map.rootShard();
+        ClusterMap.ShardEntry roots = map.shard(rootShard);
+        rootEpoch = roots == null ? 0 : roots.epoch();
         nodeOfShard = new int
                 [1
                         + map.shards().stream()

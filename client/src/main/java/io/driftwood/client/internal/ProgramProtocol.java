@@ -172,6 +172,7 @@ public final class ProgramProtocol implements Actor {
 
     public void readClock() {
         loop.readClock();
+        selector.dropDoubtfulHints();
     }
 
     /** The references in it must be held at this instant. */
@@ -271,6 +272,7 @@ public final class ProgramProtocol implements Actor {
     public void receive(Link from, Reader frame) {
         if (isRunning()) sessions.midTurn();
         else readClock();
+        selector.dropDoubtfulHints(); // First: this may be an old renewal, which has waited out a pause.
         router.receive(from, frame);
     }
 

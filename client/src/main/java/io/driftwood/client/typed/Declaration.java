@@ -23,7 +23,7 @@ public record Declaration(String name, List<Component> components) {
         Map<Integer, Declaration> declarations = new HashMap<>();
         int number = TypeRegistry.FIRST_NUMBER;
         for (TypeRegistry.Entry entry : TypeRegistry.read(scope)) {
-            if (!entry.isEnum())
+            if (!entry.isEnum() && !entry.isSkipped())
                 declarations.put(number, new Declaration(entry.name(), Component.layOut(entry.fields())));
             number++;
         }

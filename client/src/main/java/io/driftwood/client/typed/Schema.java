@@ -41,6 +41,7 @@ public final class Schema {
 
     private final Driftwood heap;
     private final List<TypeRegistry.Entry> entries;
+    private final TypeRestorer restorer;
 
     /** By {@link RecordLayout#index}. Zero for what is not declared. */
     private final int[] numberOfLayout;
@@ -48,8 +49,9 @@ public final class Schema {
     /** By line of the registry. */
     private final @Nullable RecordLayout[] layouts;
 
-    private Schema(Driftwood heap, List<RecordLayout> declared, List<TypeRegistry.Entry> entries) {
+    private Schema(Driftwood heap, List<RecordLayout> declared, List<TypeRegistry.Entry> entries, int epoch) {
         this.heap = heap;
+        restorer = new TypeRestorer(heap, entries, epoch);
         this.entries = entries;
         numberOfLayout = new int
                 [1 + declared.stream().mapToInt(layout -> layout.index).max().orElse(0)];
@@ -57,7 +59,11 @@ public final class Schema {
         for (RecordLayout layout : declared) {
             int line = TypeRegistry.indexOf(entries, layout);
             numberOfLayout[layout.index] = TypeRegistry.FIRST_NUMBER + line;
-            layouts[line] = layout;
+            TypeRegistry.Entry written = entries.get(line);
+            for (int other = 0; other <= line; other++) {
+                if (written.extendsOrIs(entries.get(other))
+                        || entries.get(other).extendsOrIs(written)) layouts[other] = layout;
+            }
         }
     }
 
@@ -75,8 +81,9 @@ public final class Schema {
             String name = RecordShape.nameOf(layout.type);
             if (!names.add(name)) throw new DeclarationException("two classes are both called " + name);
         }
-        try (Scope scope = heap.scope()) {
-            return new Schema(heap, declared, TypeRegistry.declare(scope, declared, enums));
+        int epoch = heap.rootEpoch();
+        try {
+            return new Schema(heap, declared, TypeRegistry.declare(heap, declared, enums), epoch);
         } catch (OutcomeUnknownException e) {
             // Declaring twice does no harm, and that write's outcome is no schema.
             throw new RefusedException("the types could not be declared: " + e.getMessage());
@@ -102,6 +109,7 @@ public final class Schema {
 
     /** The typed calls of a scope that is already open, such as the automatic one. Closing either closes both. */
     public TypedScope in(Scope scope) {
+        restorer.check();
         return new TypedScope(this, scope);
     }
 
@@ -130,9 +138,10 @@ public final class Schema {
         int line = view.type() - TypeRegistry.FIRST_NUMBER;
         RecordLayout layout = line >= 0 && line < layouts.length ? layouts[line] : null;
         if (layout != null && expected.isAssignableFrom(layout.type)) return expected.cast(layout.decode(view, lists));
-        String found =
-                line >= 0 && line < layouts.length ? "a " + entries.get(line).name() : "of an undeclared type";
-        if (layout == null && line >= 0 && line < layouts.length) found += ", which this schema does not declare";
+        boolean isNamed =
+                line >= 0 && line < layouts.length && !entries.get(line).isSkipped();
+        String found = isNamed ? "a " + entries.get(line).name() : "of an undeclared type";
+        if (layout == null && isNamed) found += ", which this schema does not declare";
         throw new WrongTypeException("expected a " + RecordShape.nameOf(expected) + ", but " + view + " is " + found);
     }
 
@@ -163,6 +172,7 @@ public final class Schema {
     }
 
     int number(RecordLayout layout) {
+        restorer.check();
         int number = layout.index < numberOfLayout.length ? numberOfLayout[layout.index] : 0;
         if (number == 0) throw new DeclarationException(layout.type.getName() + " is not declared in this schema");
         return number;

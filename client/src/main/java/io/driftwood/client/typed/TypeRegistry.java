@@ -4,6 +4,8 @@ import static io.driftwood.client.typed.Component.nameIn;
 import static io.driftwood.client.typed.Component.typeIn;
 
 import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Roots;
 import io.driftwood.client.Scope;
@@ -11,10 +13,13 @@ import io.driftwood.client.View;
 import io.driftwood.client.WrongTypeException;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Refs;
 import io.driftwood.wire.Utf8;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +43,9 @@ final class TypeRegistry {
     record Entry(String name, boolean isImmutable, int original, List<String> fields) {
         private static final String IMMUTABLE = "immutable ";
         private static final String ENUM = "enum ";
+
+        /** No class or enum has this name. */
+        private static final Entry SKIPPED = new Entry("", false, 0, List.of());
 
         static Entry parse(String line) {
             List<String> parts = List.of(line.split(";", -1));
@@ -66,6 +74,17 @@ final class TypeRegistry {
             List<String> longer = new ArrayList<>(fields);
             longer.addAll(declared.subList(fields.size(), declared.size()));
             return new Entry(name, isImmutable, original, longer);
+        }
+
+        boolean isSkipped() {
+            return equals(SKIPPED);
+        }
+
+        /** Whether it is the other, with any fields added at its end. */
+        boolean extendsOrIs(Entry other) {
+            return name.equals(other.name)
+                    && other.fields.size() <= fields.size()
+                    && other.equals(new Entry(name, isImmutable, original, fields.subList(0, other.fields.size())));
         }
 
         boolean isEnum() {
@@ -118,20 +137,55 @@ final class TypeRegistry {
     private TypeRegistry() {}
 
     /** Makes sure that the heap knows these layouts, and returns all that it knows. It declares all or none. */
-    static List<Entry> declare(Scope scope, Collection<RecordLayout> layouts, Collection<Class<?>> enums) {
-        while (true) {
-            Ref current = scope.getRoot(ROOT);
-            List<Entry> known = current == null ? List.of() : parse(scope.read(current));
-            List<Entry> wanted = new ArrayList<>(known);
-            for (RecordLayout layout : layouts) merge(wanted, layout);
-            for (Class<?> type : enums) mergeEnum(wanted, type);
-            if (wanted.equals(known)) return known;
-            if (wanted.size() > Limit.DECLARED_TYPES.max())
-                throw new DeclarationException(Limit.DECLARED_TYPES.exceededBy(wanted.size()));
-            Ref next = scope.allocate(
-                    Draft.of(TYPE).bytes(wanted.stream().map(Entry::toBytes).toArray(byte[][]::new)));
-            if (scope.compareAndSetTypes(current, next)) return wanted;
+    static List<Entry> declare(Driftwood heap, Collection<RecordLayout> layouts, Collection<Class<?>> enums) {
+        return change(heap, entries -> {
+            for (RecordLayout layout : layouts) merge(entries, layout);
+            for (Class<?> type : enums) mergeEnum(entries, type);
+        });
+    }
+
+    /** Puts back what a forced recovery has taken from lines that were read before it. */
+    static void restore(Driftwood heap, List<Entry> remembered) {
+        change(heap, entries -> {
+            for (int line = 0; line < remembered.size(); line++) {
+                Entry own = remembered.get(line);
+                if (line == entries.size()) entries.add(own);
+                else if (entries.get(line).isSkipped() || own.extendsOrIs(entries.get(line))) entries.set(line, own);
+            }
+        });
+    }
+
+    /** The registry is kept on the roots' shard, so the two are lost together, and its reference has that shard's epoch. */
+    private static List<Entry> change(Driftwood heap, Consumer<List<Entry>> edit) {
+        try (Scope scope = heap.scope()) {
+            int epoch = heap.rootEpoch();
+            while (true) {
+                Ref current = scope.getRoot(ROOT);
+                List<Entry> known = current == null ? List.of() : parse(scope.read(current));
+                List<Entry> wanted = new ArrayList<>(known);
+                edit.accept(wanted);
+                if (wanted.equals(known)) return known;
+                int writtenIn =
+                        current == null || current.homeShard() != heap.rootShard() ? 0 : Refs.epoch(current.id());
+                wanted = skipLostLines(known, epoch - writtenIn);
+                edit.accept(wanted);
+                if (wanted.size() > Limit.DECLARED_TYPES.max())
+                    throw new DeclarationException(Limit.DECLARED_TYPES.exceededBy(wanted.size()));
+                byte[][] lines = wanted.stream().map(Entry::toBytes).toArray(byte[][]::new);
+                Ref next = scope.allocate(
+                        Place.onShard(heap.rootShard()), Draft.of(TYPE).bytes(lines));
+                if (Refs.epoch(next.id()) != epoch) epoch = Refs.epoch(next.id());
+                else if (scope.compareAndSetTypes(current, next)) return wanted;
+            }
         }
+    }
+
+    /** A forced recovery may have lost declarations whose numbers are in use. So each skips an eighth of those that are left. */
+    private static List<Entry> skipLostLines(List<Entry> known, int recoveries) {
+        List<Entry> entries = new ArrayList<>(known);
+        for (int i = 0; i < recoveries; i++)
+            entries.addAll(Collections.nCopies((Limit.DECLARED_TYPES.max() - entries.size()) / 8, Entry.SKIPPED));
+        return entries;
     }
 
     static List<Entry> read(Scope scope) {
@@ -139,8 +193,9 @@ final class TypeRegistry {
         return current == null ? List.of() : parse(scope.read(current));
     }
 
+    /** A type has two lines if it was declared again before a lost one was put back. The last is the one that is written. */
     static int indexOf(List<Entry> entries, RecordLayout layout) {
-        return entries.stream().map(Entry::name).toList().indexOf(RecordShape.nameOf(layout.type));
+        return entries.stream().map(Entry::name).toList().lastIndexOf(RecordShape.nameOf(layout.type));
     }
 
     private static void merge(List<Entry> entries, RecordLayout layout) {
@@ -154,7 +209,7 @@ final class TypeRegistry {
     private static void mergeEnum(List<Entry> entries, Class<?> type) {
         String name = Entry.ENUM + RecordShape.nameOf(type);
         List<String> constants = ValueTypes.alternativesOf(type);
-        int index = entries.stream().map(Entry::name).toList().indexOf(name);
+        int index = entries.stream().map(Entry::name).toList().lastIndexOf(name);
         if (index < 0) entries.add(new Entry(name, false, constants.size(), constants));
         else entries.set(index, entries.get(index).reconcileConstants(constants));
     }

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterMapCache {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterMapCache.class);
     private static final long REFRESH_NS = 200 * MS;
-    private static final long FRESH_NS = 2000 * MS;
+    static final long FRESH_NS = 2000 * MS;
 
     private final ProgramLoop loop;
     private final MessageEncoder encoder;

@@ -62,6 +62,9 @@ public abstract class Request {
     /** Whether its targets have been looked up since they last seemed to be on different shards. */
     boolean located;
 
+    /** Those of the hints when it began to be located. */
+    int clearings;
+
     boolean ended;
 
     /** Null until it is submitted. */
