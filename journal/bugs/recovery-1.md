@@ -18,4 +18,6 @@ disk that is really lost meanwhile still stops the order, as it must.
 **Tests.** `InterruptedOrderTest` cuts the power at every stage of four kinds of order, and `NewMemberTest` has the case that was the known
 bug. They fail without the fix. `RandomFaultsTest` no longer excuses the new members, and passes seed 646.
 
+A tester found it on real processes too, in a `recover --gone` that lost nothing. That run now goes on by itself.
+
 **Cost.** One record of up to 164 bytes in each segment of the log, in disk version 5. A recovery's report has two fields fewer.

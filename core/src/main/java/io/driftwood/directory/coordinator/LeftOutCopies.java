@@ -22,12 +22,16 @@ final class LeftOutCopies {
     static boolean mayExist(ClusterMap map, NodeLiveness liveness) {
         for (ShardEntry shard : map.shards()) {
             if (shard.epoch() == 0) continue;
+            MemberReport leader = liveness.leader(shard);
             for (MemberReport member : liveness.members(shard.id())) {
                 MemberStatus status = member.status();
+                if (status.isLeftOut()) return true;
+                // It finds out from the leader's report, and then names that leader.
                 boolean isOvertaken = status.whole() && status.epoch() < shard.epoch();
-                if (status.isLeftOut()
-                        || (isOvertaken && liveness.isHeard(member.node()) && liveness.leader(shard) != null))
-                    return true;
+                if (isOvertaken
+                        && liveness.isHeard(member.node())
+                        && leader != null
+                        && status.leader() != leader.node()) return true;
             }
         }
         return false;
