@@ -129,6 +129,8 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-client-7](tester-client-7.md) | the example confirmed a scan with no time, and then failed every later one | fixed |
 | [tester-client-8](tester-client-8.md) | on a full heap, a transaction could not read a list whose last page was full | fixed |
 | [tester-core-1](tester-core-1.md) | one lost disk and a restart together stop a group until an operator speaks | **open** |
+| [tester-gc-1](tester-gc-1.md) | reads of a shard whose log was stuck still stopped collection | fixed |
+| [tester-gc-2](tester-gc-2.md) | a cycle whose shards were all absent was kept for ever | fixed |
 | [tester-kept-1](tester-kept-1.md) | a message that was kept for an idle or departed consumer stopped a small channel, and came late to the next | fixed |
 | [tester-kept-3](tester-kept-3.md) | an index build that met a limit said that it had had no effect | fixed |
 | [tester-manual-1](tester-manual-1.md) | a shard whose three nodes were put back from a backup served the past | fixed |
@@ -171,7 +173,6 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [collections-23](collections-23.md) | a `BigDecimal` key of 100 came back as 1E+2 | fixed |
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
 | [dropped-learner](dropped-learner.md) | a learner that was dropped just after a forced recovery stayed for ever | fixed |
-| [kept-cycle](kept-cycle.md) | a cycle whose shards were all absent kept new shards from opening | fixed |
 | [locks-behind-a-send](locks-behind-a-send.md) | a commit held its locks while it waited behind a send | fixed |
 | [long-pieces](long-pieces.md) | three pieces of collection took tens of milliseconds | fixed |
 | [open-read-verdict](open-read-verdict.md) | The simulator took what an open read held for garbage | fixed |

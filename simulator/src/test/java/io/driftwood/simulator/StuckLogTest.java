@@ -4,11 +4,17 @@ import static io.driftwood.simulator.world.World.MS;
 import static io.driftwood.simulator.world.World.SECOND;
 import static io.driftwood.simulator.world.World.US;
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.client.AsyncScope;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Options;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
 import io.driftwood.platform.Link;
 import io.driftwood.simulator.check.ShadowShards;
 import io.driftwood.simulator.cluster.Cluster;
@@ -24,8 +30,12 @@ import io.driftwood.wire.Refs;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,7 +66,7 @@ class StuckLogTest {
     @ParameterizedTest
     @ValueSource(strings = {"IDLE", "BARRIER_ON", "TRACE", "MARK", "SWEEP"})
     void cyclesGoOnWithoutItWheneverItSticks(String phase) {
-        List<Machine> followers = followersOfSomeShard();
+        List<Machine> followers = followersOf(shardApartFromCoordinator());
         assertTrue(collectUntil(() -> requireNonNull(cluster.cycle()).phase().equals(phase)));
         followers.forEach(machine -> machine.disk().setHung(EnumSet.allOf(Disk.IoQueue.class)));
         assertTrue(collectUntil(() -> partialCycles() >= 5), cluster::describe);
@@ -66,16 +76,64 @@ class StuckLogTest {
         assertTrue(collectUntil(() -> cluster.fullCycles() > before), cluster::describe);
     }
 
-    private List<Machine> followersOfSomeShard() {
-        Machine coordinator = cluster.leaderOf(Refs.DIRECTORY);
-        for (int shard : cluster.openShards()) {
-            List<Machine> members = cluster.membersOf(shard);
-            if (members.contains(coordinator)) continue;
-            return members.stream()
-                    .filter(one -> one != cluster.leaderOf(shard))
-                    .toList();
+    /** Q3. Each of its answers would otherwise make everything old again. */
+    @Test
+    void aProgramThatReadsItBreaksNoBoundary() {
+        int stuck = shardApartFromCoordinator();
+        SimulatedProcess process = net.addHost("program", Link.Role.PROGRAM).start(random.split());
+        var embedded = Driftwood.embed(Options.seeds(cluster.seeds()), process, process, process::wake);
+        process.begin(embedded.actor(), () -> {});
+        AsyncScope scope = await(embedded.connected()).scope().async();
+        Ref old = await(scope.allocate(Place.onShard(stuck), Draft.of().longs(7)));
+        followersOf(stuck).forEach(machine -> machine.disk().setHung(EnumSet.allOf(Disk.IoQueue.class)));
+        assertTrue(collectUntil(() -> partialCycles() >= 1), cluster::describe);
+
+        long boundary = requireNonNull(cluster.cycle()).boundary().id();
+        for (int read = 0; read < 5; read++) {
+            assertEquals(7, await(scope.getLong(old, 0)));
+            long before = partialCycles();
+            assertTrue(collectUntil(() -> partialCycles() >= before + 2), cluster::describe);
+            assertEquals(boundary, requireNonNull(cluster.cycle()).boundary().id());
         }
-        throw new AssertionError(cluster.describe());
+    }
+
+    @Test
+    void aCycleWhoseShardsAllStickMakesWayForThoseThatAreBack() {
+        List<Machine> first = followersOf(shardApartFromCoordinator());
+        first.forEach(machine -> machine.disk().setHung(EnumSet.allOf(Disk.IoQueue.class)));
+        assertTrue(collectUntil(() -> partialCycles() >= 1), cluster::describe);
+        assertTrue(collectUntil(() -> requireNonNull(cluster.cycle()).phase().equals("BARRIER_ON")));
+
+        followersOf(shardWhere(members -> members.contains(cluster.leaderOf(Refs.DIRECTORY))))
+                .forEach(machine -> machine.disk().setHung(EnumSet.allOf(Disk.IoQueue.class)));
+        world.runFor(4 * SECOND);
+        first.forEach(machine -> machine.disk().setHung(Set.of()));
+        long before = partialCycles();
+        assertTrue(collectUntil(() -> partialCycles() >= before + 3), cluster::describe);
+    }
+
+    private int shardApartFromCoordinator() {
+        return shardWhere(members -> !members.contains(cluster.leaderOf(Refs.DIRECTORY)));
+    }
+
+    private int shardWhere(Predicate<List<Machine>> members) {
+        return IntStream.of(cluster.openShards())
+                .filter(shard -> members.test(cluster.membersOf(shard)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** But never the coordinator, whose disk the cycles need. */
+    private List<Machine> followersOf(int shard) {
+        Machine coordinator = cluster.leaderOf(Refs.DIRECTORY);
+        List<Machine> members = cluster.membersOf(shard);
+        Machine spared = members.contains(coordinator) ? coordinator : cluster.leaderOf(shard);
+        return members.stream().filter(one -> one != spared).toList();
+    }
+
+    private <T> T await(CompletableFuture<T> future) {
+        assertTrue(world.runUntil(future::isDone, 10 * SECOND));
+        return future.join();
     }
 
     private long partialCycles() {

@@ -79,19 +79,10 @@ public final class GcCoordinator {
             rest();
             return;
         }
-        // G7: shards open only between cycles, so one that can't end must make way for them.
-        if (directory.openingShards().length > 0 && IntStream.of(open).allMatch(tracker::isShardAbsent)) {
-            cycle.abandon();
-            failed("all its shards are silent, and others are waiting to open");
-            return;
-        }
         // A program may be stuck on a shard that the cycle itself has nothing to ask just now.
         boolean awaitsPrograms = cycle.stage == GcCycle.Stage.ROOTS;
         tracker.tick(awaitsPrograms ? open : new int[0], Math.max(periodNs, settings.absentNs() / 4));
-        // If every shard is absent there is nobody to go on with, so the work that was done is kept.
-        // Some may have opened since the cycle began.
-        boolean isAnyPresent = !IntStream.of(open).allMatch(tracker::isShardAbsent);
-        if ((isAnyPresent && IntStream.of(cycle.shards).anyMatch(tracker::isShardAbsent))
+        if (IntStream.of(cycle.shards).anyMatch(tracker::isShardAbsent)
                 || IntStream.of(cycle.waitingForPrograms()).anyMatch(tracker::isProgramAbsent)) {
             cycle.abandon();
             failed("it is stuck on a party that is silent");

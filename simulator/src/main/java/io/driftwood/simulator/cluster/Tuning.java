@@ -44,6 +44,22 @@ public record Tuning(
                 memoryLimitBytes, turnNs, meanNs * 8 / 5, directory, collector, replication, large, budgetBytes);
     }
 
+    /** With cycles that wait this long for the silent, as those of a very large cluster do. */
+    public Tuning withPatience(long absentNs) {
+        var patient = new CollectorSettings(
+                collector.sliceWork(),
+                collector.resendNs(),
+                absentNs,
+                collector.idleCycleNs(),
+                collector.garbagePercent(),
+                collector.minGarbage(),
+                collector.maxRemoteSatb(),
+                collector.filterSize(),
+                collector.directShards(),
+                collector.deepHops());
+        return new Tuning(memoryLimitBytes, turnNs, diskNs, directory, patient, replication, storage, budgetBytes);
+    }
+
     public Tuning withMemory(long limitBytes) {
         return new Tuning(limitBytes, turnNs, diskNs, directory, collector, replication, storage, budgetBytes);
     }

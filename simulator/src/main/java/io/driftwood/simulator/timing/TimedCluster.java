@@ -41,9 +41,20 @@ final class TimedCluster implements AutoCloseable {
             CostModel costs,
             long seed,
             UnaryOperator<Options> options) {
+        this(nodes, plannerCount, ordersPerNode, costs, seed, options, Tuning.PRODUCTION);
+    }
+
+    TimedCluster(
+            int nodes,
+            int plannerCount,
+            int ordersPerNode,
+            CostModel costs,
+            long seed,
+            UnaryOperator<Options> options,
+            Tuning base) {
         SeededRandom random = new SeededRandom(seed);
         SimulatedNetwork net = new SimulatedNetwork(world, random.split(), costs);
-        Tuning tuning = Tuning.PRODUCTION.withSync(costs.syncNs());
+        Tuning tuning = base.withSync(costs.syncNs());
         cluster = new Cluster(world, net, random.split(), tuning, new ShadowShards(world, tuning.collector()), nodes);
         world.allowEvents(Long.MAX_VALUE);
         await("the cluster does not form", () -> cluster.openShards().length >= nodes && cluster.isRepaired());

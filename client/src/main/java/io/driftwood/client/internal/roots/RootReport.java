@@ -108,8 +108,8 @@ public final class RootReport implements RootTable.Scanner {
     }
 
     void beginReply(int shard, RequestFrame frame) {
-        // Q3: the program is about to let go of a request to an absent shard, which may now know of new objects.
-        if (kept.lacksShard(shard)) kept = OutageBoundary.NONE;
+        // Q3: the program is about to let go of a write to an absent shard, which may now hold new objects.
+        if (frame.writes && kept.lacksShard(shard)) kept = OutageBoundary.NONE;
         markingReply = frame.inReport;
     }
 
