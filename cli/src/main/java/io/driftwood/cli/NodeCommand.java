@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -34,6 +35,9 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "node", description = "Runs one node, until SIGTERM stops it gracefully.")
 final class NodeCommand implements Runnable {
+    /** Ten seconds of this may go to handing over. */
+    private static final Duration MAX_STOP = Duration.ofSeconds(30);
+
     private static final int EXIT_BROKEN = 70;
 
     /** With less, one large entry could take the room that is kept for checkpoints. */
@@ -172,6 +176,7 @@ final class NodeCommand implements Runnable {
         Server server = Server.start(settings);
         Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> die(thrown));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            Thread.ofPlatform().daemon().start(NodeCommand::dieIfStillStopping);
             server.close();
             Runtime.getRuntime().halt(0); // a stop that was asked for is a success
         }));
@@ -179,6 +184,16 @@ final class NodeCommand implements Runnable {
             server.stopped().join();
         } catch (CompletionException e) {
             die(Objects.requireNonNullElse(e.getCause(), e));
+        }
+    }
+
+    /** A disk that hangs would keep the process for ever. To the cluster this is a crash, and it leaves no seal. */
+    private static void dieIfStillStopping() {
+        try {
+            Thread.sleep(MAX_STOP);
+            die(new TimeoutException("it has not stopped within " + MAX_STOP.toSeconds() + " s. Its disk may hang"));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
     }
 

@@ -150,7 +150,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         if (report().isKeptFor(fenceEpoch)) log.refillFor(List.of(identity().incarnation()));
         log.remember(log.committed());
         applier.close();
-        log.setAside(why);
+        log.setAside(why, identity().incarnation());
     }
 
     /**

@@ -87,6 +87,9 @@ public final class Restore {
     }
 
     private void checkSealed(Path directory) throws IOException {
+        if (Seal.wasIncomplete(directory))
+            throw new IllegalArgumentException(
+                    directory + " is not as its node left it: it was incomplete when a node was started on it");
         Seal seal = Seal.read(directory);
         if (seal == null && !allowsKilled)
             throw new IllegalArgumentException(

@@ -321,8 +321,14 @@ public final class RaftLog {
         restartAt(checkpoint);
     }
 
-    /** R8: goes on from nothing, but leaves the copy on the disk until it has been {@link #replaced}. */
-    public void setAside(String why) {
+    /**
+     * R8: goes on from nothing, but leaves the copy on the disk until it has been {@link #replaced}.
+     *
+     * @param incarnation one that has acknowledged nothing
+     */
+    public void setAside(String why, long incarnation) {
+        // R4. A crash may have kept an earlier mark beside entries that its identity acknowledged. Those are lost now.
+        if (!refillingFor.isEmpty()) refillFor(List.of(incarnation));
         stored.setAside(why);
         restartAt(null);
     }

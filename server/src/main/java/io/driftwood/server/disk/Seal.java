@@ -34,6 +34,9 @@ public record Seal(String origin, SortedMap<String, Long> sizes) {
     /** What the seal of a copy is renamed to, until the node has found that it may run on it (F5). */
     static final String COPIED_FILE = "copied";
 
+    /** Left in a copy that lacked something when a node was first started on it, which a later seal would hide. */
+    private static final String INCOMPLETE_FILE = "incomplete";
+
     /** The origin of a directory that {@code restore} has made, which is meant to be carried to its machine. */
     private static final String RESTORED = "restored";
 
@@ -46,7 +49,7 @@ public record Seal(String origin, SortedMap<String, Long> sizes) {
     }
 
     static boolean isOwn(String file) {
-        return file.equals(FILE) || file.equals(COPIED_FILE) || file.equals(DRAFT_FILE);
+        return file.equals(FILE) || file.equals(COPIED_FILE) || file.equals(DRAFT_FILE) || file.equals(INCOMPLETE_FILE);
     }
 
     /** The files that a seal would list. */
@@ -128,6 +131,17 @@ public record Seal(String origin, SortedMap<String, Long> sizes) {
         return !Objects.equals(facts.get("creationTime"), facts.get("lastModifiedTime"));
     }
 
+    /** Whether it is a copy that was incomplete, and has not been accepted as an old disk since. */
+    public static boolean wasIncomplete(Path directory) {
+        return Files.exists(directory.resolve(INCOMPLETE_FILE));
+    }
+
+    /** F5. Its logs now say for themselves that they are not whole. */
+    static void accept(Path directory) throws IOException {
+        Files.deleteIfExists(directory.resolve(INCOMPLETE_FILE));
+        Files.deleteIfExists(directory.resolve(COPIED_FILE));
+    }
+
     /** How a directory with these files differs from this list, or null. */
     public @Nullable String difference(SortedMap<String, Long> found) {
         String stranger = stranger(found);
@@ -168,9 +182,15 @@ public record Seal(String origin, SortedMap<String, Long> sizes) {
                         + ". Empty it before you put anything into it."
                         + " A whole cluster's backup needs `driftwood restore`");
         }
+        if (seal != null && isCopy && seal.difference(measure(directory)) != null) {
+            Files.write(directory.resolve(INCOMPLETE_FILE), new byte[0]);
+            OpenFiles.syncDirectory(directory);
+        }
+        // An operator who removes the copy's seal says that this is the node's latest data.
+        if (!isCopy && Files.notExists(directory.resolve(COPIED_FILE))) accept(directory);
         if (isCopy) Files.move(file, directory.resolve(COPIED_FILE), ATOMIC_MOVE);
         else Files.deleteIfExists(file);
-        if (isRestored) Files.deleteIfExists(directory.resolve(COPIED_FILE));
+        if (isRestored) accept(directory);
         return seal != null;
     }
 }

@@ -180,6 +180,41 @@ class RestoreTest extends ClusterCase {
         await("one copy to be accepted", () -> nodes.log(1).contains("is node 1"));
     }
 
+    @Test
+    void aCopyThatIsIncompleteStaysSoThoughANodeHasBeenStartedOnIt() throws IOException {
+        Deployment nodes = deploy(1, 2, 3);
+        backUp(nodes, "monday", 1, 2, 3);
+        putBack(nodes, "monday", 1);
+        for (String file : List.of("head.0", "head.1", "end-0", "end-1"))
+            Files.delete(nodes.data(1).resolve("record-" + file));
+        for (int start = 0; start < 2; start++) {
+            nodes.start("old", 1);
+            nodes.awaitLog(1, "put back from a copy");
+            nodes.stop(1);
+        }
+        LocalCluster.delete(in("monday", 1));
+        copy(nodes.data(1), in("monday", 1));
+        driftwood().fails("restore --from monday", "incomplete");
+    }
+
+    /** To open a named pipe blocks, as a disk that hangs does. */
+    @Test
+    void aNodeWhoseDiskHangsEndsWhenItIsToldToAndLeavesNoSeal() throws Exception {
+        Deployment nodes = deploy(1, 2, 3);
+        Path pipe = directory().resolve("pipe");
+        assertEquals(0, new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor());
+        Files.move(pipe, nodes.data(1).resolve("record-end-0"), StandardCopyOption.ATOMIC_MOVE);
+        try (Driftwood heap = nodes.connect()) {
+            await("the disk to hang", () -> {
+                heap.operator().collect();
+                return heap.operator().status().problems().toString().contains("a write of its log");
+            });
+        }
+        nodes.stop(1);
+        assertEquals(70, nodes.awaitExit(1));
+        assertFalse(Files.exists(nodes.data(1).resolve("stopped")));
+    }
+
     private void refusesBadBackups(Deployment nodes) throws IOException {
         String into = " --to new --cluster new";
         driftwood().succeeds("restore --from monday", "can be restored");
