@@ -20,7 +20,8 @@ of those would need to know how far that time went. etcd's restore makes a new c
 - **A mixed backup is found by incarnations.** Each node keeps a list of its own starts, and each log names its members' incarnations. A directory that does not
   know of a start that another names was copied before that other stopped. This also finds a backup that was taken one node at a time, and does not mind a
   stop in the middle of an election or a move. A member can also take a new identity while its process runs, for which the outside check saw a sound
-  backup refused. So such an identity keeps 24 bits of its process's, and those are what is compared.
+  backup refused. So such an identity keeps 24 bits of its process's, and those are what is compared. Nodes that share no group are compared by what each has
+  [witnessed](bugs/tester-tools-1.md) of the other's groups.
 - **A node that stops lists its files** (`Seal`). That shows that a copy is not of a running node, and whether files have been lost or added since.
 
 ## Copying directories back by hand
@@ -35,8 +36,8 @@ a minority of them alone needs no operator's word: they are the old disk that R4
 
 ## Limits
 
-- A snapshot of a volume keeps its inodes, and a killed node leaves no seal. Nodes that are started on such copies can't tell. Only replication's own check for
-  two pasts is left then, and it does not cover a shard that has only one of them.
+- A snapshot of a volume keeps its inodes, and a killed node leaves no seal. Nodes that are started on such copies can't tell. Others can, if any is left
+  ([snapshots-of-a-group](bugs/snapshots-of-a-group.md)). If none is, [nothing can](bugs/whole-cluster-snapshot.md).
 - If the directory has moved, and most of its members have joined since the backup and still run, they let the copies in. Groups that are mostly copies then wait for an operator.
 - What one restore has written can be deployed twice, which is the same as copying a backup back.
 - A file system that renumbers its inodes when it is mounted makes every node that stopped cleanly look like a copy. After a full stop, each then needs its `copied` removed. Two that are stopped together need `stopped` removed before they start.

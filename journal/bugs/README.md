@@ -159,8 +159,10 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-shard-2](tester-shard-2.md) | readers still kept out a writer that found its object by a key | fixed |
 | [tester-shard-3](tester-shard-3.md) | a leader whose checkpoint was far behind held up every write of its shard | fixed |
 | [tester-shard-4](tester-shard-4.md) | a transaction could still freeze its client, in two other ways | fixed |
+| [tester-tools-1](tester-tools-1.md) | `restore` took a backup that was mixed from two stops | fixed |
 | [tester-tools-2](tester-tools-2.md) | after a recovery with a loss, a type's number was given out twice | fixed |
 | [tester-tools-3](tester-tools-3.md) | after a recovery with a loss, one reference named two objects | fixed |
+| [tester-tools-4](tester-tools-4.md) | `restore --allow-killed` took directories whose logs had lost their ends | fixed |
 | [tester-tools-5](tester-tools-5.md) | a program that kept asking for the status locked the operator out | fixed |
 
 ## Found while fixing the others
@@ -173,6 +175,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [collections-23](collections-23.md) | a `BigDecimal` key of 100 came back as 1E+2 | fixed |
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
 | [dropped-learner](dropped-learner.md) | a learner that was dropped just after a forced recovery stayed for ever | fixed |
+| [hung-stop](hung-stop.md) | a node whose disk hung did not end on SIGTERM | fixed |
 | [locks-behind-a-send](locks-behind-a-send.md) | a commit held its locks while it waited behind a send | fixed |
 | [long-pieces](long-pieces.md) | three pieces of collection took tens of milliseconds | fixed |
 | [open-read-verdict](open-read-verdict.md) | The simulator took what an open read held for garbage | fixed |
@@ -183,10 +186,14 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [recovery-3](recovery-3.md) | a shard that is forced on without members that are only cut off has two pasts, of which one is served | **open** |
 | [recovery-4](recovery-4.md) | a directory that had been forced on without could free what the new one's programs held | fixed |
 | [recovery-5](recovery-5.md) | two programs could get one id, after the directory had been forced twice | fixed |
+| [resealed-copy](resealed-copy.md) | a node that was started on an incomplete copy sealed it as complete | fixed |
 | [shards-7](shards-7.md) | `get` could show a committed object as a reserved blank | fixed |
 | [shifted-wide-object](shifted-wide-object.md) | shifting the references of a very wide object often enough stops cycles | **open** |
 | [slow-failover](slow-failover.md) | a failover took more round trips than it needs | fixed |
+| [snapshots-of-a-group](snapshots-of-a-group.md) | a group whose members were all started on snapshots served the past, beside the rest | fixed |
+| [stale-marks](stale-marks.md) | a copy that was set aside kept the marks of earlier identities | fixed |
 | [starved-reader](starved-reader.md) | a leader never got to read its log for its followers | fixed |
 | [stranded-messages](stranded-messages.md) | a message that was taken for an abandoned receive was lost at an expiry or an exit | fixed |
+| [whole-cluster-snapshot](whole-cluster-snapshot.md) | a cluster whose disks have all gone back in time goes on unnoticed | **open** |
 | [wide-barrier](wide-barrier.md) | the global barrier passes over a very wide object at one go | **open** |
 | [withdrawn-pre-vote](withdrawn-pre-vote.md) | a member that had given way still split the vote | fixed |

@@ -24,6 +24,8 @@ Cheaper ways were weighed:
 - The end alone, always after the sync, was built first. Every write then waits for two syncs in a row, and `OverloadTest.aDiskThatBecomesSlowIsNoOverload` took 1,284 ms against its limit of 500.
 
 **Tests.** `LostEndTest`, `RefilledDiskTest`, the simulator's `lost-end`, and the planted bug `end-not-compared`. `StorageCrashTest` checks that no crash looks like a loss.
+The simulated disk let a failed write spoil blocks that had been written and synced again since, if it was the longer of the two. It no longer does.
+The tester's script exited with 1 on the old code, and with 0 on the new.
 
 **Cost.** Speed: the log's bytes are written twice, and a write waits for the slower of two syncs. Not measured; the published benchmarks are from before this. A thread, and up to 4 MB of disk.
 Availability: such a node, or one that is started after a file of the record was deleted, is a lost disk where it passed for an old one. So with a power cut it takes an operator's word.

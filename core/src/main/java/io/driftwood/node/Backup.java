@@ -5,6 +5,7 @@ import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.node.DirectoryCopy.LogEnd;
 import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.log.LogPosition;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
@@ -12,11 +13,13 @@ import io.driftwood.wire.Refs;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -47,6 +50,7 @@ public final class Backup {
         copies.forEach(this::checkNoneIsOlder);
         checkWhole(map.directoryGroup());
         map.shards().stream().filter(ShardEntry::open).forEach(this::checkWhole);
+        checkNoGroupIsOlder();
     }
 
     private static IllegalArgumentException refusal(String why) {
@@ -89,6 +93,30 @@ public final class Backup {
         }
     }
 
+    /** F6. Three nodes may share all their shards with each other alone, and then no other log names them. */
+    private void checkNoGroupIsOlder() {
+        Map<Integer, LogPosition> ends = new TreeMap<>();
+        for (DirectoryCopy copy : copies) {
+            copy.logs()
+                    .forEach((group, log) -> ends.merge(
+                            group,
+                            new LogPosition(log.index(), log.term(), log.configuration()),
+                            BinaryOperator.maxBy(LogPosition.ORDER)));
+        }
+        for (DirectoryCopy later : copies) {
+            later.witnessed().forEach((group, committed) -> {
+                if (!ends.containsKey(group) || !committed.isAfter(ends.get(group))) return;
+                List<String> older = copies.stream()
+                        .filter(copy -> copy.logs().containsKey(group))
+                        .map(DirectoryCopy::place)
+                        .toList();
+                throw refusal("mixed: " + later.place() + " knows of writes to " + StatusFormat.group(group)
+                        + " that none of " + older
+                        + " has. They were not copied while all nodes were stopped together");
+            });
+        }
+    }
+
     private void checkWhole(ShardEntry group) {
         String name = StatusFormat.group(group.id());
         Configuration latest = copies.stream()
@@ -105,12 +133,18 @@ public final class Backup {
                 throw refusal("partial: it lacks node " + id + ", which has a member of " + name
                         + ". If that directory can't be had, add --without " + node.address());
         }
-        List<Integer> lacking = Configuration.nodes(latest.voters()).stream()
-                .filter(id -> !byNode.containsKey(id) || !byNode.get(id).hasWhole(group.id()))
-                .toList();
+        long lacking = lacking(latest.voters(), group);
+        // One of two voters may have promoted a learner, and gone on with that alone.
+        if (lacking > 0 && latest.voters().size() <= 2) lacking += lacking(latest.learners(), group);
         // R1: each confirmed write is on two disks, so on one that is here.
-        if (latest.voters().isEmpty() || lacking.size() > 1)
+        if (latest.voters().isEmpty() || lacking > 1)
             throw refusal("partial: it lacks more than one copy of " + name + ", and so may lack confirmed writes");
+    }
+
+    private long lacking(List<Identity> members, ShardEntry group) {
+        return Configuration.nodes(members).stream()
+                .filter(id -> !byNode.containsKey(id) || !byNode.get(id).hasWhole(group.id()))
+                .count();
     }
 
     public String name() {

@@ -46,6 +46,7 @@ final class ClusterMembership {
     final LeaderlessAdmin leaderlessAdmin;
     private final ForcedMapAgreement agreement;
     final Founder founder;
+    private final CommitWitness witness;
     private final NodeContext self;
     private final HostProcess host;
     private final ShardObserver observer;
@@ -64,6 +65,7 @@ final class ClusterMembership {
         this.self = self;
         this.host = host;
         this.observer = observer;
+        witness = new CommitWitness(self);
         heartbeats = new HeartbeatSender(self);
         agreement = new ForcedMapAgreement(
                 self, () -> groups == null ? null : groups.replication.status(Refs.DIRECTORY), this::learn);
@@ -125,6 +127,7 @@ final class ClusterMembership {
         long now = self.loop.nanoTime();
         if (self.identity().isNone()) warnIfUnformed(now);
         else heartbeatIfDue();
+        witness.saveIfDue();
         Coordinator coordinator = coordinator();
         if ((coordinator == null && heartbeats.isInTouch()) || now - nextIntroductionNs < 0) return;
         nextIntroductionNs =
@@ -164,9 +167,10 @@ final class ClusterMembership {
         long fingerprint = groups == null ? 0 : groups.fingerprint();
         if (!heartbeats.isDue(fingerprint)) return;
         heartbeats.sending(fingerprint);
+        if (groups != null) witness.observe(groups.replication);
         Coordinator coordinator = coordinator();
         if (coordinator == null) {
-            heartbeats.send(this::report);
+            heartbeats.send(() -> new Heartbeat(report(), witness.concerning(self.id())));
         } else {
             coordinator.heartbeat(report());
             onHeartbeatAck(coordinator.term(), self.id());
@@ -258,8 +262,14 @@ final class ClusterMembership {
             }
             case MapUpdate update -> learn(update.identity());
             case WrongCluster _, Welcome _ -> {} // They count only from another cluster.
-            case Heartbeat heartbeat -> onHeartbeat(from, heartbeat.report());
-            case HeartbeatAck ack -> onHeartbeatAck(ack.term(), ack.coordinator());
+            case Heartbeat heartbeat -> {
+                onWitnessed(heartbeat.report().node().id(), heartbeat.witnessed());
+                onHeartbeat(from, heartbeat.report());
+            }
+            case HeartbeatAck ack -> {
+                onWitnessed(ack.coordinator(), ack.witnessed());
+                onHeartbeatAck(ack.term(), ack.coordinator());
+            }
             case Announcement announcement ->
                 onAnnouncement(announcement.term(), announcement.coordinator(), announcement.identity());
             case ReportRequest request -> {
@@ -270,6 +280,10 @@ final class ClusterMembership {
             case ForceRequest request -> agreement.requested(from, request);
             case ForceReply reply -> agreement.replied(reply);
         }
+    }
+
+    private void onWitnessed(int node, List<CommitWitness.Commit> commits) {
+        if (groups != null && node != 0 && !self.identity().isNone()) witness.heard(node, commits, groups.replication);
     }
 
     private void learn(ClusterIdentity identity) {
@@ -321,7 +335,11 @@ final class ClusterMembership {
             redirect(from, Refs.DIRECTORY);
         } else {
             coordinator.heartbeat(report);
-            from.send(new HeartbeatAck(coordinator.term(), self.id()).frame());
+            from.send(new HeartbeatAck(
+                            coordinator.term(),
+                            self.id(),
+                            witness.concerning(report.node().id()))
+                    .frame());
         }
     }
 

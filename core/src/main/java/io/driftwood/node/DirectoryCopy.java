@@ -3,6 +3,7 @@ package io.driftwood.node;
 import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.log.EntryCache;
+import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.storage.GroupLog;
 import io.driftwood.storage.Storage;
@@ -17,8 +18,14 @@ import java.util.TreeMap;
  * @param place where it is, for messages
  * @param starts see {@link StartHistory}
  * @param logs those that are not empty, by group
+ * @param witnessed how far its node knew any group to have got, by group
  */
-public record DirectoryCopy(String place, SavedCluster owner, long[] starts, SortedMap<Integer, LogEnd> logs) {
+public record DirectoryCopy(
+        String place,
+        SavedCluster owner,
+        long[] starts,
+        SortedMap<Integer, LogEnd> logs,
+        SortedMap<Integer, LogPosition> witnessed) {
     /** @param isWhole false while it is being refilled */
     public record LogEnd(int term, long index, Configuration configuration, boolean isWhole) {
         static final Comparator<LogEnd> ORDER = Comparator.<LogEnd>comparingInt(log -> log.configuration.epoch())
@@ -46,7 +53,9 @@ public record DirectoryCopy(String place, SavedCluster owner, long[] starts, Sor
             if (!log.isEmpty())
                 logs.put(group.id(), new LogEnd(log.lastTerm(), log.lastIndex(), log.configuration(), log.isWhole()));
         }
-        return new DirectoryCopy(place, owner, StartHistory.load(storage), logs);
+        SortedMap<Integer, LogPosition> witnessed = new TreeMap<>();
+        CommitWitness.load(storage).forEach(commit -> witnessed.put(commit.group(), commit.position()));
+        return new DirectoryCopy(place, owner, StartHistory.load(storage), logs, witnessed);
     }
 
     boolean hasRun(Identity member) {

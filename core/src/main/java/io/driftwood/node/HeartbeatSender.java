@@ -1,7 +1,6 @@
 package io.driftwood.node;
 
 import io.driftwood.directory.DirectorySettings;
-import io.driftwood.directory.NodeReport;
 import io.driftwood.node.MembershipMessage.Heartbeat;
 import io.driftwood.platform.Link;
 import io.driftwood.wire.Refs;
@@ -50,12 +49,12 @@ final class HeartbeatSender {
         dueNs = sentAtNs + Math.max(settings.heartbeatNs(), settings.intervalNs(nodes()) / 4);
     }
 
-    void send(Supplier<NodeReport> report) {
+    void send(Supplier<Heartbeat> heartbeat) {
         if (awaited == self.routes.leader(Refs.DIRECTORY)) self.routes.suspect(Refs.DIRECTORY);
         if (self.routes.leader(Refs.DIRECTORY) == self.id()) self.routes.suspect(Refs.DIRECTORY);
         awaited = self.routes.leader(Refs.DIRECTORY);
         Link link = self.routes.toNode(awaited);
-        if (link != null) link.send(new Heartbeat(report.get()).frame());
+        if (link != null) link.send(heartbeat.get().frame());
     }
 
     void acknowledged(long term, int coordinator) {

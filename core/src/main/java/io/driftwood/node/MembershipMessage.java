@@ -2,12 +2,14 @@ package io.driftwood.node;
 
 import io.driftwood.directory.ClusterIdentity;
 import io.driftwood.directory.NodeReport;
+import io.driftwood.node.CommitWitness.Commit;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.MessageBody;
+import java.util.List;
 
 /** What nodes say to each other to find the cluster, and to stay in touch with it. Any may be lost or repeated. */
 sealed interface MembershipMessage extends MessageBody {
@@ -57,17 +59,19 @@ sealed interface MembershipMessage extends MessageBody {
     }
 
     /** To the coordinator. */
-    record Heartbeat(NodeReport report) implements MembershipMessage {
+    record Heartbeat(NodeReport report, List<Commit> witnessed) implements MembershipMessage {
         @Override
         public void write(Writer out) {
             report.write(out.code(MembershipMessageType.HEARTBEAT));
+            out.list(witnessed, Commit::write);
         }
     }
 
-    record HeartbeatAck(long term, int coordinator) implements MembershipMessage {
+    record HeartbeatAck(long term, int coordinator, List<Commit> witnessed) implements MembershipMessage {
         @Override
         public void write(Writer out) {
             out.code(MembershipMessageType.HEARTBEAT_ACK).i64(term).i32(coordinator);
+            out.list(witnessed, Commit::write);
         }
     }
 
@@ -133,8 +137,8 @@ sealed interface MembershipMessage extends MessageBody {
             case WELCOME -> new Welcome(in.string(), ClusterIdentity.read(in));
             case MAP_UPDATE -> new MapUpdate(ClusterIdentity.read(in));
             case WRONG_CLUSTER -> new WrongCluster(in.string(), in.string());
-            case HEARTBEAT -> new Heartbeat(NodeReport.read(in));
-            case HEARTBEAT_ACK -> new HeartbeatAck(in.i64(), in.i32());
+            case HEARTBEAT -> new Heartbeat(NodeReport.read(in), in.list(Commit::read));
+            case HEARTBEAT_ACK -> new HeartbeatAck(in.i64(), in.i32(), in.list(Commit::read));
             case ANNOUNCEMENT -> new Announcement(in.i64(), in.i32(), ClusterIdentity.read(in));
             case REPORT_REQUEST -> new ReportRequest(in.i64());
             case REPORT_REPLY -> new ReportReply(NodeReport.read(in));

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.config.Identity;
 import io.driftwood.storage.MemoryDisk;
 import io.driftwood.storage.Storage;
 import io.driftwood.storage.StorageSettings;
@@ -153,6 +154,31 @@ class BackupTest {
     }
 
     @Test
+    void soIsOneThatLacksAVoterAndALearnerWhichItMayHavePromoted() {
+        start(3);
+        Disks all = stopAndCopy(3);
+        DirectoryCopy third =
+                DirectoryCopy.read("n3", Storage.open(diskWith(all.of("n3")), new StoppedClock(), StorageSettings.SMALL));
+        third.logs().replaceAll((_, log) -> new DirectoryCopy.LogEnd(
+                log.term(), log.index(), log.configuration().withLearner(new Identity(2, 1)), true));
+        String why = String.valueOf(
+                assertThrows(IllegalArgumentException.class, () -> new Backup(List.of(third), Set.of("n1", "n2")))
+                        .getMessage());
+        assertTrue(why.contains("more than one copy"), why);
+    }
+
+    @Test
+    void aDirectoryWhoseLogHasLostItsEndIsRefused() {
+        start(3);
+        stopAndCopy(3);
+        Set<String> earlier = Set.copyOf(cluster.files("n2").keySet());
+        start(3);
+        Disks all = stopAndCopy(3);
+        assertTrue(all.of("n2").keySet().removeIf(name -> name.startsWith("log-") && !earlier.contains(name)));
+        assertRefused("n2 is damaged", all);
+    }
+
+    @Test
     void directoriesOfDifferentDaysAreRefused() {
         start(4);
         Disks monday = stopAndCopy(4);
@@ -162,6 +188,32 @@ class BackupTest {
         check(tuesday);
         for (String node : nodes(5)) assertRefused("mixed", monday.with(node, tuesday));
         for (String node : nodes(4)) assertRefused("mixed", tuesday.with(node, monday));
+    }
+
+    @Test
+    void soAreThoseOfThreeNodesThatShareNoGroupWithAnyOther() {
+        ClusterStatus status = start(9);
+        Disks monday = stopAndCopy(9);
+        start(9);
+        cluster.run(2000 * MS);
+        List<List<String>> groups = status.shards().stream()
+                .map(shard -> Arrays.stream(shard.nodes())
+                        .mapToObj(cluster::addressOf)
+                        .toList())
+                .toList();
+        Disks tuesday = stopAndCopy(9);
+        check(tuesday);
+        for (List<String> members : groups) {
+            Disks older = tuesday;
+            Disks newer = monday;
+            for (String node : members) {
+                older = older.with(node, monday);
+                newer = newer.with(node, tuesday);
+            }
+            assertRefused("mixed", older);
+            assertRefused("mixed", newer);
+            assertRefused("mixed", older.without(members.getFirst()), members.getFirst());
+        }
     }
 
     @Test
@@ -311,6 +363,8 @@ class BackupTest {
 
         for (ClusterStatus.Group each : cluster.status().shards()) {
             if (each.leader() != 0) continue;
+            String dryRun = cluster.command(AdminCommand.RECOVER, "" + each.id()).text();
+            assertTrue(dryRun.contains("old copies") && !dryRun.contains("missing nodes"), dryRun);
             assertTrue(
                     cluster.command(AdminCommand.RECOVER, each.id() + " force").ok());
             cluster.run(5000 * MS);

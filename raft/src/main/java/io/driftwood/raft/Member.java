@@ -39,6 +39,9 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     private final OvertakenCopy overtaken;
     private Role role;
 
+    /** The latest that a node outside the group knows it to have committed (F6). */
+    private LogPosition witnessed = LogPosition.START;
+
     /** Present for as long as it knows of no leader. */
     private @Nullable FullRestartRecovery recovery;
 
@@ -174,13 +177,26 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         halt();
     }
 
+    void witnessed(LogPosition position, int node) {
+        if (position.configuration().epoch() != fenceEpoch || isHalted()) return;
+        if (position.contradicts(log.positionAt(log.commitIndex()))) {
+            shared.setNodeWithOtherPast(node);
+            halt();
+        } else {
+            if (position.isAfter(witnessed)) witnessed = position;
+            // A lineage forgets. In a later term, a leader that is of another past shows that by its index.
+            if (isElected()) skipTo(Terms.of(fenceEpoch, position.term()));
+        }
+    }
+
     /** Neither past can be told to be the wrong one, so it stops, and keeps its copy for an operator to choose. */
     private void halt() {
         newIncarnation(twoPasts());
     }
 
     private String twoPasts() {
-        return "it has TWO PASTS: node " + shared.nodeWithOtherPast() + " has committed other entries than this one."
+        return "it has TWO PASTS: node " + shared.nodeWithOtherPast()
+                + " knows of other committed entries than this one has."
                 + " It has stopped, and keeps its copy. See 'Two pasts' in docs/operations.md";
     }
 
@@ -406,7 +422,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
                 log.term(),
                 standing,
                 log.positionAt(log.lastIndex()),
-                log.committed(),
+                witnessed.isAfter(log.committed()) ? witnessed : log.committed(),
                 log.possibleMembers(),
                 placement(),
                 isUntouched ? List.of(identity().incarnation()) : log.refillingFor(),

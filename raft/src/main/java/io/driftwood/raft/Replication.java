@@ -5,6 +5,7 @@ import io.driftwood.platform.Loop;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.log.EntryCache;
+import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.GiveUpMessage;
 import io.driftwood.raft.message.HeaderReader;
@@ -193,6 +194,21 @@ public final class Replication {
     private void vouchHere(int group, Identity process) {
         Member member = byGroup.get(group);
         if (member != null && process.equals(context.process())) member.vouch();
+    }
+
+    /** The latest entry that the copy here has and knows to be committed, or null. */
+    public @Nullable LogPosition committed(int group) {
+        Member member = byGroup.get(group);
+        RaftLog log = member == null || member.isRemoved() ? null : member.log();
+        return log == null || log.commitIndex() == 0 ? null : log.positionAt(log.commitIndex());
+    }
+
+    /** Takes a node's word that the group has committed so far. No recovery goes on without that, and a member that has done so stops. */
+    public void witnessed(int group, LogPosition position, int node) {
+        Member member = byGroup.get(group);
+        if (member == null || member.isRemoved()) return;
+        context.clock().look();
+        member.witnessed(position, node);
     }
 
     /** The latest placement that was given, or one of a higher epoch that another member has passed on. */

@@ -53,10 +53,13 @@ public final class ForcedRecovery {
         }
         String explanation = explain(next, survivors, liveness) + aboutUnknownNodes(map, group, liveness);
         if (request.isForced()) return new RecoveryPlan(next, explanation);
+        boolean isEveryNodeUp = map.nodes().stream().allMatch(node -> liveness.stateOf(node.id()) == Liveness.UP);
+        String condition = isEveryNodeUp && !survivors.isEmpty()
+                ? "Every node is up, but some have lost their disks, or are on old copies. If their latest disks"
+                : "A node that is not heard from may be only cut off, and still serving."
+                        + " If the missing nodes have stopped and";
         request.answerText(
-                "Nothing has been done yet. A node that is not heard from may be only cut off, and still serving."
-                        + " If the missing nodes have stopped and can't be brought back, --force does this: "
-                        + explanation);
+                "Nothing has been done yet. " + condition + " can't be brought back, --force does this: " + explanation);
         return null;
     }
 
@@ -166,7 +169,7 @@ public final class ForcedRecovery {
         return start + ", from the log of node " + best.node() + ", which ends at entry " + kept + ". "
                 + (seen > kept
                         ? "A member that is gone had applied " + (seen - kept) + " later entries, which are lost. "
-                        : "Any later entries, which only the missing members had, are lost. ")
+                        : "Any later entries, which only the missing members or disks had, are lost. ")
                 + costOfLostEntries(next.id());
     }
 

@@ -38,7 +38,8 @@ record RecoveryDecision(
         LogPosition committed = committed(reports);
         if (committed.isAfter(best.end()) && committed.configuration().epoch() >= epoch) {
             needed.addAll(Configuration.nodes(committed.configuration().members()));
-            obstacle = "entry " + committed.index() + " was committed, and no member that has answered has it";
+            obstacle = "entry " + committed.index() + " was committed, and no member that has answered has it."
+                    + " Unless a disk that has it comes back, only an operator can make it go on";
         } else if (!forced) {
             obstacle = ordinaryObstacle(reports, best, needed);
         } else if (placement == null || placement.epoch() != epoch) {

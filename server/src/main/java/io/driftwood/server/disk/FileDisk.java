@@ -261,8 +261,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     /** If it fails, or a crash undoes it, the next start only checks again. */
     public void acceptCopy() {
-        threads.get(IoQueue.BULK.ordinal())
-                .submit(Seal.COPIED_FILE, _ -> Seal.accept(directory), _ -> {});
+        threads.get(IoQueue.BULK.ordinal()).submit(Seal.COPIED_FILE, _ -> Seal.accept(directory), _ -> {});
     }
 
     /** Stops the threads and unlocks the directory. What has not completed is lost, as in a crash. */

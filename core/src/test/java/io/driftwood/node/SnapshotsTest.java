@@ -1,0 +1,182 @@
+package io.driftwood.node;
+
+import static io.driftwood.node.TestCluster.MS;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.platform.Link;
+import io.driftwood.raft.MemberStatus;
+import io.driftwood.testing.KnownBug;
+import io.driftwood.wire.AdminCommand;
+import io.driftwood.wire.ClusterStatus;
+import io.driftwood.wire.Refs;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** F6. Nodes are started on snapshots of their volumes, which nothing on those tells from the originals. */
+class SnapshotsTest {
+    private static final List<String> NODES =
+            IntStream.rangeClosed(1, 9).mapToObj(n -> "n" + n).toList();
+
+    private final TestCluster cluster = TestCluster.of(NODES.size());
+    private final ClusterStatus.Group shard = shardApartFromTheDirectory();
+    private final List<String> members =
+            Arrays.stream(shard.nodes()).mapToObj(cluster::addressOf).toList();
+    private final List<String> directory = Arrays.stream(
+                    cluster.node("n1").map().directory())
+            .mapToObj(cluster::addressOf)
+            .toList();
+    private final Map<String, Map<String, byte[]>> snapshots = snapshots();
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    private ClusterStatus.Group shardApartFromTheDirectory() {
+        return cluster.status().shards().stream()
+                .filter(each -> Arrays.stream(each.nodes())
+                        .noneMatch(cluster.node("n1").map().directoryGroup()::isOn))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Map<String, Map<String, byte[]>> snapshots() {
+        Map<String, Map<String, byte[]>> all = new TreeMap<>();
+        for (String node : NODES) {
+            Map<String, byte[]> files = new TreeMap<>();
+            cluster.files(node).forEach((name, bytes) -> files.put(name, bytes.clone()));
+            all.put(node, files);
+        }
+        return all;
+    }
+
+    private void putBack(List<String> nodes, Map<String, Map<String, byte[]>> from) {
+        for (String node : nodes) {
+            cluster.files(node).clear();
+            requireNonNull(from.get(node))
+                    .forEach((name, bytes) -> cluster.files(node).put(name, bytes.clone()));
+        }
+    }
+
+    private void write() {
+        for (int cycle = 0; cycle < 10; cycle++) {
+            cluster.command(AdminCommand.COLLECT, "");
+            cluster.run(300 * MS);
+        }
+    }
+
+    private void assertStopped(int group, List<String> nodes) {
+        for (String node : nodes) {
+            MemberStatus member = requireNonNull(cluster.node(node).member(group));
+            assertEquals(0, member.leader(), member::toString);
+            assertTrue(member.problem().matches(".*(TWO PASTS|was committed).*"), member::toString);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 4})
+    void aShardWhoseMembersHaveAllGoneBackStopsUntilTheirDisksAreBack(int powerCuts) {
+        for (int cut = 0; cut < powerCuts; cut++) {
+            NODES.forEach(cluster::kill);
+            NODES.forEach(cluster::start);
+            cluster.awaitSettled(9);
+        }
+        write();
+        members.forEach(cluster::kill);
+        var latest = snapshots();
+        putBack(members, snapshots);
+        members.forEach(cluster::start);
+        cluster.run(3000 * MS);
+        assertStopped(shard.id(), members);
+        assertFalse(cluster.status().problems().isEmpty());
+
+        members.forEach(cluster::kill);
+        putBack(members, latest);
+        members.forEach(cluster::start);
+        cluster.awaitSettled(9);
+    }
+
+    @Test
+    void soItDoesAfterAPowerCutUntilAnOperatorAcceptsTheLoss() {
+        write();
+        NODES.forEach(cluster::kill);
+        putBack(members, snapshots);
+        NODES.forEach(cluster::start);
+        cluster.run(5000 * MS);
+        assertStopped(shard.id(), members);
+        for (ClusterStatus.Group each : cluster.status().shards()) {
+            if (each.leader() != 0) continue;
+            TestCluster.Answer answer = cluster.command(AdminCommand.RECOVER, each.id() + " force");
+            assertTrue(answer.ok() && answer.text().contains("lost"), answer.text());
+        }
+        cluster.awaitSettled(9);
+        assertEquals(
+                1,
+                requireNonNull(cluster.node(members.getFirst()).member(shard.id()))
+                        .epoch());
+    }
+
+    @Test
+    void aShardThatHearsInTimeNeverGoesOn() {
+        write();
+        members.forEach(cluster::kill);
+        putBack(members, snapshots);
+        cluster.start(members.getFirst());
+        cluster.run(1000 * MS);
+        members.subList(1, 3).forEach(cluster::start);
+        cluster.run(3000 * MS);
+        for (String node : members) {
+            MemberStatus member = requireNonNull(cluster.node(node).member(shard.id()));
+            assertTrue(member.problem().contains("was committed"), member::toString);
+        }
+    }
+
+    /** The later node shares no group with the directory's members. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClusterThatHasGoneBackStopsWhenItMeetsALaterDisk(boolean forces) {
+        write();
+        NODES.forEach(cluster::kill);
+        String later = members.getFirst();
+        List<String> rest = NODES.stream().filter(node -> !node.equals(later)).toList();
+        putBack(rest, snapshots);
+        rest.forEach(cluster::start);
+        cluster.run(2000 * MS);
+        cluster.status();
+        cluster.start(later);
+        cluster.run(5000 * MS);
+        assertStopped(Refs.DIRECTORY, directory);
+
+        if (forces) {
+            TestCluster.Answer answer = cluster.ask(later, Link.Role.OPERATOR, AdminCommand.RECOVER, "0 force");
+            assertTrue(answer.ok(), answer.text());
+        } else {
+            NODES.forEach(cluster::kill);
+            putBack(List.of(later), snapshots);
+            NODES.forEach(cluster::start);
+        }
+        cluster.run(5000 * MS);
+        assertEquals(forces ? 1 : 0, cluster.status().directory().epoch());
+    }
+
+    @Test
+    @KnownBug("whole-cluster-snapshot")
+    void aClusterWhoseDisksHaveAllGoneBackSaysSo() {
+        write();
+        NODES.forEach(cluster::kill);
+        putBack(NODES, snapshots);
+        NODES.forEach(cluster::start);
+        cluster.run(10_000 * MS);
+        assertStopped(Refs.DIRECTORY, directory);
+    }
+}

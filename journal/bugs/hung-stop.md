@@ -1,0 +1,15 @@
+# hung-stop: a node whose disk hung did not end on SIGTERM
+
+**Status.** Fixed.
+
+**Found by** review.
+
+**How it showed.** The process stayed for as long as the disk hung.
+
+**Cause.** A stop waits for the disk's operations that are under way, and then writes the seal.
+
+**Fix.** After 30 s the process exits with 70, and leaves no seal. The kernel may still hold a thread that is in such a write.
+
+**Tests.** `RestoreTest.aNodeWhoseDiskHangsEndsWhenItIsToldToAndLeavesNoSeal`.
+
+**Cost.** None.

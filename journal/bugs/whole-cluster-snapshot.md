@@ -1,0 +1,21 @@
+# whole-cluster-snapshot: a cluster whose disks have all gone back in time goes on unnoticed
+
+**Status.** Open.
+
+**Found by** review.
+
+**How it showed.** Every node is started on a snapshot of its volume, without `driftwood restore`. All that was confirmed since is gone, and status says that all is well.
+
+**Cause.** The disks are byte for byte those of a power cut at the moment of the snapshots, and a node has nothing else to go by. Its clock may say anything. So a rule that stopped
+this would stop every restart after a power cut, which must need no operator. No fix is possible inside the cluster.
+
+**Fix.** What is left of the undone time is used ([snapshots-of-a-group](snapshots-of-a-group.md)): one later node or disk stops the cluster when it is heard. These gaps remain:
+
+- A witness is up to a heartbeat and a second behind, so a step back that is shorter than that is not seen.
+- A group that recovers before it hears from a witness serves the past until it does: for a heartbeat, or for as long as the directory is down.
+- A program that was left running is no witness. Its id may be given out again, and its handles may name other objects. It could be expired at its next renewal, if each carried
+  a place in the directory's log. That was not built: shards would answer it until then, and an idle directory's log shows nothing.
+
+**Tests.** `SnapshotsTest.aClusterWhoseDisksHaveAllGoneBackSaysSo` is expected to fail.
+
+**Cost.** None.
