@@ -137,6 +137,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-manual-2](tester-manual-2.md) | `evict --silent` evicted a program that had been back for half a minute | fixed |
 | [tester-manual-3](tester-manual-3.md) | Nodes that waited as copies said that they were healthy, and the manual had gaps | fixed |
 | [tester-nodes-1](tester-nodes-1.md) | a shard that could not log stopped all collection | fixed |
+| [tester-nodes-2](tester-nodes-2.md) | a leader whose disk was slower than its load never handed over | fixed |
 | [tester-nodes-3](tester-nodes-3.md) | a wide object that got shorter made every cycle give up | fixed |
 | [tester-ops-1](tester-ops-1.md) | nodes that restarted on each other's IP addresses stopped the cluster for good | fixed |
 | [tester-ops-2](tester-ops-2.md) | `why` said that no named root led to an object, though one always did | fixed |

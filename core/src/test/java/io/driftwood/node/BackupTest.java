@@ -157,13 +157,14 @@ class BackupTest {
     void soIsOneThatLacksAVoterAndALearnerWhichItMayHavePromoted() {
         start(3);
         Disks all = stopAndCopy(3);
-        DirectoryCopy third =
-                DirectoryCopy.read("n3", Storage.open(diskWith(all.of("n3")), new StoppedClock(), StorageSettings.SMALL));
-        third.logs().replaceAll((_, log) -> new DirectoryCopy.LogEnd(
-                log.term(), log.index(), log.configuration().withLearner(new Identity(2, 1)), true));
-        String why = String.valueOf(
-                assertThrows(IllegalArgumentException.class, () -> new Backup(List.of(third), Set.of("n1", "n2")))
-                        .getMessage());
+        DirectoryCopy third = DirectoryCopy.read(
+                "n3", Storage.open(diskWith(all.of("n3")), new StoppedClock(), StorageSettings.SMALL));
+        third.logs()
+                .replaceAll((_, log) -> new DirectoryCopy.LogEnd(
+                        log.term(), log.index(), log.configuration().withLearner(new Identity(2, 1)), true));
+        String why = String.valueOf(assertThrows(
+                        IllegalArgumentException.class, () -> new Backup(List.of(third), Set.of("n1", "n2")))
+                .getMessage());
         assertTrue(why.contains("more than one copy"), why);
     }
 
@@ -363,7 +364,8 @@ class BackupTest {
 
         for (ClusterStatus.Group each : cluster.status().shards()) {
             if (each.leader() != 0) continue;
-            String dryRun = cluster.command(AdminCommand.RECOVER, "" + each.id()).text();
+            String dryRun =
+                    cluster.command(AdminCommand.RECOVER, "" + each.id()).text();
             assertTrue(dryRun.contains("old copies") && !dryRun.contains("missing nodes"), dryRun);
             assertTrue(
                     cluster.command(AdminCommand.RECOVER, each.id() + " force").ok());

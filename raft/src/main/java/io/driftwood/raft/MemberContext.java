@@ -96,7 +96,9 @@ final class MemberContext {
     }
 
     boolean isHeldUpByDisk() {
-        return context.storage().trouble() != null || applier.checkpointer().isHoldingUpApplying();
+        return context.storage().trouble() != null
+                || context.storage().isFallingBehind()
+                || applier.checkpointer().isHoldingUpApplying();
     }
 
     void note(String event) {

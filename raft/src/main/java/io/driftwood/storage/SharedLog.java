@@ -104,6 +104,7 @@ final class SharedLog {
         batch.offset = unwritten.header().offset();
         batch.length = unwritten.header().length();
         batch.unpackedBytes = batch.length;
+        batch.beganNs = loop.nanoTime();
         pending.addLast(batch);
         pendingBytes += batch.unpackedBytes;
         durable = unwritten.after();
@@ -173,6 +174,7 @@ final class SharedLog {
     private WriteBuffer openBatch(Segment segment) {
         WriteBuffer batch = spareBatches.isEmpty() ? new WriteBuffer(disk, segment) : spareBatches.removeLast();
         batch.begin(segment, nextOffset);
+        batch.beganNs = loop.nanoTime();
         pending.addLast(batch);
         pendingBytes += batch.unpackedBytes;
         open = batch;
@@ -332,6 +334,11 @@ final class SharedLog {
     /** What is not durable yet, as it was before packing. */
     long pendingBytes() {
         return pendingBytes;
+    }
+
+    /** How long the oldest of that has waited. */
+    long pendingNs() {
+        return pending.isEmpty() ? 0 : loop.nanoTime() - pending.getFirst().beganNs;
     }
 
     long syncs() {

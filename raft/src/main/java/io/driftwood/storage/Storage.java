@@ -23,6 +23,8 @@ public final class Storage {
      * that there is an {@link EndRecord} by now, which earlier releases did not keep. */
     private static final String HEAD_RECORD = "head";
 
+    private static final long MAX_BEHIND_NS = 1_000_000_000;
+
     private final Loop loop;
     private final StorageSettings settings;
     private final boolean hasLostItsEnd;
@@ -239,6 +241,11 @@ public final class Storage {
     /** False while the disk is behind, full or failing. Appends are never refused, so whoever makes them must ask. */
     public boolean hasRoom() {
         return keepsUp() && log.pendingBytes() < budget.logRoomBytes(); // S9
+    }
+
+    /** S11. Whether the disk is slower than its load, so that there is no room, or soon won't be. That alone is no trouble. */
+    public boolean isFallingBehind() {
+        return log.pendingBytes() >= settings.pendingBytes() / 2 && log.pendingNs() > MAX_BEHIND_NS;
     }
 
     /** Given {@link #hasRoom}: whether an entry of this size may be appended. Ask again until it may. */

@@ -13,6 +13,7 @@ final class WriteBuffer {
     int offset;
     int length;
     int unpackedBytes;
+    long beganNs;
 
     WriteBuffer(Disk disk, Segment segment) {
         this.disk = disk;

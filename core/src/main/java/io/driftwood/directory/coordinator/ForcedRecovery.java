@@ -58,8 +58,8 @@ public final class ForcedRecovery {
                 ? "Every node is up, but some have lost their disks, or are on old copies. If their latest disks"
                 : "A node that is not heard from may be only cut off, and still serving."
                         + " If the missing nodes have stopped and";
-        request.answerText(
-                "Nothing has been done yet. " + condition + " can't be brought back, --force does this: " + explanation);
+        request.answerText("Nothing has been done yet. " + condition + " can't be brought back, --force does this: "
+                + explanation);
         return null;
     }
 
