@@ -183,7 +183,8 @@ public final class Contention {
                 quickestRoundNs = Math.min(quickestRoundNs, loop.now() - startNs);
                 // A queue that is too long would bring each of its members to the front with no time left.
                 // One round is too few to judge that by: it may have met an election.
-                long queueNs = isFirst ? 0 : quickestRoundNs * ROUNDS_PER_TURN * turnsToWait;
+                // The turn at the front has begun, and may be all but over.
+                long queueNs = isFirst ? 0 : quickestRoundNs * ROUNDS_PER_TURN * (turnsToWait - 1);
                 if (turnsToWait == 0) stopWaiting(null);
                 else if (!hasTimeAfter(queueNs)) stopWaiting(outOfTime());
                 else loop.after(pauseNs(), this::askAgain);
