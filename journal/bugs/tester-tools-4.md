@@ -10,6 +10,6 @@
 
 **Fix.** Such a directory is refused as damaged. Such a learner counts as a copy that is lacking.
 
-**Tests.** `BackupTest.aDirectoryWhoseLogHasLostItsEndIsRefused` and `soIsOneThatLacksAVoterAndALearnerWhichItMayHavePromoted`.
+**Tests.** `BackupTest.aDirectoryWhoseLogHasLostItsEndIsRefused` and `soIsOneThatLacksAVoterAndALearnerWhichItMayHavePromoted`. The tester's script exits with 0.
 
 **Cost.** None.
