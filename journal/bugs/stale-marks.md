@@ -9,7 +9,7 @@
 **Cause.** A mark says that nothing has been lost since its identity began (R4). A crash can keep one beside entries that its identity acknowledged. If that copy was then set aside,
 a recovery would not count it as lost.
 
-**Fix.** A copy that is set aside keeps only the mark of the present identity, which has acknowledged nothing.
+**Fix.** A damaged copy that is set aside keeps only the mark of the present identity, which has acknowledged nothing.
 
 **Tests.** `RaftLogTest`.
 

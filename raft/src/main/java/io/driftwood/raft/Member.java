@@ -153,7 +153,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         if (report().isKeptFor(fenceEpoch)) log.refillFor(List.of(identity().incarnation()));
         log.remember(log.committed());
         applier.close();
-        log.setAside(why, identity().incarnation());
+        log.setAsideAsLost(why, identity().incarnation());
     }
 
     /**

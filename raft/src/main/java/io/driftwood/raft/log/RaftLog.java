@@ -322,13 +322,18 @@ public final class RaftLog {
     }
 
     /**
-     * R8: goes on from nothing, but leaves the copy on the disk until it has been {@link #replaced}.
+     * As {@link #setAside}, for a copy that is lost rather than overtaken.
      *
      * @param incarnation one that has acknowledged nothing
      */
-    public void setAside(String why, long incarnation) {
+    public void setAsideAsLost(String why, long incarnation) {
         // R4. A crash may have kept an earlier mark beside entries that its identity acknowledged. Those are lost now.
         if (!refillingFor.isEmpty()) refillFor(List.of(incarnation));
+        setAside(why);
+    }
+
+    /** R8: goes on from nothing, but leaves the copy on the disk until it has been {@link #replaced}. */
+    public void setAside(String why) {
         stored.setAside(why);
         restartAt(null);
     }

@@ -19,7 +19,7 @@ class RaftLogTest {
         log.raiseTerm(1);
         log.append(1, 1, 0, new byte[1], 0, 1);
         log.keepFor(8);
-        log.setAside("it is damaged", 9);
+        log.setAsideAsLost("it is damaged", 9);
         assertEquals(List.of(9L), log.refillingFor());
     }
 }
