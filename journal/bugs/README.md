@@ -131,6 +131,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-core-1](tester-core-1.md) | one lost disk and a restart together stop a group until an operator speaks | **open** |
 | [tester-gc-1](tester-gc-1.md) | reads of a shard whose log was stuck still stopped collection | fixed |
 | [tester-gc-2](tester-gc-2.md) | a cycle whose shards were all absent was kept for ever | fixed |
+| [tester-gc-3](tester-gc-3.md) | a shard with a very slow log kept garbage from being collected anywhere | fixed |
 | [tester-kept-1](tester-kept-1.md) | a message that was kept for an idle or departed consumer stopped a small channel, and came late to the next | fixed |
 | [tester-kept-3](tester-kept-3.md) | an index build that met a limit said that it had had no effect | fixed |
 | [tester-manual-1](tester-manual-1.md) | a shard whose three nodes were put back from a backup served the past | fixed |

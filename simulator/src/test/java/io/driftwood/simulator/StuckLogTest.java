@@ -5,6 +5,7 @@ import static io.driftwood.simulator.world.World.SECOND;
 import static io.driftwood.simulator.world.World.US;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -72,6 +73,21 @@ class StuckLogTest {
         assertTrue(collectUntil(() -> partialCycles() >= 5), cluster::describe);
 
         followers.forEach(machine -> machine.disk().setHung(Set.of()));
+        long before = cluster.fullCycles();
+        assertTrue(collectUntil(() -> cluster.fullCycles() > before), cluster::describe);
+    }
+
+    /** It does answer, but too late for any cycle. Were it let in again each time, no boundary would last. */
+    @Test
+    void aVerySlowLogStaysAbsentUntilItIsQuick() {
+        List<Machine> followers = followersOf(shardApartFromCoordinator());
+        followers.forEach(machine -> machine.disk().setLatencyNs(3500 * MS, 3501 * MS));
+        assertTrue(collectUntil(() -> partialCycles() >= 1), cluster::describe);
+        long boundary = requireNonNull(cluster.cycle()).boundary().id();
+        assertFalse(
+                collectUntil(() -> requireNonNull(cluster.cycle()).boundary().id() != boundary));
+
+        followers.forEach(machine -> machine.disk().setLatencyNs(MS, 2 * MS));
         long before = cluster.fullCycles();
         assertTrue(collectUntil(() -> cluster.fullCycles() > before), cluster::describe);
     }

@@ -52,9 +52,10 @@ final class ShardStatusTracker {
             int[] shards,
             IntToLongFunction verdictTerms,
             Consumer<Map<Integer, ShardGcStatus>> done) {
-        PollRound started =
-                new PollRound(tree, command, shard -> asked(shard, command), answer -> heard(answer, command), done);
-        started.start(shards, verdictTerms, loop.nanoTime());
+        long startedNs = loop.nanoTime();
+        PollRound started = new PollRound(
+                tree, command, shard -> asked(shard, command), answer -> heard(answer, command, startedNs), done);
+        started.start(shards, verdictTerms, startedNs);
         return started;
     }
 
@@ -63,10 +64,11 @@ final class ShardStatusTracker {
         if (command.isLogged()) unloggedSinceNs.putIfAbsent(shard, loop.nanoTime());
     }
 
-    private void heard(ShardGcStatus answer, GcCommand command) {
+    private void heard(ShardGcStatus answer, GcCommand command, long askedNs) {
         latest.put(answer.shard(), answer);
         unansweredSinceNs.remove(answer.shard());
-        if (command.isLogged()) unloggedSinceNs.remove(answer.shard());
+        // A log that is always too slow would otherwise come and go, and no outage boundary would last.
+        if (command.isLogged() && !isOverdue(askedNs)) unloggedSinceNs.remove(answer.shard());
     }
 
     /** Now and then gives something to log to the suspects, and to each open shard that has long owed that, whoever asked it. */
