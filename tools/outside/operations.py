@@ -102,7 +102,8 @@ class Operations(Nemesis):
         epochs = lambda s: {group["id"]: group["epoch"] for group in s["shards"]}
         before, new = epochs(self.rig.whole), [self._add_node() for _ in gone]
         time.sleep(6)
-        command = threading.Thread(target=manual.recover_without, args=(self.rig, gone, "15s"))
+        finished = []
+        command = threading.Thread(target=lambda: finished.append(manual.recover_without(self.rig, gone, "15s")))
         command.start()
         for node in new:
             node.disk(self.dice.choice("vvs"))
@@ -114,7 +115,8 @@ class Operations(Nemesis):
         self._restart(dead)
         command.join()
         for _ in range(4):
-            if manual.recover_without(self.rig, gone, "40s"): break
+            # Once it has finished, the nodes are forgotten, and their addresses name nobody.
+            if any(finished) or manual.recover_without(self.rig, gone, "40s"): break
             asking = manual.groups_that_ask(self.rig.status())
             if asking: self.notes["asked_again"] = asking
             manual.vouch_for(self.rig, asking)
