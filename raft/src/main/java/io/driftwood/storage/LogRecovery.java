@@ -88,7 +88,13 @@ final class LogRecovery {
     }
 
     /** It also fills in the quarantine and the starts, as the log last had them. */
-    static Result of(Disk disk, List<String> segmentFiles, EndRecord end, int pageBytes, Quarantine quarantine, IntactStarts starts) {
+    static Result of(
+            Disk disk,
+            List<String> segmentFiles,
+            EndRecord end,
+            int pageBytes,
+            Quarantine quarantine,
+            IntactStarts starts) {
         try {
             return new LogRecovery(disk, pageBytes, quarantine, starts).run(segmentFiles, end.foundCopy());
         } catch (MalformedException e) {
