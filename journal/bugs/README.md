@@ -115,6 +115,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 
 | id | what went wrong | |
 |---|---|---|
+| [tester-back-2](tester-back-2.md) | an `open` that had built one index said that it had no effect | fixed |
 | [tester-calls-1](tester-calls-1.md) | a message that could not be put back was lost at an orderly close | fixed |
 | [tester-calls-2](tester-calls-2.md) | a mix of plain sends and transactions on one channel stalled | fixed |
 | [tester-calls-3](tester-calls-3.md) | messages whose lists were being read were put back in reverse order | fixed |

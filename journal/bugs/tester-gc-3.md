@@ -12,6 +12,6 @@ everything old.
 
 **Fix.** Only an answer that was logged in time ends the absence.
 
-**Tests.** `StuckLogTest.aVerySlowLogStaysAbsentUntilItIsQuick` fails without the fix.
+**Tests.** `StuckLogTest.aVerySlowLogStaysAbsentUntilItIsQuick` fails without the fix. The tester's script now exits with 0.
 
 **Cost.** Older garbage waits for as long as that log takes over two seconds, as it does for a shard that is down.

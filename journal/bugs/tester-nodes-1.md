@@ -15,7 +15,7 @@ no log for long.
 one is given something to log, twice a second. So is every shard of a stage that has lasted for two seconds, since marks and frees are
 logged too.
 
-**Tests.** `StuckLogTest` hangs two followers' disks in each of five phases. All five fail without the fix.
+**Tests.** `StuckLogTest` hangs two followers' disks in each of five phases. All five fail without the fix. The tester's script then exited with 0. [tester-gc-1](tester-gc-1.md), [2](tester-gc-2.md) and [3](tester-gc-3.md) were found by attacking this fix.
 
 **Cost.** A small entry in each shard's log twice a second during a long mark or sweep. A majority of a shard's disks that stalls for over
 two seconds in such a stage now abandons the cycle, as it did at its start. Not timed.

@@ -10,4 +10,9 @@ public final class PartlyDoneException extends DriftwoodException {
     public PartlyDoneException(String message) {
         super(message, true);
     }
+
+    public PartlyDoneException(String message, Throwable cause) {
+        this(message);
+        initCause(cause);
+    }
 }

@@ -2,9 +2,11 @@ package io.driftwood.embedded;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.ClosedException;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.PartlyDoneException;
@@ -17,6 +19,7 @@ import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.wire.Limit;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +46,39 @@ class PartlyDoneTest {
                     () -> HeapMap.open(schema, map.ref(), String.class, Tagged.class, byTag));
             assertTrue(String.valueOf(failure.getMessage()).contains("index keys of a value"));
             assertTrue(map.dropIndex("tag"));
+        }
+    }
+
+    @Test
+    void soDoesOneWhoseFunctionThrows(Driftwood heap) {
+        Schema schema = Schema.declare(heap, Tagged.class);
+        Index<Tagged, Integer> byShare = Index.of("share", Integer.class, value -> 100 / value.tags());
+        try (TypedScope scope = schema.scope();
+                var map = HeapMap.create(schema, String.class, Tagged.class)) {
+            map.put(scope, "none", new Tagged(0));
+            var failure = assertThrows(
+                    PartlyDoneException.class,
+                    () -> HeapMap.open(schema, map.ref(), String.class, Tagged.class, byShare));
+            assertInstanceOf(ArithmeticException.class, failure.getCause());
+        }
+    }
+
+    @Test
+    void noIndexIsBuiltUnlessThereIsRoomForAll(Driftwood heap) {
+        Schema schema = Schema.declare(heap, Tagged.class);
+        IntFunction<Index<Tagged, Integer>> index = number -> Index.of("index" + number, Integer.class, Tagged::tags);
+        try (TypedScope scope = schema.scope();
+                var map = HeapMap.create(schema, String.class, Tagged.class)) {
+            for (int number = 1; number < Limit.MAP_INDEXES.max(); number++) {
+                HeapMap.open(schema, map.ref(), String.class, Tagged.class, index.apply(number))
+                        .close();
+                assertTrue(map.dropIndex("index" + number));
+            }
+            assertThrows(
+                    BadArgumentException.class,
+                    () -> HeapMap.open(
+                            schema, map.ref(), String.class, Tagged.class, index.apply(100), index.apply(101)));
+            map.put(scope, "still writable", new Tagged(1));
         }
     }
 

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,16 +96,24 @@ final class Indexes<V> implements AutoCloseable {
     /** Builds those that are declared and not ready, or finishes what another program began. */
     void open(TypedScope scope, View header) {
         learn(header);
-        for (Index<V, ?> index : declared.values()) {
-            if (!index.isBuiltAtOpen) continue;
-            Stored found = named(index.name);
-            // By its number, since another program may finish this too, and build its successor.
-            if (found != null && isBeingDropped(scope, found)) dropInSteps(found);
-            // Before the steps, since it can still say that nothing has happened.
-            if (named(index.name) == null && stored.size() >= Limit.MAP_INDEXES.max())
-                throw new BadArgumentException(Limit.MAP_INDEXES.reached());
-            if (!isReady(named(index.name))) Parts.inSteps("the build of index " + index.name, () -> build(index));
-        }
+        List<Index<V, ?>> wanted =
+                declared.values().stream().filter(index -> index.isBuiltAtOpen).toList();
+        List<Stored> halfDropped = wanted.stream()
+                .flatMap(index -> Stream.ofNullable(named(index.name)))
+                .filter(found -> isBeingDropped(scope, found))
+                .toList();
+        if (halfDropped.isEmpty() && wanted.stream().allMatch(index -> isReady(named(index.name)))) return;
+        // Before any step, since only then can it say that nothing has happened.
+        long missing =
+                wanted.stream().filter(index -> named(index.name) == null).count();
+        if (stored.size() + missing + halfDropped.size() > Limit.MAP_INDEXES.max())
+            throw new BadArgumentException(Limit.MAP_INDEXES.reached());
+        Parts.inSteps("the build of the map's indexes", () -> {
+            // By their numbers, since another program may finish these too, and build their successors.
+            halfDropped.forEach(this::drop);
+            for (Index<V, ?> index : wanted) if (!isReady(named(index.name))) build(index);
+            return true;
+        });
     }
 
     private boolean isBeingDropped(TypedScope scope, Stored index) {
@@ -346,11 +355,7 @@ final class Indexes<V> implements AutoCloseable {
     boolean drop(String name) {
         reload();
         Stored target = named(name);
-        return target != null && dropInSteps(target);
-    }
-
-    private boolean dropInSteps(Stored target) {
-        return Parts.inSteps("the drop of an index", () -> drop(target));
+        return target != null && Parts.inSteps("the drop of index " + name, () -> drop(target));
     }
 
     private boolean drop(Stored target) {

@@ -74,8 +74,10 @@ final class Parts {
     static <T> T inSteps(String what, Supplier<T> steps) {
         try {
             return steps.get();
-        } catch (DriftwoodException e) {
-            throw e instanceof OutcomeUnknownException ? partlyDone(what, e) : afterSomeEffect(what, e);
+        } catch (OutcomeUnknownException e) {
+            throw partlyDone(what, e);
+        } catch (RuntimeException e) {
+            throw afterSomeEffect(what, e);
         }
     }
 
@@ -85,14 +87,13 @@ final class Parts {
         if (failure instanceof ExpiredException)
             return new ExpiredException(String.valueOf(failure.getMessage()), true);
         if (failure instanceof ClosedException) return new ClosedException(String.valueOf(failure.getMessage()), true);
-        if (failure instanceof DriftwoodException error && !error.mayHaveTakenEffect())
-            return new PartlyDoneException(
-                    what + " may be partly done, and can't be finished as it is: " + error.getMessage());
-        return failure;
+        if (failure instanceof DriftwoodException error && error.mayHaveTakenEffect()) return failure;
+        return new PartlyDoneException(
+                what + " may be partly done, and can't be finished as it is: " + failure, failure);
     }
 
     private static PartlyDoneException partlyDone(String what, DriftwoodException cause) {
-        return new PartlyDoneException(what + " may be partly done, so call it again: " + cause.getMessage());
+        return new PartlyDoneException(what + " may be partly done, so call it again: " + cause.getMessage(), cause);
     }
 
     /** Commits the batch that decides a call. Should it lose its race after the caller has been told "unknown", the call is refused. */
