@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * this, never safety.
  */
 final class ElectionTimer {
+    /** Enough to outwait a vote that is behind two syncs, each just short of the 5 s that count as hung. */
+    private static final int MAX_DOUBLINGS = 6;
+
     private final MemberContext member;
     private final RaftContext context;
     private final long electionNs;
@@ -70,7 +73,12 @@ final class ElectionTimer {
     /** Someone is a candidate. Each election that has failed gives the next one longer, in case disks are slow. */
     void electionBegan() {
         leader = null;
-        campaignIn(jittered(electionNs / 3 << Math.min(elections++, 4)));
+        campaignIn(jittered(electionNs / 3 << Math.min(elections++, MAX_DOUBLINGS)));
+    }
+
+    /** Its own election has succeeded, so the next need not be a long one. */
+    void led() {
+        elections = 0;
     }
 
     void voted() {

@@ -58,6 +58,9 @@ final class Leader implements Role {
     /** The state machine that has been told that it leads. */
     private @Nullable StateMachine serving;
 
+    /** Until when it had to keep silent for its disk. Nobody can have answered before that. */
+    private long muteNs;
+
     private long seenCommitIndex;
     private long waitingSinceNs;
     private long appendedNs;
@@ -81,6 +84,7 @@ final class Leader implements Role {
         log = member.log();
         term = log.term();
         termPosition = log.writtenPosition();
+        muteNs = context.nowNs();
         readIndex = new ReadIndex(member);
         reconfigurer = new Reconfigurer(member);
         if (recovered != null) change(recovered);
@@ -263,6 +267,7 @@ final class Leader implements Role {
         if (serving == null && machine != null && member.applier().appliedIndex() >= firstIndex) {
             serving = machine;
             member.note("leads");
+            peer.timer().led();
             machine.startLeading();
         }
         return more;
@@ -322,6 +327,10 @@ final class Leader implements Role {
 
     /** CheckQuorum (thesis 6.2): whether a majority still answers. A leader that can speak but not hear must make way. */
     boolean checkQuorum() {
+        // Its log is the longest now. Were it to step down for want of answers to nothing, it would win again, for
+        // ever.
+        if (context.storage().durable() < termPosition && context.storage().trouble() == null) muteNs = context.nowNs();
+        if (context.nowNs() - muteNs < 2 * settings.electionNs()) return true;
         int answering = 1;
         for (Progress progress : followers) if (progress.isVoter() && progress.isAnswering()) answering++;
         return answering >= log.configuration().majority();
