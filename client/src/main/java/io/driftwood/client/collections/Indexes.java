@@ -53,6 +53,9 @@ final class Indexes<V> implements AutoCloseable {
     /** The header's long: a bit for each index that is ready. */
     private static final int READY = 0;
 
+    /** B8: so that beside any number of undeclared indexes, a value may still have eight keys. */
+    private static final int MOST_SHARES = 256;
+
     private final Schema schema;
     private final Scope kept;
     private final Ref header;
@@ -221,14 +224,18 @@ final class Indexes<V> implements AutoCloseable {
 
     /** It changes nothing if it throws. */
     void update(TypedTransaction tx, List<Kept<V>> indexes, byte[] key, Version<V> old, Version<V> next) {
-        checkSize(next.value, key);
+        checkSize(next.value, key, 0);
         List<Edit> edits = new ArrayList<>();
         for (Kept<V> each : indexes) plan(tx, each, key, old, next, edits);
         apply(tx, edits);
     }
 
-    /** B8. It counts every index that is declared, and returns how many keys there are. */
-    private int checkSize(@Nullable V value, byte[] inMap) {
+    /**
+     * B8. It counts every index that is declared, and returns how many keys there are. The keys in any others can't be
+     * counted, so a build beside them has only a share of the limits. All such shares come to less than the limits over
+     * again, and a removal may be twice the limits, as a replacement is.
+     */
+    private int checkSize(@Nullable V value, byte[] inMap, int undeclared) {
         List<byte[]> keys = new ArrayList<>();
         for (Index<V, ?> index : declared.values()) keys.addAll(index.treeKeys(value, inMap));
         long bytes = keys.stream().mapToLong(key -> key.length).sum();
@@ -236,7 +243,19 @@ final class Indexes<V> implements AutoCloseable {
             throw new BadArgumentException(Limit.INDEX_KEYS.exceededBy(keys.size()));
         if (bytes > Limit.INDEX_KEY_BYTES.max())
             throw new BadArgumentException(Limit.INDEX_KEY_BYTES.exceededBy(bytes));
+        int shares = Math.min(MOST_SHARES, (undeclared + 1) * (undeclared + 1));
+        if (keys.size() > Limit.INDEX_KEYS.max() / shares || bytes > Limit.INDEX_KEY_BYTES.max() / shares)
+            throw new BadArgumentException("a value has too many index keys for a build beside " + undeclared
+                    + " indexes that the map was not opened with. Open it with those too, or drop them first");
         return keys.size();
+    }
+
+    /** How many of the indexes that a leaf with this tag is in have not been declared. */
+    private int countUndeclared(Context caller, long tag) {
+        if (Long.SIZE - Long.numberOfLeadingZeros(tag) > stored.size()) reload(caller);
+        return (int) stored.stream()
+                .filter(each -> (tag & each.bit) != 0 && !isDropped(each) && !declared.containsKey(each.name))
+                .count();
     }
 
     /** B8: for a write that was too much for a request. Returns whether it may be less now. */
@@ -310,8 +329,9 @@ final class Indexes<V> implements AutoCloseable {
         TreeNode leaf = map.await(map.read(new Source(tx), key, Fetch.<V>alone().path(type)));
         if ((leaf.tag() & bit) != 0) return leaf.high();
         List<HeapEntry<byte[], V>> entries = entries(tx, leaf);
+        int undeclared = countUndeclared(tx, leaf.tag());
         int keys = 0;
-        for (HeapEntry<byte[], V> entry : entries) keys += checkSize(entry.value(), entry.key());
+        for (HeapEntry<byte[], V> entry : entries) keys += checkSize(entry.value(), entry.key(), undeclared);
         // So many look-ups might never be done by the deadline.
         if (keys > Limit.INDEX_KEYS.max()) {
             SmallerLeaves.halve(tx, mapMerger, leaf);
