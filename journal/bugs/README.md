@@ -135,6 +135,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-gc-3](tester-gc-3.md) | a shard with a very slow log kept garbage from being collected anywhere | fixed |
 | [tester-kept-1](tester-kept-1.md) | a message that was kept for an idle or departed consumer stopped a small channel, and came late to the next | fixed |
 | [tester-kept-3](tester-kept-3.md) | an index build that met a limit said that it had had no effect | fixed |
+| [tester-kept-5](tester-kept-5.md) | indexes that were built one by one could make an entry too large to remove | fixed |
 | [tester-manual-1](tester-manual-1.md) | a shard whose three nodes were put back from a backup served the past | fixed |
 | [tester-manual-2](tester-manual-2.md) | `evict --silent` evicted a program that had been back for half a minute | fixed |
 | [tester-manual-3](tester-manual-3.md) | Nodes that waited as copies said that they were healthy, and the manual had gaps | fixed |
@@ -181,6 +182,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [hung-stop](hung-stop.md) | a node whose disk hung did not end on SIGTERM | fixed |
 | [locks-behind-a-send](locks-behind-a-send.md) | a commit held its locks while it waited behind a send | fixed |
 | [long-pieces](long-pieces.md) | three pieces of collection took tens of milliseconds | fixed |
+| [mute-leader](mute-leader.md) | with one member down and one slow disk, a group never kept a leader | fixed |
 | [open-read-verdict](open-read-verdict.md) | The simulator took what an open read held for garbage | fixed |
 | [put-back-order](put-back-order.md) | a message that is put back can reach a rival consumer, and after a later one | **open** |
 | [quarantine-record](quarantine-record.md) | the list of files that are set aside could outgrow a record | fixed |
@@ -195,6 +197,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [slow-failover](slow-failover.md) | a failover took more round trips than it needs | fixed |
 | [snapshots-of-a-group](snapshots-of-a-group.md) | a group whose members were all started on snapshots served the past, beside the rest | fixed |
 | [stale-marks](stale-marks.md) | a copy that was set aside kept the marks of earlier identities | fixed |
+| [standing-queue](standing-queue.md) | when writes are slow, transactions on a few shared objects queue until their deadline | **open** |
 | [starved-reader](starved-reader.md) | a leader never got to read its log for its followers | fixed |
 | [stranded-messages](stranded-messages.md) | a message that was taken for an abandoned receive was lost at an expiry or an exit | fixed |
 | [whole-cluster-snapshot](whole-cluster-snapshot.md) | a cluster whose disks have all gone back in time goes on unnoticed | **open** |

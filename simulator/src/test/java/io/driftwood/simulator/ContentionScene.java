@@ -41,16 +41,23 @@ final class ContentionScene implements AutoCloseable {
     private static final int SHARDS = 3;
 
     final World world = new World(null);
-    final SeededRandom random = new SeededRandom(1);
-    private final SimulatedNetwork net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(5 * MS));
+    final SeededRandom random;
+    final Cluster cluster;
+    private final SimulatedNetwork net;
     private final ShadowShards shadows = new ShadowShards(world, Tuning.PRODUCTION.collector());
-    private final Cluster cluster = new Cluster(world, net, random.split(), Tuning.PRODUCTION, shadows, SHARDS);
 
     final Program program;
     private int running;
     private boolean isOver;
 
     ContentionScene(int cellCount) {
+        this(cellCount, 5 * MS, 1);
+    }
+
+    ContentionScene(int cellCount, long latencyNs, long seed) {
+        random = new SeededRandom(seed);
+        net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(latencyNs));
+        cluster = new Cluster(world, net, random.split(), Tuning.PRODUCTION, shadows, SHARDS);
         assertTrue(world.runUntil(() -> cluster.openShards().length == SHARDS, 10 * SECOND));
         Driftwood maker = connect(net.addHost("maker", Link.Role.PROGRAM).start(random.split()));
         await(maker.scope().async().transact(tx -> {
@@ -106,12 +113,18 @@ final class ContentionScene implements AutoCloseable {
 
     /** Calls of one kind, and how they fared. */
     final class Calls {
+        private final Program caller;
         private final Function<AsyncScope, CompletableFuture<?>> call;
         private final List<Long> tookMs = new ArrayList<>();
         int refused;
         int unknown;
 
         Calls(Function<AsyncScope, CompletableFuture<?>> call) {
+            this(program, call);
+        }
+
+        Calls(Program caller, Function<AsyncScope, CompletableFuture<?>> call) {
+            this.caller = caller;
             this.call = call;
         }
 
@@ -131,7 +144,7 @@ final class ContentionScene implements AutoCloseable {
             if (isOver) return;
             running++;
             long startNs = world.nowNs();
-            Scope scope = program.client.scope();
+            Scope scope = caller.client.scope();
             var _ = call.apply(scope.async()).whenComplete((_, failure) -> {
                 running--;
                 scope.close();

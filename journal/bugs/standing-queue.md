@@ -1,0 +1,44 @@
+# standing-queue: when writes are slow, transactions on a few shared objects queue until their deadline
+
+**Status.** Open. It breaks promises 7, 13 and 19.
+
+**Found by** torture, seed 913, on 8 cores of a busy machine.
+
+**How it showed.** A survey took 1,809 ms while a node was paused, and a write 1,911 ms while a program was. Both began 1.2 s before the fault, and
+stood in a queue that had been there for seconds. The ledger's median followed the probes' plain writes, with or without a fault:
+
+| median plain write, ms | 4 | 5 | 15 | 27 | 33 |
+|---|---|---|---|---|---|
+| median transaction, ms | 11 to 15 | 12 to 19 | 320 to 410 | 1,100 to 1,450 | 1,340 to 1,450 |
+
+The 15 is while the queue of the 27 was draining. Each fault then added about 0.4 to 0.6 s, for the election or for the paused program's claims to lapse.
+
+**Cause.** A turn at an object is a read, two rounds, the delivery of the decision and a round of claims: about four writes' time. Torture asks
+about 12 transactions a second of each bank's four accounts, and few can overlap. With writes of about 25 ms that is more than can be done one after another. The queue then grows to the length of
+the deadline, and the excess is refused. Turns are fair: of 1,516 in the simulator, 36 ended in a conflict.
+
+The simulator has no machine to blame, and shows the same with one such bank and no fault. Each column is three seeds of 60 s, with 2,140 calls:
+
+| plain write, ms | 5 | 13 | 16 | about 21 | 26 |
+|---|---|---|---|---|---|
+| longest, ms | 160 | 437 | 774 | 1,705 | 1,856 |
+| refused | 0 | 0 | 0 | 1 | 54 |
+
+With writes of 13 ms, the longest was 896 ms when nodes were paused, and 601 when a program was. With 16, a paused program cost one call 1,051.
+
+**Fix.** None. These were tried with writes of 26 ms, on 1,438 calls:
+
+| | refused | done, in over 1 s |
+|---|---|---|
+| as it is | 42 | 349 |
+| claim as soon as a queue is met | 45 | 283 |
+| claim after eight conflicts | 55 | 313 |
+| commits without locks pass the queue | 43 | 313 |
+| the next in line asks four times as often | 25 | 215 |
+
+None keeps a promise, and the last adds writes just when they are slow. To refuse sooner would shorten the waits, and fail calls that now succeed.
+It would take a shorter turn, such as a read that waits in the shard for the decision and brings the turn with it.
+
+**Tests.** `LedgerWaitsTest` passes with writes of 13 ms, and is expected to fail with 30.
+
+**Cost.** None.
