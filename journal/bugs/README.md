@@ -195,6 +195,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [shards-7](shards-7.md) | `get` could show a committed object as a reserved blank | fixed |
 | [shifted-wide-object](shifted-wide-object.md) | shifting the references of a very wide object often enough stops cycles | **open** |
 | [slow-failover](slow-failover.md) | a failover took more round trips than it needs | fixed |
+| [slow-learner](slow-learner.md) | a learner of a busy shard gained slowly on its log, or not at all | fixed |
 | [snapshots-of-a-group](snapshots-of-a-group.md) | a group whose members were all started on snapshots served the past, beside the rest | fixed |
 | [stale-marks](stale-marks.md) | a copy that was set aside kept the marks of earlier identities | fixed |
 | [standing-queue](standing-queue.md) | when writes are slow, transactions on a few shared objects queue until their deadline | **open** |

@@ -34,6 +34,12 @@ final class Progress {
     /** A byte of log takes far longer to apply than a byte of a checkpoint does to load. */
     private static final int REPLAY_COST = 3;
 
+    /**
+     * A learner gets a fresh copy if its backlog is so many times the state, and over this fraction of the least log that is
+     * worth a checkpoint.
+     */
+    private static final int LONG_BACKLOG = 8;
+
     private enum State {
         /** It is not known where the logs match, so one append goes at a time. */
         PROBE,
@@ -85,6 +91,11 @@ final class Progress {
     private long earnedBytes;
 
     private long earnedIndex;
+
+    /** The entry that a fresh copy must include, once one is wanted, or 0. */
+    private long freshCopyIndex;
+
+    private boolean hasHadFreshCopy;
     private long sentNs;
     private long entriesSentNs;
     private long heardNs;
@@ -116,6 +127,7 @@ final class Progress {
         sender = member.sender();
         cursor = context.newCursor(log);
         settledIndex = nextIndex - 1;
+        earnedIndex = log.lastIndex();
         heardNs = context.nowNs();
     }
 
@@ -193,6 +205,7 @@ final class Progress {
         if (successor != null) return false;
         if (nextIndex <= log.baseIndex()) goBackTo(log.baseIndex());
         check(settledIndex < nextIndex && nextIndex <= log.lastIndex() + 1, "what is in flight is in the leader's log");
+        if (context.clock().isTick() && !isVoter()) skipLongBacklog();
         boolean more = switch (state) {
             case PROBE -> sentIndex() == settledIndex && sendEntries(urgent);
             case REPLICATE -> hasWindow() && sendEntries(urgent);
@@ -257,10 +270,26 @@ final class Progress {
      * So it gets the log as fast as that grows, and its backlog at a third of the pace of a snapshot.
      */
     private boolean mayCatchUp() {
-        long from = Math.clamp(earnedIndex, log.baseIndex(), log.lastIndex());
-        earnedBytes = Math.min(settings.appendBytes(), earnedBytes + log.bytes(from, log.lastIndex()));
+        // All of the growth counts, however large its steps. What did not could outrun the pace.
+        earnedBytes += log.bytes(Math.max(earnedIndex, sentIndex()), log.lastIndex());
+        earnedBytes = Math.min(earnedBytes, log.bytes(sentIndex(), log.lastIndex()));
         earnedIndex = log.lastIndex();
         return earnedBytes > 0 || context.catchUp().allows();
+    }
+
+    /**
+     * A busy group with a small state has far more log than state, and no checkpoint is due until it has. This is done only
+     * once: a learner that is slow to take a copy would have a long backlog after each, whereas it gains on the log.
+     */
+    private void skipLongBacklog() {
+        if (hasHadFreshCopy || state != State.REPLICATE || !isAnswering()) return;
+        long backlogBytes = log.bytes(sentIndex(), applier.appliedIndex());
+        if (backlogBytes <= settings.checkpointLogBytes() / LONG_BACKLOG
+                || backlogBytes <= LONG_BACKLOG * applier.checkpointBytes()) return;
+        if (freshCopyIndex <= sentIndex()) freshCopyIndex = applier.appliedIndex();
+        if (log.checkpointIndex() < freshCopyIndex) applier.checkpointer().request();
+        else beginSnapshot(log.checkpointIndex());
+        hasHadFreshCopy = state == State.SNAPSHOT;
     }
 
     private boolean advanceSnapshot(SnapshotSender running) {
@@ -366,5 +395,6 @@ final class Progress {
         snapshot = null;
         state = State.PROBE;
         snapshotEndedNs = context.nowNs();
+        earnedIndex = log.lastIndex();
     }
 }

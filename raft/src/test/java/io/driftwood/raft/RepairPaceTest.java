@@ -8,9 +8,9 @@ import org.junit.jupiter.api.Test;
 
 /** R3: how fast a member is brought up to date. The group logs about 45 KB a second throughout. */
 class RepairPaceTest {
-    private static final long NO_CHECKPOINTS = 1L << 30;
+    static final long NO_CHECKPOINTS = 1L << 30;
 
-    private static Cluster cluster(long copyBytesPerSecond, long checkpointLogBytes) {
+    static Cluster cluster(long copyBytesPerSecond, long checkpointLogBytes) {
         ReplicationSettings small = ReplicationSettings.SMALL;
         var settings = new ReplicationSettings(
                 small.heartbeatNs(),
@@ -60,6 +60,38 @@ class RepairPaceTest {
     @Test
     void aLearnerGainsEvenOnALogThatGrowsFasterThanThePace() {
         assertBacklogIsPaced(60_000);
+    }
+
+    /** One entry in fifty is larger than an append, and those alone make the log grow by more than the pace. */
+    @Test
+    void aLearnerGainsOnALogOfLargeEntries() {
+        Cluster cluster = cluster(12_000, NO_CHECKPOINTS);
+        cluster.run(1000);
+        double expectedMs = 1000.0 * cluster.node(1).storage().writtenBytes() / (12_000 / 3.0);
+        cluster.place(0, 1, 2, 4);
+        long ms = catchUpMs(cluster, 4);
+        assertTrue(ms < 1.2 * expectedMs, ms + " ms, against " + expectedMs);
+    }
+
+    /** The state is about 4 KB, and the log that no checkpoint covers yet would take over half a minute. */
+    @Test
+    void aLearnerGetsAFreshCopyInPlaceOfALogManyTimesAsLong() {
+        Cluster cluster = cluster(60_000, 1 << 20);
+        cluster.run(18_000);
+        cluster.place(0, 1, 2, 4);
+        long ms = catchUpMs(cluster, 4);
+        assertTrue(ms < 3000, ms + " ms");
+        cluster.settle();
+    }
+
+    /** So much is logged while it takes a copy that another would seem worth it, and so on for ever. */
+    @Test
+    void aSlowLearnerGetsOnlyOneFreshCopy() {
+        Cluster cluster = cluster(1500, 256 << 10);
+        cluster.run(4000);
+        cluster.place(0, 1, 2, 4);
+        cluster.run(15_000);
+        assertTrue(cluster.history.restores <= 2, cluster.history.restores + " copies");
     }
 
     @Test

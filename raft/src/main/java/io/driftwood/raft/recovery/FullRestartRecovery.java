@@ -186,14 +186,15 @@ public final class FullRestartRecovery {
         if (member.isHalted()) return;
         RecoveryReport leader = reports.get(leaderNode());
         if (leader != null) {
-            if (!isRemoved(own, leader)) return;
-            if (member.mayYieldTo(leader.configuration().epoch())) {
+            if (!member.mayYieldTo(leader.configuration().epoch())) {
+                // R8. A learner may be dropped with only the older epoch's part of the log. It can neither go nor
+                // come back until that has been compared, and only one that recovers is.
+                if (!own.isRecovering()
+                        && !own.from().equals(leader.configuration().on(self)))
+                    member.newIncarnation("the group has gone on without it");
+            } else if (isRemoved(own, leader)) {
                 log.remember(leader.committed());
                 member.remove();
-            } else if (!own.isRecovering()) {
-                // R8. A learner may have only the older epoch's part of the log, and only one that recovers is
-                // compared.
-                member.newIncarnation("the group has gone on without it");
             }
             return;
         }
