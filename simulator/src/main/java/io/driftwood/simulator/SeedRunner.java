@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
@@ -84,7 +85,7 @@ public final class SeedRunner {
         AtomicLong next = new AtomicLong(firstSeed);
         List<Thread> workers = new ArrayList<>();
         for (int i = 0; i < threads; i++) {
-            workers.add(Thread.ofPlatform().stackSize(STACK_BYTES).start(() -> {
+            workers.add(start(() -> {
                 for (long seed = next.getAndIncrement(); seed - firstSeed < seeds; seed = next.getAndIncrement()) {
                     if (add(runChecked(seed)) >= maxFailures) return;
                 }
@@ -93,6 +94,10 @@ public final class SeedRunner {
         for (Thread worker : workers) worker.join();
         summarize((System.nanoTime() - startNs) / 1e9, threads);
         return failures.isEmpty() && runs == seeds;
+    }
+
+    private static Thread start(Runnable task) {
+        return Thread.ofPlatform().stackSize(STACK_BYTES).start(task);
     }
 
     private SeedResult runChecked(long seed) {
@@ -133,6 +138,12 @@ public final class SeedRunner {
 
     /** Runs one seed. With no detail asked for, a failure shows its faults and its last moments. */
     public boolean replay(long seed, Detail detail) {
+        // The check of a long history needs as deep a stack here as it had when the seed was first run.
+        return CompletableFuture.supplyAsync(() -> runAndReport(seed, detail), SeedRunner::start)
+                .join();
+    }
+
+    private boolean runAndReport(long seed, Detail detail) {
         ArrayDeque<String> last = new ArrayDeque<>();
         List<String> earlier = new ArrayList<>();
         SeedResult result = detail != Detail.NONE
