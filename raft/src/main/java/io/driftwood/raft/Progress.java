@@ -208,11 +208,18 @@ final class Progress {
         if (context.clock().isTick() && !isVoter()) skipLongBacklog();
         boolean more = switch (state) {
             case PROBE -> sentIndex() == settledIndex && sendEntries(urgent);
-            case REPLICATE -> hasWindow() && sendEntries(urgent);
+            case REPLICATE -> replicate(urgent);
             case SNAPSHOT -> advanceSnapshot(Objects.requireNonNull(snapshot));
         };
         if (context.clock().isTick()) heartbeat();
         return more;
+    }
+
+    /** The log can grow by a voter's append in every turn, so a learner that is to gain needs twice as much. */
+    private boolean replicate(boolean urgent) {
+        for (int appends = isVoter() ? 1 : 2 * CATCH_UP_FRACTION; appends > 0; appends--)
+            if (!hasWindow() || !sendEntries(urgent)) return false;
+        return true;
     }
 
     private void heartbeat() {

@@ -73,6 +73,17 @@ class RepairPaceTest {
         assertTrue(ms < 1.2 * expectedMs, ms + " ms, against " + expectedMs);
     }
 
+    /** Each turn of the leader adds more to the log than one of a learner's small appends holds. */
+    @Test
+    void aLearnerGainsOnALeaderWithLongTurns() {
+        var cluster = new Cluster(1, 4, 3, ReplicationSettings.SMALL.withSizes(256, NO_CHECKPOINTS, 1 << 10, 1 << 20));
+        cluster.run(1000);
+        cluster.node(1).turnNs = 8_000_000;
+        cluster.place(0, 1, 2, 4);
+        long ms = catchUpMs(cluster, 4);
+        assertTrue(ms < 1000, ms + " ms");
+    }
+
     /** The state is about 4 KB, and the log that no checkpoint covers yet would take over half a minute. */
     @Test
     void aLearnerGetsAFreshCopyInPlaceOfALogManyTimesAsLong() {

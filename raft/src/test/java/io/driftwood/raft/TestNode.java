@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class TestNode {
     final int id;
     long diskDelayNs;
+    long turnNs = 10_000;
 
     /** What it had applied when its disk was last up to date. A member may apply entries that only others have synced. */
     long durableCount;
@@ -82,7 +83,7 @@ final class TestNode {
             task.run();
             if (turnDue) return;
             turnDue = true;
-            cluster.after(10_000, this::endTurn);
+            cluster.after(turnNs, this::endTurn);
         }
 
         private void endTurn() {
