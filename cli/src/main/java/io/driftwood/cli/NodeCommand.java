@@ -38,6 +38,9 @@ final class NodeCommand implements Runnable {
     /** Ten seconds of this may go to handing over. */
     private static final Duration MAX_STOP = Duration.ofSeconds(30);
 
+    /** The log may be on the disk that hangs. */
+    private static final Duration MAX_LAST_WORDS = Duration.ofSeconds(2);
+
     private static final int EXIT_BROKEN = 70;
 
     /** With less, one large entry could take the room that is kept for checkpoints. */
@@ -176,7 +179,7 @@ final class NodeCommand implements Runnable {
         Server server = Server.start(settings);
         Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> die(thrown));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            Thread.ofPlatform().daemon().start(NodeCommand::dieIfStillStopping);
+            after(MAX_STOP, NodeCommand::dieOfSlowStop);
             server.close();
             Runtime.getRuntime().halt(0); // a stop that was asked for is a success
         }));
@@ -188,22 +191,36 @@ final class NodeCommand implements Runnable {
     }
 
     /** A disk that hangs would keep the process for ever. To the cluster this is a crash, and it leaves no seal. */
-    private static void dieIfStillStopping() {
-        try {
-            Thread.sleep(MAX_STOP);
-            die(new TimeoutException("it has not stopped within " + MAX_STOP.toSeconds() + " s. Its disk may hang"));
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
+    private static void dieOfSlowStop() {
+        die(new TimeoutException("it has not stopped within " + MAX_STOP.toSeconds() + " s. Its disk may hang"));
     }
 
     /** A node that has broken an invariant could give wrong answers. Dead, it only costs time. */
     private static void die(Throwable thrown) {
         try {
+            after(MAX_LAST_WORDS, () -> Runtime.getRuntime().halt(EXIT_BROKEN));
+        } finally {
+            logAndHalt(thrown); // even if there is no memory for a thread
+        }
+    }
+
+    private static void logAndHalt(Throwable thrown) {
+        try {
             LoggerFactory.getLogger(Server.class).error("the node cannot go on, and stops at once", thrown);
         } finally {
             Runtime.getRuntime().halt(EXIT_BROKEN);
         }
+    }
+
+    private static void after(Duration delay, Runnable task) {
+        Thread.ofPlatform().daemon().start(() -> {
+            try {
+                Thread.sleep(delay);
+                task.run();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        });
     }
 
     /** Parses the file's settings as flags, followed by the real flags. */

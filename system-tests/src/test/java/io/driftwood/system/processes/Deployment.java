@@ -42,7 +42,7 @@ final class Deployment implements AutoCloseable {
         return directory.resolve("data-" + node);
     }
 
-    private Path logFile(int node) {
+    Path logFile(int node) {
         return directory.resolve("log-" + node);
     }
 

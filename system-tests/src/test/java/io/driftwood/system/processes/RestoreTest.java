@@ -17,11 +17,17 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.system.Commands;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -202,7 +208,7 @@ class RestoreTest extends ClusterCase {
     void aNodeWhoseDiskHangsEndsWhenItIsToldToAndLeavesNoSeal() throws Exception {
         Deployment nodes = deploy(1, 2, 3);
         Path pipe = directory().resolve("pipe");
-        assertEquals(0, new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor());
+        makePipe(pipe);
         Files.move(pipe, nodes.data(1).resolve("record-end-0"), StandardCopyOption.ATOMIC_MOVE);
         try (Driftwood heap = nodes.connect()) {
             await("the disk to hang", () -> {
@@ -213,6 +219,27 @@ class RestoreTest extends ClusterCase {
         nodes.stop(1);
         assertEquals(70, nodes.awaitExit(1));
         assertFalse(Files.exists(nodes.data(1).resolve("stopped")));
+    }
+
+    @Test
+    void soDoesOneWhoseOutputHangs() throws Exception {
+        Deployment nodes = closing(new Deployment(directory(), lowestPort()));
+        makePipe(nodes.logFile(1));
+        try (var pipe = FileChannel.open(nodes.logFile(1), StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            nodes.start("old", 1, 2, 3);
+            driftwood().succeeds("init --cluster old --wait 90s --seeds " + nodes.seeds());
+            nodes.awaitWell(3);
+            // It fills the pipe, which nobody reads, and ends when that is closed.
+            var filling = new FutureTask<>(() -> pipe.write(ByteBuffer.allocate(4 << 20)));
+            Thread.ofPlatform().daemon().start(filling);
+            assertThrows(TimeoutException.class, () -> filling.get(2, TimeUnit.SECONDS));
+            nodes.stop(1);
+            assertEquals(70, nodes.awaitExit(1));
+        }
+    }
+
+    private static void makePipe(Path path) throws IOException, InterruptedException {
+        assertEquals(0, new ProcessBuilder("mkfifo", path.toString()).start().waitFor());
     }
 
     private void refusesBadBackups(Deployment nodes) throws IOException {
