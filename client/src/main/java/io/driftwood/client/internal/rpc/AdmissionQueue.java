@@ -80,6 +80,8 @@ final class AdmissionQueue {
         final long busyBeforeNs;
         int answers;
         int answersToNewWork;
+        int reads;
+        int readsOnTarget;
         int leastOutstanding;
         long leastReadNs = Long.MAX_VALUE;
         long leastWriteNs = Long.MAX_VALUE;
@@ -88,6 +90,17 @@ final class AdmissionQueue {
             this.busyBeforeNs = busyBeforeNs;
             this.startNs = startNs;
             leastOutstanding = outstanding;
+        }
+
+        void noteReads(int count, long roundTripNs) {
+            reads += count;
+            if (roundTripNs < TARGET_NS) readsOnTarget += count;
+            leastReadNs = Math.min(leastReadNs, roundTripNs);
+        }
+
+        /** Most of them. A few slip through a leader that is full, whose writes are slow for the queue that we made. */
+        boolean areReadsQuickerThan(long writeNs) {
+            return 2 * readsOnTarget > reads && leastReadNs < writeNs / 8;
         }
     }
 
@@ -183,7 +196,7 @@ final class AdmissionQueue {
         interval.answersToNewWork += frame.newWork;
         interval.leastOutstanding = Math.min(interval.leastOutstanding, outstanding);
         if (frame.writes) interval.leastWriteNs = Math.min(interval.leastWriteNs, roundTripNs);
-        else interval.leastReadNs = Math.min(interval.leastReadNs, roundTripNs);
+        else interval.noteReads(frame.size(), roundTripNs);
         // There may be no further answer for a long time, and the next burst must not be taken for this queue.
         if (outstanding == 0 && state == State.QUEUEING) enter(State.FLOWING, nowNs);
         if (nowNs - interval.startNs < INTERVAL_NS) return;
@@ -210,10 +223,9 @@ final class AdmissionQueue {
         // What is slow with the least window is not of this program's making, and a larger one would get more done. But
         // in an overload it is of all programs' making, unless only writes are slow: one sync serves any number.
         boolean isLeast = state != State.FLOWING && window == MIN_WINDOW;
-        // A full loop makes writes slow too, and a read may slip between two of its turns. More work would lengthen
-        // them.
+        // A full loop makes writes slow too, and more work would only lengthen its turns.
         boolean hasTimeToSpare = backlog.busyNs - interval.busyBeforeNs < elapsedNs / 2;
-        boolean areReadsQuick = hasTimeToSpare && interval.leastReadNs < Math.min(TARGET_NS, leastNs / 8);
+        boolean areReadsQuick = hasTimeToSpare && interval.areReadsQuickerThan(leastNs);
         if (isLeast || areReadsQuick) loadedFloorNs = leastNs;
         if (isLeast && areReadsQuick) floorNs = leastNs;
         window = windowFor(state == State.QUEUEING ? Math.max(floorNs, loadedFloorNs) : floorNs);

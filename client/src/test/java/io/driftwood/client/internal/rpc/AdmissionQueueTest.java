@@ -34,6 +34,17 @@ class AdmissionQueueTest {
         assertEquals(mostPerTurn(MS, MS), mostPerTurn(18 * MS, MS));
     }
 
+    @Test
+    void aFewQuickReadsAreNoSignOfASlowDisk() {
+        AdmissionQueue queue = new AdmissionQueue(new Backlog(0), 0);
+        for (long nowNs = MS; nowNs <= 600 * MS; nowNs += MS) {
+            long tookNs = nowNs > 300 * MS ? 100 * MS : MS;
+            queue.answered(frame(false, nowNs - (nowNs % (10 * MS) == 0 ? MS : tookNs)), UNDER_WAY, nowNs);
+            queue.answered(frame(true, nowNs - tookNs), UNDER_WAY, nowNs);
+        }
+        assertEquals(mostPerTurn(MS, 0), queue.mostThisTurn(Integer.MAX_VALUE));
+    }
+
     /** After 300 ms of quick answers, and 300 in which writes take so long. */
     private static int mostPerTurn(long writeNs, long busyNsPerMs) {
         Backlog backlog = new Backlog(0);
