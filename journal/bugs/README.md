@@ -192,6 +192,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [recovery-4](recovery-4.md) | a directory that had been forced on without could free what the new one's programs held | fixed |
 | [recovery-5](recovery-5.md) | two programs could get one id, after the directory had been forced twice | fixed |
 | [resealed-copy](resealed-copy.md) | a node that was started on an incomplete copy sealed it as complete | fixed |
+| [running-program-snapshot](running-program-snapshot.md) | a program that was left running while every node went back to a snapshot was answered from the past | fixed |
 | [shards-7](shards-7.md) | `get` could show a committed object as a reserved blank | fixed |
 | [shifted-wide-object](shifted-wide-object.md) | shifting the references of a very wide object often enough stops cycles | **open** |
 | [slow-failover](slow-failover.md) | a failover took more round trips than it needs | fixed |

@@ -13,8 +13,11 @@ this would stop every restart after a power cut, which must need no operator. No
 
 - A witness is up to a heartbeat and a second behind, so a step back that is shorter than that is not seen.
 - A group that recovers before it hears from a witness serves the past until it does: for a heartbeat, or for as long as the directory is down.
-- A program that was left running is no witness. Its id may be given out again, and its handles may name other objects. It could be expired at its next renewal, if each carried
-  a place in the directory's log. That was not built: shards would answer it until then, and an idle directory's log shows nothing.
+- A program that was left running [is a witness too](running-program-snapshot.md), for itself alone: its word stops no group, since it may lie. No group serves it that lacks what it saw there.
+  Another shard may, until the next renewal or call that shows it up, in these cases:
+  - Every group that could tell is out of its reach for over 2 s. To wait longer would let one group that stays down stop all the others (R7).
+  - The shard was founded after the snapshots, in both pasts, so it has had no restart to show.
+  - The groups that could tell have each had three more full restarts before they hear from it, which is all that a lineage remembers.
 
 **Tests.** `SnapshotsTest.aClusterWhoseDisksHaveAllGoneBackSaysSo` is expected to fail.
 

@@ -176,9 +176,14 @@ public final class Driftwood implements AutoCloseable {
         return Duration.ofNanos(engine.loop.nanoTime() - renewedNs);
     }
 
-    /** What the cluster's status calls this program, and an operator evicts it by. It changes when the client rejoins. */
+    /** What the cluster's status calls this program, and an operator evicts it by. A rejoin takes a new one. */
     public int programId() {
         return membership.current().id();
+    }
+
+    /** How often the client has joined again. Its id can't tell: a cluster that has gone back to snapshots gives ids out twice. */
+    public int rejoins() {
+        return membership.current().rejoins();
     }
 
     /** The listener runs on the client's loop, each time that it has joined again after an expiry. It must not block. */

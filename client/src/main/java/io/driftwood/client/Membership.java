@@ -31,7 +31,7 @@ final class Membership {
 
     private volatile boolean closed;
 
-    record Joined(Connection connection, int id, Scope automatic) {
+    record Joined(Connection connection, int id, int rejoins, Scope automatic) {
         Engine engine() {
             return connection.engine;
         }
@@ -40,7 +40,7 @@ final class Membership {
     /** On the connection's loop, once it has joined. */
     Membership(Connection first, Options options) {
         this.options = options;
-        current = adopt(first);
+        current = adopt(first, 0);
     }
 
     static CallFuture<Void> join(Connection connection, Options options) {
@@ -51,12 +51,12 @@ final class Membership {
         return joined;
     }
 
-    private Joined adopt(Connection connection) {
+    private Joined adopt(Connection connection, int rejoins) {
         Engine engine = connection.engine;
         engine.isClientClosed = () -> closed;
         if (options.rejoins && connection.hasOwnLoop()) engine.onExpiry = this::expired;
         Scope automatic = new Scope(HandleOwner.automatic(engine), Options.nanos(options.deadline));
-        return new Joined(connection, engine.program.id(), automatic);
+        return new Joined(connection, engine.program.id(), rejoins, automatic);
     }
 
     /** The latest to have joined, even if it has expired since. */
@@ -123,7 +123,7 @@ final class Membership {
             if (closed) return;
             next.engine.program.inheritMessages(orphans);
             orphans = List.of();
-            current = adopt(next);
+            current = adopt(next, current.rejoins + 1);
             joining = null;
             rejoined.complete(null);
         }

@@ -10,6 +10,7 @@ import io.driftwood.platform.Link;
 import io.driftwood.platform.Loop;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Milestone;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.OutageBoundary;
 import io.driftwood.wire.Outcome;
@@ -18,6 +19,7 @@ import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.PingMessage;
 import io.driftwood.wire.message.PongMessage;
+import io.driftwood.wire.message.ProgramHeader;
 import io.driftwood.wire.message.RelayMessage;
 import io.driftwood.wire.message.RelayedMessage;
 import java.util.ArrayList;
@@ -90,7 +92,7 @@ final class Stage implements Loop {
         openShards(3);
         Writer joined = frame(MessageType.JOINED, 0).i64(one(MessageType.JOIN).number());
         OutageBoundary.NONE.write(joined.i32(PROGRAM).i64(1234).i64(600_000));
-        joined.bytes(fence);
+        Milestone.NONE.write(joined.bytes(fence));
         deliver(1, joined);
         heap = result(embedded.connected());
     }
@@ -276,7 +278,7 @@ final class Stage implements Loop {
                 if (isAnswered) answer(at, new PongMessage(ping.link(), ping.sentNs(), 0).frame(new Writer(), 0));
                 return true;
             }
-            if (type.sender() == MessageType.Sender.PROGRAM) in.skip(12);
+            if (type.sender() == MessageType.Sender.PROGRAM) new ProgramHeader().read(in);
             Sent frame = new Sent(at, type, group, in.rest());
             boolean isPing = type == MessageType.READ && frame.requests().isEmpty();
             if (!isPing && type != MessageType.RENEW) return sent.add(frame);

@@ -26,6 +26,7 @@ import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.CycleStatus;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Milestone;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
@@ -50,6 +51,7 @@ public final class ServerNode implements Actor {
     private final NodeContext self;
     private final ClusterMembership membership;
     private final EarlyFrames early;
+    private final ProgramWitnesses witnesses;
     private final ProgramHeader header = new ProgramHeader();
     private final TermCheckMessage termCheck = new TermCheckMessage();
     private @Nullable CopyGate gate;
@@ -68,6 +70,7 @@ public final class ServerNode implements Actor {
                 settings, loop, network, Storage.open(disk, loop, settings.storage()), host.budget(), this::handle);
         membership = new ClusterMembership(self, host, observer);
         early = new EarlyFrames(loop);
+        witnesses = new ProgramWitnesses(loop);
     }
 
     public void start() {
@@ -160,16 +163,30 @@ public final class ServerNode implements Actor {
         if (keys != null && !keys.isValid(program, header.key()))
             throw new MalformedException("that is not the key of program " + program + " in this cluster");
         Coordinator coordinator = forDirectory ? membership.coordinator() : null;
-        if (coordinator != null) coordinator.fromProgram(type, program, from, body);
-        else if (keys == null || forDirectory) membership.redirect(from, group);
-        else programToShard(type, group, program, keys, from, body);
+        Milestone seen = header.seen();
+        if (coordinator != null) {
+            if (!witnesses.turnAway(group(group), program, seen, from))
+                coordinator.fromProgram(type, program, from, body);
+        } else if (keys == null || forDirectory) membership.redirect(from, group);
+        else programToShard(type, group, program, seen, keys, from, body);
     }
 
-    private void programToShard(MessageType type, int group, int program, ProgramKeys keys, Link from, Reader body) {
+    private void programToShard(
+            MessageType type,
+            int group,
+            int program,
+            @Nullable Milestone seen,
+            ProgramKeys keys,
+            Link from,
+            Reader body) {
         Shard shard = ledShard(group);
-        if (shard == null)
-            keepOrRedirect(group, from, body, kept -> programToShard(type, group, program, keys, from, kept));
-        else if (type == MessageType.FENCE)
+        if (shard == null) {
+            keepOrRedirect(group, from, body, kept -> programToShard(type, group, program, seen, keys, from, kept));
+            return;
+        }
+        if (witnesses.turnAway(group(group), program, seen, from)) return;
+        if (seen != null) shard.keepInformed(program, from, seen);
+        if (type == MessageType.FENCE)
             shard.fence(program, from, keys.unseal(FenceMessage.read(body).fence()));
         else shard.fromProgram(type, program, from, body);
     }

@@ -9,13 +9,16 @@ import io.driftwood.platform.MemoryBudget.Account;
 import io.driftwood.platform.MemoryBudget.Priority;
 import io.driftwood.platform.MemoryBudget.Use;
 import io.driftwood.raft.Group;
+import io.driftwood.raft.log.LogPosition;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Milestone;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Routes;
 import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.CommittedMessage;
 import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.FenceAckMessage;
 import io.driftwood.wire.message.MarkAckMessage;
@@ -61,6 +64,7 @@ final class RequestHandler {
     private final Reader peek = new Reader();
     private final Account readAccount;
     private final Writer out = new Writer();
+    private final Writer progress = new Writer();
     private final ReadMessage readMessage = new ReadMessage();
     private final WriteMessage writeMessage = new WriteMessage();
     private final ReplyMessage reply = new ReplyMessage();
@@ -76,6 +80,10 @@ final class RequestHandler {
     static final class ClientConnection {
         Link link;
         long lastProposed;
+
+        /** F7: null unless the program keeps track. */
+        @Nullable
+        Milestone told;
 
         /** Frames that have not run yet. A tiny one can cost milliseconds, so their bytes are no bound. */
         int readsWaiting;
@@ -128,6 +136,21 @@ final class RequestHandler {
             case WATCH -> watches.receive(program, from, WatchMessage.read(body));
             default -> throw new MalformedException(type + " is not for a shard");
         }
+    }
+
+    /** It goes by the program's word, and not by what was sent, which may have been lost. */
+    void keepInformed(int program, Link from, Milestone seen) {
+        ClientConnection client = state.collector.isFenced(program) ? null : admit(program, from);
+        if (client != null) client.told = seen;
+    }
+
+    private void inform(@Nullable ClientConnection client, Link to) {
+        if (client == null || client.told == null) return;
+        LogPosition committed = group.committed();
+        Milestone reached = new Milestone(committed.epoch(), committed.past(), committed.index());
+        if (!reached.isAfter(client.told)) return;
+        client.told = reached;
+        to.send(new CommittedMessage(reached).frame(progress, shard));
     }
 
     private MessageType servedAs(MessageType type, boolean isEmpty) {
@@ -204,6 +227,7 @@ final class RequestHandler {
         FrameKind kind = type == MessageType.IMMUTABLE_READ || wasPassed ? FrameKind.IMMUTABLE_READ : FrameKind.READ;
         requests += interpreter.run(
                 body, program, kind, out, number, collector.clientRoots(program), Integer.MAX_VALUE, null);
+        inform(clients.get(program), from);
         from.send(out);
         out.reset(MAX_IDLE_BYTES);
         interpreter.passedOn().send(program, routes);
@@ -230,8 +254,12 @@ final class RequestHandler {
         ClientSession session = state.sessions.get(program);
         if (session != null && number <= session.lastWrite) {
             // Q3 again. Applying a repeat forgets the outage boundary, and then answers it.
-            if (state.collector.boundary().lacksProgram(program)) propose(program, client, body);
-            else state.sessions.resend(session, number, from);
+            if (state.collector.boundary().lacksProgram(program)) {
+                propose(program, client, body);
+            } else {
+                inform(client, from);
+                state.sessions.resend(session, number, from);
+            }
             return;
         }
         // Keep repeats, and frames that have overtaken another, out of the log. The program sends them again.
@@ -288,6 +316,7 @@ final class RequestHandler {
         ClientConnection client = clients.get(program);
         if (client == null) return null;
         client.writesWaiting--;
+        inform(client, client.link);
         return client.link;
     }
 

@@ -12,6 +12,7 @@ import io.driftwood.raft.Group;
 import io.driftwood.raft.StateMachine;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Milestone;
 import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Referrer;
@@ -55,6 +56,11 @@ public final class Shard implements StateMachine {
     /** Takes the body of a frame whose program and key have been checked. A member that does not lead ignores it. */
     public void fromProgram(MessageType type, int program, Link from, Reader body) {
         if (leader != null) leader.fromProgram(type, program, from, body);
+    }
+
+    /** F7: the program has seen so much, and is to be told of more before any answer that may show it. */
+    public void keepInformed(int program, Link from, Milestone seen) {
+        if (leader != null) leader.handler.keepInformed(program, from, seen);
     }
 
     /** T5: takes the fence that a program was given when it joined, whose seal has been checked. */

@@ -2,6 +2,7 @@ package io.driftwood.embedded;
 
 import io.driftwood.server.Server;
 import io.driftwood.server.ServerSettings;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,10 @@ public final class EmbeddedNode {
     public synchronized void resume() {
         if (resumed != null) resumed.complete(null);
         resumed = null;
+    }
+
+    Path data() {
+        return settings.data();
     }
 
     synchronized boolean isRunning() {

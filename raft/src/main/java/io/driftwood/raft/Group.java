@@ -1,5 +1,6 @@
 package io.driftwood.raft;
 
+import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
 
 /** A replicated log, as its {@link StateMachine} sees it. Consensus stays behind this interface. */
@@ -19,6 +20,11 @@ public interface Group {
 
     /** How many times an operator has forced this group on, at the risk of losing its latest entries. At most 15. */
     int epoch();
+
+    /** How far this member's own log is known to be committed. */
+    default LogPosition committed() {
+        return LogPosition.START;
+    }
 
     /**
      * Whether {@link #propose} would accept an entry now. It would not while enough are on their way already, so a

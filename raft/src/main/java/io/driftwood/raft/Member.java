@@ -179,7 +179,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
 
     void witnessed(LogPosition position, int node) {
         if (position.configuration().epoch() != fenceEpoch || isHalted()) return;
-        if (position.contradicts(log.positionAt(log.commitIndex()))) {
+        if (position.contradicts(committed())) {
             shared.setNodeWithOtherPast(node);
             halt();
         } else {
@@ -466,18 +466,12 @@ final class Member implements Group, FullRestartRecovery.Seeker {
             return "it stays on the disk, since the node has too little memory";
         if (role instanceof Follower follower && follower.refusedBytes() > 0)
             return "its disk has no room for a copy of " + Math.ceilDiv(follower.refusedBytes(), 1 << 20) + " MB";
-        if (recovery == null) return mending();
+        if (recovery == null) return shared.mending();
         String problem = recovery.problem();
         String why = log.whySetAside();
         return problem.isEmpty() || why == null
                 ? problem
                 : problem + "; its own copy is kept but not used, because " + why;
-    }
-
-    private String mending() {
-        String damage = log.checkpointDamage();
-        if (damage == null) damage = context.storage().logDamage();
-        return damage == null ? "" : "a file does not read back, and is being replaced from memory: " + damage;
     }
 
     void note(String event) {
@@ -554,6 +548,11 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     @Override
     public int epoch() {
         return log.configuration().epoch();
+    }
+
+    @Override
+    public LogPosition committed() {
+        return log.positionAt(log.commitIndex());
     }
 
     @Override

@@ -101,6 +101,12 @@ final class MemberContext {
                 || applier.checkpointer().isHoldingUpApplying();
     }
 
+    String mending() {
+        String damage = log.checkpointDamage();
+        if (damage == null) damage = context.storage().logDamage();
+        return damage == null ? "" : "a file does not read back, and is being replaced from memory: " + damage;
+    }
+
     void note(String event) {
         LOG.info("Group {}, member {}, term {}: {}", group, identity(), Terms.raftTerm(log.term()), event);
     }

@@ -2,7 +2,7 @@ package io.driftwood.wire;
 
 /**
  * The types of frame. A frame is {@code type:u8 group:u16} and then a body. The group is a shard, or 0 for the
- * directory. A frame {@link Sender#PROGRAM from a program} has {@code program:i32 key:i64} before its body.
+ * directory. A frame {@link Sender#PROGRAM from a program} has a {@code ProgramHeader} before its body.
  *
  * <p>Each body has a class named after its type, in {@code io.driftwood.wire.message}: JOIN's is {@code JoinMessage}.
  */
@@ -25,6 +25,8 @@ public enum MessageType implements Coded {
     WAKE(10, Sender.NODE),
     FENCE(44, Sender.PROGRAM),
     FENCE_ACK(45, Sender.NODE),
+    COMMITTED(51, Sender.NODE),
+    RESTARTED(52, Sender.NODE),
 
     // A program and the directory
     JOIN(13, Sender.ANYONE),

@@ -24,7 +24,7 @@ final class Reopening<T> {
     private volatile Held<T> held;
     private boolean closed;
 
-    private record Held<T>(int program, T parts) {}
+    private record Held<T>(int rejoins, T parts) {}
 
     /** @param open reads with the scope, and keeps handles of its own on the collection that has this header */
     Reopening(
@@ -35,7 +35,7 @@ final class Reopening<T> {
         this.open = open;
         this.close = close;
         try (TypedScope scope = schema.scope()) {
-            held = new Held<>(heap.programId(), open.apply(scope, header));
+            held = new Held<>(heap.rejoins(), open.apply(scope, header));
         }
     }
 
@@ -43,12 +43,12 @@ final class Reopening<T> {
     T get(@Nullable Context caller) {
         Held<T> now = held;
         NamedRoot root = name.root();
-        return root == null || now.program == heap.programId() ? now.parts : reopen(root, caller);
+        return root == null || now.rejoins == heap.rejoins() ? now.parts : reopen(root, caller);
     }
 
     /** Callers open it side by side, so that each waits only for its own deadline. The first to finish is kept. */
     private T reopen(NamedRoot root, @Nullable Context caller) {
-        int program = heap.programId();
+        int rejoins = heap.rejoins();
         T fresh;
         try (TypedScope scope = schema.in(Parts.scopeFor(heap, caller))) {
             Ref header = scope.raw().getRoot(root.name());
@@ -59,10 +59,10 @@ final class Reopening<T> {
             fresh = open.apply(scope, header);
         }
         synchronized (this) {
-            if (!closed && held.program < program) {
+            if (!closed && held.rejoins < rejoins) {
                 // The old parts hold nothing now. Were they closed, a stream that still has them would be told that,
                 // and not "expired".
-                held = new Held<>(program, fresh);
+                held = new Held<>(rejoins, fresh);
                 return fresh;
             }
         }

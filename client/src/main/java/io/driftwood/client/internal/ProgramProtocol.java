@@ -41,6 +41,7 @@ import io.driftwood.wire.MessageType;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.AnswerMessage;
+import io.driftwood.wire.message.CommittedMessage;
 import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.JoinRefusedMessage;
 import io.driftwood.wire.message.JoinedMessage;
@@ -51,6 +52,7 @@ import io.driftwood.wire.message.ProvisionalReplyMessage;
 import io.driftwood.wire.message.RedirectMessage;
 import io.driftwood.wire.message.RenewedMessage;
 import io.driftwood.wire.message.ReplyMessage;
+import io.driftwood.wire.message.RestartedMessage;
 import io.driftwood.wire.message.RootUpdateAckMessage;
 import io.driftwood.wire.message.RootsMessage;
 import io.driftwood.wire.message.TermCheckReplyMessage;
@@ -68,6 +70,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProgramProtocol implements Actor {
     private final ProgramLoop loop;
+    private final MessageEncoder encoder = new MessageEncoder();
     private final ProgramRouter router;
     private final ClusterMapCache maps;
     private final ShardSelector selector;
@@ -100,7 +103,6 @@ public final class ProgramProtocol implements Actor {
         this.onMap = onMap;
         this.onExpiry = onExpiry;
         loop = new ProgramLoop(platform);
-        var encoder = new MessageEncoder();
 
         router = new ProgramRouter(platform, network, this::handle, this::rerouted);
         maps = new ClusterMapCache(loop, encoder, router, seeds, cluster);
@@ -279,6 +281,8 @@ public final class ProgramProtocol implements Actor {
     private void handle(MessageType type, int group, Link from, Reader frame) {
         if (type == MessageType.EXPIRED) {
             expired(ExpiredMessage.read(frame));
+        } else if (type == MessageType.COMMITTED) {
+            encoder.seen.saw(group, CommittedMessage.read(frame).milestone());
         } else if (group == Refs.DIRECTORY || type == MessageType.MAP) {
             fromDirectory(type, from, frame);
         } else {
@@ -308,6 +312,7 @@ public final class ProgramProtocol implements Actor {
                 JoinedMessage joined = JoinedMessage.read(in);
                 if (lease.awaits(joined)) {
                     sessions.carry(joined.fence());
+                    encoder.seen.saw(Refs.DIRECTORY, joined.milestone());
                     lease.joined(from, joined);
                     router.identify(joined.program(), joined.key());
                 }
@@ -315,6 +320,7 @@ public final class ProgramProtocol implements Actor {
             case JOIN_REFUSED -> lease.refused(JoinRefusedMessage.read(in));
             case RENEWED -> {
                 lease.heard(from);
+                if (isRunning()) sessions.rollCall.answered(Refs.DIRECTORY);
                 RenewedMessage renewed = RenewedMessage.read(in);
                 sessions.shortages.update(renewed.shortages());
                 maps.heardOf(from, renewed.mapVersion());
@@ -334,6 +340,7 @@ public final class ProgramProtocol implements Actor {
             case PASSED_REPLY -> dispatcher.passedReply(session.shard, PassedReplyMessage.read(in), in);
             case TERM_CHECK_REPLY -> session.termChecked(from, termCheckReply.read(in));
             case REDIRECT -> session.redirected(from, RedirectMessage.read(in));
+            case RESTARTED -> sessions.rollCall.restarted(session.shard, from, RestartedMessage.read(in), lease::speak);
             case FENCE_ACK -> session.fenced(from);
             case MARK_ACK -> roots.report().acknowledged(session.shard, from, MarkAckMessage.read(in));
             case ROOT_UPDATE_ACK ->

@@ -144,7 +144,16 @@ final class LeaseManager {
             if (lease.link == null) lease.link = to;
         }
         long key = host.keyOf(program.id());
-        send(to, new JoinedMessage(nonce, program.id(), key, program.lease().minMs(), state.boundary(), sealedFence()));
+        send(
+                to,
+                new JoinedMessage(
+                        nonce,
+                        program.id(),
+                        key,
+                        program.lease().minMs(),
+                        state.boundary(),
+                        sealedFence(),
+                        proposals.committed()));
     }
 
     private byte[] sealedFence() {

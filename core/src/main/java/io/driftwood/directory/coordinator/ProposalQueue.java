@@ -4,6 +4,8 @@ import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.directory.DirectoryRecord;
 import io.driftwood.raft.Group;
+import io.driftwood.raft.log.LogPosition;
+import io.driftwood.wire.Milestone;
 import io.driftwood.wire.Writer;
 import java.util.ArrayDeque;
 
@@ -48,5 +50,10 @@ final class ProposalQueue {
     void applied() {
         check(!proposed.isEmpty(), "a leader applies only what it has proposed");
         proposed.remove().run();
+    }
+
+    Milestone committed() {
+        LogPosition committed = group.committed();
+        return new Milestone(committed.epoch(), committed.past(), committed.index());
     }
 }

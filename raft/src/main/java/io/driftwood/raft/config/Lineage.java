@@ -45,6 +45,17 @@ public record Lineage(List<Recovery> recoveries) {
         return false;
     }
 
+    /** The mark of the latest recovery up to that index, or 0 if there was none or it is forgotten. */
+    public int markAt(long index) {
+        for (int i = recoveries.size() - 1; i >= 0; i--)
+            if (recoveries.get(i).index() <= index) return recoveries.get(i).mark();
+        return 0;
+    }
+
+    public boolean remembers(long index) {
+        return recoveries.size() < MAX_RECOVERIES || recoveries.getFirst().index() <= index;
+    }
+
     void write(Writer out) {
         out.list(recoveries, Recovery::write);
     }

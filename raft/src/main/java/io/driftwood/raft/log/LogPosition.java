@@ -1,6 +1,7 @@
 package io.driftwood.raft.log;
 
 import io.driftwood.raft.config.Configuration;
+import io.driftwood.raft.config.Lineage;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
 import java.util.Comparator;
@@ -28,6 +29,23 @@ public record LogPosition(long index, int term, Configuration configuration) {
     private boolean excludes(LogPosition other) {
         return (index <= other.index && term > other.term)
                 || configuration.lineage().misses(other.configuration.lineage(), index);
+    }
+
+    public int epoch() {
+        return configuration.epoch();
+    }
+
+    /** Tells apart logs that have gone on from different recoveries, and so use the same indexes. */
+    public int past() {
+        return configuration.lineage().markAt(index);
+    }
+
+    /** F7: whether a log that is committed up to here is sure to lack that place. A later epoch has an operator's leave to. */
+    public boolean lacks(int itsEpoch, int itsPast, long itsIndex) {
+        if (itsEpoch != epoch()) return itsEpoch > epoch();
+        if (itsIndex == START.index) return false;
+        Lineage lineage = configuration.lineage();
+        return itsIndex > index || (lineage.remembers(itsIndex) && lineage.markAt(itsIndex) != itsPast);
     }
 
     public void write(Writer out) {

@@ -191,6 +191,12 @@ public final class ShadowShards implements AutoCloseable {
         return all;
     }
 
+    /** For a cluster that is meant to go back in time. Its members must then replay their logs from the start. */
+    public void forgetAll() {
+        for (Shadow shadow : shadows.values()) shadow.shard.close();
+        shadows.clear();
+    }
+
     @Override
     public void close() {
         for (Shadow shadow : shadows.values()) shadow.shard.close();

@@ -1,13 +1,19 @@
 package io.driftwood.wire.message;
 
 import io.driftwood.wire.MessageType;
+import io.driftwood.wire.Milestone;
 import io.driftwood.wire.Reader;
 import io.driftwood.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /** What a frame {@link MessageType.Sender#PROGRAM from a program} has before its body. A flyweight. */
 public final class ProgramHeader {
+    /** In the program's id, it says that a milestone follows the key. */
+    private static final int IS_WITNESS = 1 << 31;
+
     private int program;
     private long key;
+    private @Nullable Milestone seen;
 
     public ProgramHeader set(int program, long key) {
         this.program = program;
@@ -16,11 +22,24 @@ public final class ProgramHeader {
     }
 
     public ProgramHeader read(Reader in) {
-        return set(in.i32(), in.i64());
+        int id = in.i32();
+        set(id & ~IS_WITNESS, in.i64());
+        return having((id & IS_WITNESS) == 0 ? null : Milestone.read(in));
+    }
+
+    public ProgramHeader having(@Nullable Milestone seen) {
+        this.seen = seen;
+        return this;
     }
 
     public void write(Writer out) {
-        out.i32(program).i64(key);
+        out.i32(seen == null ? program : program | IS_WITNESS).i64(key);
+        if (seen != null) seen.write(out);
+    }
+
+    /** F7: the latest that the frame's group has told the program, or null if the program keeps no track. */
+    public @Nullable Milestone seen() {
+        return seen;
     }
 
     public int program() {

@@ -6,9 +6,11 @@ import io.driftwood.wire.message.MessageBody;
 import io.driftwood.wire.message.ProgramHeader;
 
 /**
- * Turns a message into a frame, with the program's id and key where the message calls for them.
+ * Turns a message into a frame, with the program's id and key, and what it has seen of the group, where the message calls for them.
  */
 public final class MessageEncoder {
+    public final Milestones seen = new Milestones();
+
     private final Writer out = new Writer(1024);
     private final ProgramHeader header = new ProgramHeader();
 
@@ -24,7 +26,8 @@ public final class MessageEncoder {
 
     public Writer frame(Writer buffer, int group, MessageBody body) {
         buffer.begin(body.type(), group);
-        if (body.type().sender() == MessageType.Sender.PROGRAM) header.write(buffer);
+        if (body.type().sender() == MessageType.Sender.PROGRAM)
+            header.having(seen.of(group)).write(buffer);
         body.write(buffer);
         return buffer;
     }

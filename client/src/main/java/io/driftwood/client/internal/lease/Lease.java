@@ -121,7 +121,7 @@ public final class Lease {
     }
 
     /** Says what the state calls for. */
-    private void speak() {
+    public void speak() {
         coordinator.tryToReach(this::speakTo);
     }
 

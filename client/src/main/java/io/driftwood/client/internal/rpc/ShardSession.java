@@ -441,10 +441,17 @@ public final class ShardSession implements LeaderLocator.Pinger {
         gaveAway = false;
         if (wasSilent) resend();
         if (queued() > 0 || anyListener(SessionListener::hasWork)) sessions.flushSoon(this);
+        sessions.rollCall.answered(shard);
+    }
+
+    /** The leader has dropped all that it was sent, and would now take it. */
+    void sendAgain(Link leader) {
+        forget(link -> true);
+        if (!locator.isSilent()) resend();
+        heard(leader);
     }
 
     public void redirected(Link from, RedirectMessage redirect) {
-
         boolean wasLeader = from == locator.leader();
         if (wasLeader) forget(link -> link == from);
         // While leadership changes hands, two members can point at each other. Then wait for the search.

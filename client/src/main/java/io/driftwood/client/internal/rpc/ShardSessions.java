@@ -47,6 +47,7 @@ public final class ShardSessions {
     byte[] fence = {};
 
     public final KnownShortages shortages;
+    public final RollCall rollCall;
 
     final RequestsInFlight inFlight = new RequestsInFlight();
     final Backlog backlog;
@@ -60,6 +61,7 @@ public final class ShardSessions {
         this.encoder = encoder;
         this.locators = locators;
         shortages = new KnownShortages(loop);
+        rollCall = new RollCall(loop, this, encoder.seen);
     }
 
     /** Gives every session a listener. The layers above call this as they are made, before there is a session. */

@@ -1,0 +1,85 @@
+package io.driftwood.node;
+
+import io.driftwood.directory.status.StatusFormat;
+import io.driftwood.platform.Link;
+import io.driftwood.platform.Loop;
+import io.driftwood.raft.Group;
+import io.driftwood.raft.log.LogPosition;
+import io.driftwood.wire.Milestone;
+import io.driftwood.wire.Refs;
+import io.driftwood.wire.Writer;
+import io.driftwood.wire.message.CommittedMessage;
+import io.driftwood.wire.message.ExpiredMessage;
+import io.driftwood.wire.message.RestartedMessage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * F7: turns away a program that has seen more of a group than the group now has, as when every disk has gone back to a
+ * snapshot. Its handles may name other objects here, and its id another program. A program may lie, so its word changes
+ * nothing in the cluster, not even the lease of that id.
+ */
+final class ProgramWitnesses {
+    private static final Logger LOG = LoggerFactory.getLogger(ProgramWitnesses.class);
+    private static final long CONFIRM_EVERY_NS = 2_000_000;
+    private static final long WARN_EVERY_NS = 10_000_000_000L;
+
+    private final Loop loop;
+    private final long startedNs;
+    private final Writer out = new Writer();
+    private long nextConfirmNs;
+    private long nextWarningNs;
+
+    ProgramWitnesses(Loop loop) {
+        this.loop = loop;
+        startedNs = loop.nanoTime();
+        nextConfirmNs = startedNs;
+        nextWarningNs = startedNs;
+    }
+
+    /** Whether the group's leader must drop the frame. The program sends it again until it is answered or expired. */
+    boolean turnAway(@Nullable Group leader, int program, @Nullable Milestone seen, Link from) {
+        if (leader == null || seen == null) return false;
+        LogPosition committed = leader.committed();
+        if (lacks(committed, seen)) {
+            expireOnceConfirmed(leader, program, seen, from);
+            return true;
+        }
+        Milestone reached = new Milestone(committed.epoch(), committed.past(), committed.index());
+        if (leader.id() == Refs.DIRECTORY) {
+            if (reached.isAfter(seen)) from.send(new CommittedMessage(reached).frame(out, leader.id()));
+            return false;
+        }
+        if (reached.past() == seen.past()) return false;
+        // F8: only another group may be able to tell that the program is of a time that was undone.
+        from.send(new RestartedMessage(reached, loop.nanoTime() - startedNs).frame(out, leader.id()));
+        return true;
+    }
+
+    private static boolean lacks(LogPosition committed, Milestone seen) {
+        return committed.lacks(seen.epoch(), seen.past(), seen.index());
+    }
+
+    private void expireOnceConfirmed(Group leader, int program, Milestone seen, Link from) {
+        // The members that a forced recovery left out can confirm each other, and are no judge of the later epoch.
+        if (seen.epoch() != leader.epoch() || loop.nanoTime() - nextConfirmNs < 0) return;
+        nextConfirmNs = loop.nanoTime() + CONFIRM_EVERY_NS;
+        // A deposed leader lacks what its successor has told the program, and that must expire nobody.
+        leader.confirm(() -> {
+            if (lacks(leader.committed(), seen)) expire(leader.id(), program, seen, from);
+        });
+    }
+
+    private void expire(int group, int program, Milestone seen, Link to) {
+        to.send(new ExpiredMessage(program).frame(out, group));
+        if (loop.nanoTime() - nextWarningNs < 0) return;
+        nextWarningNs = loop.nanoTime() + WARN_EVERY_NS;
+        LOG.warn(
+                "Program {} says that it saw {} commit an entry {} which it does not have, and is told that it has expired."
+                        + " If that is true, its disks have GONE BACK IN TIME, as to snapshots, and confirmed writes are lost",
+                program,
+                StatusFormat.group(group),
+                seen.index());
+    }
+}

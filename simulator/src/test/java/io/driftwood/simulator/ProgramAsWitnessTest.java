@@ -1,0 +1,243 @@
+package io.driftwood.simulator;
+
+import static io.driftwood.simulator.world.World.MS;
+import static io.driftwood.simulator.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.driftwood.client.AsyncScope;
+import io.driftwood.client.Draft;
+import io.driftwood.client.Driftwood;
+import io.driftwood.client.ExpiredException;
+import io.driftwood.client.Options;
+import io.driftwood.client.Place;
+import io.driftwood.client.Ref;
+import io.driftwood.platform.Link;
+import io.driftwood.simulator.check.ShadowShards;
+import io.driftwood.simulator.cluster.Cluster;
+import io.driftwood.simulator.cluster.Machine;
+import io.driftwood.simulator.cluster.Tuning;
+import io.driftwood.simulator.disk.SimulatedDisk;
+import io.driftwood.simulator.world.NetworkProfile;
+import io.driftwood.simulator.world.SeededRandom;
+import io.driftwood.simulator.world.SimulatedHost;
+import io.driftwood.simulator.world.SimulatedNetwork;
+import io.driftwood.simulator.world.SimulatedProcess;
+import io.driftwood.simulator.world.World;
+import io.driftwood.wire.MessageType;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** F7. A program is left running while every node goes back to a snapshot. */
+class ProgramAsWitnessTest {
+    private static final Place SHARD = Place.onShard(2);
+
+    private final World world = new World(null);
+    private final SeededRandom random = new SeededRandom(1);
+    private final SimulatedNetwork net = new SimulatedNetwork(world, random.split(), NetworkProfile.fair(MS));
+    private final ShadowShards shadows = new ShadowShards(world, Tuning.PRODUCTION.collector());
+    private final Cluster cluster = new Cluster(world, net, random.split(), Tuning.PRODUCTION, shadows, 3);
+    private final SimulatedHost host = net.addHost("old", Link.Role.PROGRAM);
+
+    @AfterEach
+    void close() {
+        cluster.close();
+        shadows.close();
+    }
+
+    /** With many writes, the shard's log has passed the place that the program saw. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200})
+    void itIsExpiredBeforeItReadsWhatWasUndone(int laterWrites) {
+        AsyncScope old = connect(host);
+        Ref counter = await(old.allocate(SHARD, Draft.of().longs(0)));
+        List<SimulatedDisk> snapshots = snapshots();
+        await(old.setLong(counter, 0, 1));
+
+        Runnable heal = net.drop(frame -> frame.from() == host);
+        restartOn(snapshots);
+        AsyncScope other = connect(net.addHost("new", Link.Role.PROGRAM));
+        for (int i = 0; i < laterWrites; i++)
+            await(other.allocate(SHARD, Draft.of().longs(7)));
+        keepFromTheDirectory();
+        heal.run();
+        assertExpired(old.getLong(counter, 0));
+    }
+
+    @Test
+    void soIsOneThatOnlyReadIt() {
+        AsyncScope old = connect(host);
+        AsyncScope writer = connect(net.addHost("writer", Link.Role.PROGRAM));
+        Ref counter = await(writer.allocate(SHARD, Draft.of().longs(0)));
+        await(writer.setRoot("counter", counter));
+        Ref same = requireNonNull(await(old.getRoot("counter")));
+        List<SimulatedDisk> snapshots = snapshots();
+        await(writer.setLong(counter, 0, 1));
+        assertEquals(1, await(old.getLong(same, 0)));
+
+        keepFromTheDirectory();
+        restartOn(snapshots);
+        assertExpired(old.getLong(same, 0));
+    }
+
+    @Test
+    void itHarmsNeitherTheObjectNorTheProgramThatNowHasItsReferenceAndId() {
+        List<SimulatedDisk> snapshots = snapshots();
+        AsyncScope old = connect(host);
+        Ref lost = await(old.allocate(SHARD, Draft.of().longs(0)));
+
+        Runnable heal = net.drop(frame -> frame.from() == host);
+        restartOn(snapshots);
+        AsyncScope other = connect(net.addHost("new", Link.Role.PROGRAM));
+        Ref object = await(other.allocate(SHARD, Draft.of().longs(7)));
+        assertEquals(lost.id(), object.id());
+        keepFromTheDirectory();
+        heal.run();
+        assertExpired(old.setLong(lost, 0, 1));
+        world.runFor(5 * SECOND);
+        assertEquals(7, await(other.getLong(object, 0)));
+    }
+
+    @Test
+    void anIdleOneIsExpiredAtItsNextRenewalIfTheDirectoryHasGoneBack() {
+        List<SimulatedDisk> snapshots = snapshots();
+        AsyncScope old = connect(host);
+        world.runFor(SECOND);
+        restartOn(snapshots);
+        assertExpired(old.getRoot("any"));
+    }
+
+    /** There are more than a lineage remembers. */
+    @Test
+    void powerCutsExpireNobody() {
+        AsyncScope old = connect(host);
+        Ref counter = await(old.allocate(SHARD, Draft.of().longs(0)));
+        for (int cuts = 1; cuts <= 5; cuts++) {
+            await(old.setLong(counter, 0, cuts));
+            for (int cut = 0; cut < cuts; cut++) cutThePower(cluster.machines());
+            assertEquals(cuts, await(old.getLong(counter, 0)));
+        }
+    }
+
+    /** It has never met that shard, which can't tell that its id is from later, and is now another's too. */
+    @Test
+    void itDoesNotTakeOverTheSessionOfTheProgramThatNowHasItsId() {
+        List<SimulatedDisk> snapshots = snapshots();
+        AsyncScope old = connect(host);
+
+        Runnable heal = net.drop(frame -> frame.from() == host);
+        restartOn(snapshots);
+        AsyncScope other = connect(net.addHost("new", Link.Role.PROGRAM));
+        Ref object = await(other.allocate(SHARD, Draft.of().longs(7)));
+        keepFromTheDirectoryFor(SECOND);
+        heal.run();
+        assertExpired(old.allocate(SHARD, Draft.of().longs(1)));
+        await(other.setLong(object, 0, 8));
+        assertEquals(8, await(other.getLong(object, 0)));
+    }
+
+    /** Only the shard where it read the reference has lost anything that it saw. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReferenceThatItReadOnAnotherShardNamesNoOtherObject(boolean hasMetTheShard) {
+        AsyncScope old = connect(host);
+        AsyncScope writer = connect(net.addHost("writer", Link.Role.PROGRAM));
+        await(writer.allocate(SHARD, Draft.of().longs(0)));
+        if (hasMetTheShard) await(old.allocate(SHARD, Draft.of().longs(0)));
+        await(writer.setRoot(
+                "first", await(writer.allocate(Place.onShard(1), Draft.of().longs(0)))));
+        List<SimulatedDisk> snapshots = snapshots();
+        keepFromTheDirectory();
+        await(writer.setRoot("lost", await(writer.allocate(SHARD, Draft.of().longs(1)))));
+        Runnable mend = net.drop(frame -> frame.from() == host && frame.group() == 2);
+        Ref lost = requireNonNull(await(old.getRoot("lost")));
+
+        Runnable heal = net.drop(frame -> frame.from() == host);
+        restartOn(snapshots);
+        AsyncScope other = connect(net.addHost("new", Link.Role.PROGRAM));
+        assertEquals(
+                lost.id(), await(other.allocate(SHARD, Draft.of().longs(7))).id());
+        mend.run();
+        heal.run();
+        assertExpired(old.getLong(lost, 0));
+    }
+
+    @Test
+    void aGroupThatIsOutOfReachHoldsUpARestartedShardOnlyOnceAndBriefly() {
+        AsyncScope old = connect(host);
+        Ref counter = await(old.allocate(SHARD, Draft.of().longs(3)));
+        keepFromTheDirectory();
+        cutThePower(cluster.machines());
+        long began = world.nowNs();
+        for (int read = 0; read < 5; read++) assertEquals(3, await(old.getLong(counter, 0)));
+        await(old.allocate(Place.onShard(3), Draft.of().longs(0)));
+        assertTrue(world.nowNs() - began < 2500 * MS);
+    }
+
+    @Test
+    void aProgramThatIsYoungerThanTheRestartWaitsForNoOtherGroup() {
+        connect(net.addHost("first", Link.Role.PROGRAM));
+        cutThePower(cluster.machines());
+        AsyncScope young = connect(host);
+        keepFromTheDirectory();
+        long began = world.nowNs();
+        await(young.allocate(SHARD, Draft.of().longs(0)));
+        assertTrue(world.nowNs() - began < 50 * MS);
+    }
+
+    private void cutThePower(List<Machine> machines) {
+        for (Machine machine : machines) machine.crash(true);
+        machines.forEach(Machine::start);
+        world.runFor(5 * SECOND);
+    }
+
+    private void keepFromTheDirectoryFor(long ns) {
+        long until = world.nowNs() + ns;
+        var _ = net.drop(frame -> frame.from() == host && frame.type() == MessageType.RENEW && world.nowNs() < until);
+    }
+
+    private void keepFromTheDirectory() {
+        var _ = net.drop(frame -> frame.from() == host && frame.type() == MessageType.RENEW);
+    }
+
+    private List<SimulatedDisk> snapshots() {
+        assertTrue(world.runUntil(cluster::isAtRest, 20 * SECOND));
+        world.runFor(SECOND);
+        return cluster.machines().stream().map(machine -> machine.disk().copy()).toList();
+    }
+
+    private void restartOn(List<SimulatedDisk> disks) {
+        for (Machine machine : cluster.machines()) machine.crash(false);
+        for (int i = 0; i < disks.size(); i++) cluster.machines().get(i).replaceDisk(disks.get(i));
+        shadows.forgetAll();
+        cluster.machines().forEach(Machine::start);
+        world.runFor(5 * SECOND);
+    }
+
+    private void assertExpired(CompletableFuture<?> call) {
+        assertInstanceOf(
+                ExpiredException.class, await(call.handle((answer, thrown) -> thrown != null ? thrown : answer)));
+    }
+
+    private AsyncScope connect(SimulatedHost on) {
+        assertTrue(world.runUntil(() -> cluster.openShards().length == 3, 10 * SECOND));
+        SimulatedProcess process = on.start(random.split());
+        Options options =
+                Options.seeds(cluster.seeds()).lease(Duration.ofHours(1)).deadline(Duration.ofSeconds(20));
+        var embedded = Driftwood.embed(options, process, process, process::wake);
+        process.begin(embedded.actor(), () -> {});
+        return await(embedded.connected()).scope().async();
+    }
+
+    private <T> T await(CompletableFuture<T> future) {
+        assertTrue(world.runUntil(future::isDone, 60 * SECOND), () -> String.valueOf(world.violation()));
+        return future.join();
+    }
+}
