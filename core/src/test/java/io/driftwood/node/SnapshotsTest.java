@@ -141,6 +141,31 @@ class SnapshotsTest {
         }
     }
 
+    /** The survivor's snapshot is of the very process that the order names, and nothing on it says that it has been obeyed. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3000})
+    void anOrderToForceAShardOnIsNotObeyedAgainByASnapshotFromBeforeIt(int pauseMs) {
+        members.subList(1, 3).forEach(cluster::kill);
+        cluster.run(5000 * MS);
+        assertTrue(cluster.command(AdminCommand.RECOVER, shard.id() + " force").ok());
+        cluster.run(10_000 * MS);
+        write();
+        List<String> later = Arrays.stream(
+                        requireNonNull(cluster.node("n1").map().shard(shard.id()))
+                                .nodes())
+                .mapToObj(cluster::addressOf)
+                .toList();
+        later.forEach(cluster::kill);
+        cluster.run(pauseMs * MS);
+        putBack(later, snapshots);
+        for (int start = 0; start < 3; start++) {
+            later.forEach(cluster::start);
+            cluster.run(5000 * MS);
+            assertStopped(shard.id(), later);
+            later.forEach(cluster::kill);
+        }
+    }
+
     /** The later node shares no group with the directory's members. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
