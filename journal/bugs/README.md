@@ -180,6 +180,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [directory-lock](directory-lock.md) | a refused opening gave up the lock on a data directory | fixed |
 | [dropped-learner](dropped-learner.md) | a learner that was dropped just after a forced recovery stayed for ever | fixed |
 | [hung-stop](hung-stop.md) | a node whose disk hung did not end on SIGTERM | fixed |
+| [left-out-forgotten](left-out-forgotten.md) | a new coordinator ran cycles beside a left-out copy whose node was silent | fixed |
 | [locks-behind-a-send](locks-behind-a-send.md) | a commit held its locks while it waited behind a send | fixed |
 | [long-pieces](long-pieces.md) | three pieces of collection took tens of milliseconds | fixed |
 | [mute-leader](mute-leader.md) | with one member down and one slow disk, a group never kept a leader | fixed |

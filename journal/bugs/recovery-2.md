@@ -14,7 +14,7 @@ nor deleted until it has been compared with that (`OvertakenCopy`). If it has mo
 runs, until `recover SHARD --force` gives it up (`LeftOutCopies`). That also holds for nodes that were thought lost, and come back. The
 directory's old copies are not kept: they hold no object. The two pasts still can't be joined ([recovery-3](recovery-3.md)).
 
-Cycles wait only for copies that the coordinator has heard of in its term.
+Cycles wait only for copies that [a coordinator has heard of](left-out-forgotten.md).
 
 **Tests.** `ForcedApartTest`, which fails without the fix, and `LeftOutTest`, under random moves and restarts. The operator of
 `RandomFaultsTest` now gives such copies up, in the runs that force a loss.

@@ -30,6 +30,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator forces a group on without nodes that are only cut off, and that programs can still reach. */
 class ForcedApartTest {
@@ -64,6 +66,47 @@ class ForcedApartTest {
         assertTrue(cluster.command(AdminCommand.RECOVER, shard.id() + " force").ok());
         assertEquals(List.of(), cluster.awaitSettled(NODES).problems());
         long full = cluster.status().fullCycles();
+        cycles(cluster.coordinator());
+        assertTrue(cluster.status().fullCycles() > full);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewCoordinatorHoldsCyclesForACopyWhoseNodeIsSilent(boolean comeBack) {
+        ShardEntry shard = map.shards().getLast();
+        List<String> cutOff = addresses(shard.nodes(), 2);
+        long object = writeOnTheSideThatIsLeftOut(shard, cutOff);
+        cluster.run(10_000 * MS);
+        assertKept(shard, cutOff, object);
+        cutOff.forEach(cluster::kill);
+        cluster.run(3000 * MS);
+        long full = cluster.status().fullCycles();
+        String old = cluster.coordinator();
+        cluster.kill(old);
+        cluster.start(old);
+        cluster.run(10_000 * MS);
+        cycles(cluster.coordinator());
+        assertEquals(full, cluster.status().fullCycles());
+        String problems = cluster.status().problems().toString();
+        assertTrue(problems.contains("No cycle runs") && problems.contains("forget"), problems);
+
+        if (comeBack) {
+            cutOff.forEach(cluster::start);
+            cycles(cluster.coordinator());
+            assertEquals(full, cluster.status().fullCycles());
+            assertKept(shard, cutOff, object);
+            assertTrue(
+                    cluster.command(AdminCommand.RECOVER, shard.id() + " force").ok());
+        } else {
+            for (var other : cluster.status().shards())
+                if (other.leader() == 0)
+                    assertTrue(cluster.command(AdminCommand.RECOVER, other.id() + " force")
+                            .ok());
+            cluster.run(60_000 * MS);
+            for (String address : cutOff)
+                assertTrue(cluster.command(AdminCommand.FORGET, address).ok());
+        }
+        cluster.run(3000 * MS);
         cycles(cluster.coordinator());
         assertTrue(cluster.status().fullCycles() > full);
     }

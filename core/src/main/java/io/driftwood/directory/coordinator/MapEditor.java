@@ -133,6 +133,7 @@ final class MapEditor {
         edits.clear();
         ClusterMap edited = strays.listIn(admitApplicants(now));
         for (Edit edit : batch) edited = edit.change.apply(edited);
+        edited = LeftOutCopies.listIn(edited, liveness);
         liveness.detectMassSilence(edited);
         PlanningTask plan = new PlanningTask(state.map(), edited, liveness.snapshot(), isCalm(now));
         planning = true;

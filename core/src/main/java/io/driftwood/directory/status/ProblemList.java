@@ -16,6 +16,7 @@ import io.driftwood.wire.ClusterStatus;
 import io.driftwood.wire.ClusterStatus.MemberState;
 import io.driftwood.wire.ClusterStatus.NodeState;
 import io.driftwood.wire.DiskStats;
+import io.driftwood.wire.LostShards.LeftOutCopy;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -108,6 +109,12 @@ final class ProblemList {
             if (member.status().isLeftOut())
                 add("Shard " + group.id() + " on node " + member.node() + ": "
                         + member.status().problem());
+        }
+        for (LeftOutCopy copy : map.lost().leftOut()) {
+            if (copy.shard() == group.id() && !liveness.isHeard(copy.node()))
+                add("No cycle runs: node " + copy.node() + ", which is silent, has writes to shard " + copy.shard()
+                        + " that a forced recovery left out. Start it, or give them up with 'driftwood forget "
+                        + copy.node() + "'.");
         }
     }
 
