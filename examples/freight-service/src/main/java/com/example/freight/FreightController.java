@@ -38,7 +38,7 @@ class FreightController {
     @PostMapping("/sailings")
     @ResponseStatus(HttpStatus.CREATED)
     void addSailing(@RequestBody Sailing sailing) {
-        if (!timetable.add(sailing)) throw new RejectedException(sailing.departure() + " is taken");
+        timetable.add(sailing);
     }
 
     @GetMapping("/terminals/{terminal}/sailings")

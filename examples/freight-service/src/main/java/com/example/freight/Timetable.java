@@ -3,6 +3,7 @@ package com.example.freight;
 import io.driftwood.client.collections.HeapEntry;
 import io.driftwood.client.collections.HeapSortedMap;
 import io.driftwood.client.collections.Range;
+import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.client.typed.TypedTransaction;
@@ -22,10 +23,12 @@ class Timetable implements AutoCloseable {
         sailings = HeapSortedMap.open(schema, "sailings", Departure.class, Sailing.class);
     }
 
-    /** False if that departure is taken already. */
-    boolean add(Sailing sailing) {
+    /** It can be repeated: to find the very same sailing is a success. Any other is shown, as it may be that one with bookings. */
+    void add(Sailing sailing) {
         try (TypedScope scope = schema.scope()) {
-            return sailings.putIfAbsent(scope, sailing.departure(), sailing) == null;
+            Handle<Sailing> found = sailings.putIfAbsent(scope, sailing.departure(), sailing);
+            Sailing there = found == null ? sailing : scope.get(found);
+            if (!there.equals(sailing)) throw new RejectedException("the timetable already has " + there);
         }
     }
 
