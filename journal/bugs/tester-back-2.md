@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by** a tester
+**Found by** two testers, on real processes. The second also showed it for a `setAll` with a null on its second page.
 
 **How it showed.** With two new indexes and room for one, `open` built the first and threw `BadArgumentException`. Running programs could
 then not write to the map. An index's function that threw did the same, with its own exception.

@@ -120,6 +120,13 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
                     header,
                     (reader, found) -> open(reader, found, declaration, declared),
                     Opened::close);
+            // Only here. A call that opens it again after an expiry must not build an index that was dropped since.
+            try {
+                opened.get(scope).indexes.buildMissing(scope);
+            } catch (RuntimeException e) {
+                opened.close();
+                throw e;
+            }
         }
     }
 
@@ -149,7 +156,7 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
             Opened<V> parts = new Opened<>(kept, header, tree, merger, indexes, new MapWriter<>(merger, indexes, type));
             undo = parts::close;
             tree.await(tree.readLevel(new Source(scope)));
-            indexes.open(scope, view);
+            indexes.learn(view);
             return parts;
         } catch (RuntimeException e) {
             undo.run();

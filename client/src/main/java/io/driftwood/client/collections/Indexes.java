@@ -97,8 +97,7 @@ final class Indexes<V> implements AutoCloseable {
     }
 
     /** Builds those that are declared and not ready, or finishes what another program began. */
-    void open(TypedScope scope, View header) {
-        learn(header);
+    void buildMissing(TypedScope scope) {
         List<Index<V, ?>> wanted =
                 declared.values().stream().filter(index -> index.isBuiltAtOpen).toList();
         List<Stored> halfDropped = wanted.stream()
@@ -136,7 +135,7 @@ final class Indexes<V> implements AutoCloseable {
         }
     }
 
-    private synchronized void learn(View header) {
+    synchronized void learn(View header) {
         for (int number = 0; number + 1 < header.refCount(); number++) {
             Ref root = header.getRef(number + 1);
             if (root == null) droppedBits |= 1L << number;
