@@ -122,6 +122,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-calls-4](tester-calls-4.md) | a move that was called off said that the heap was full | fixed |
 | [tester-calls-5](tester-calls-5.md) | a list's `set` on the client's loop threw after a second's rest | fixed |
 | [tester-client-1](tester-client-1.md) | a collection's iterator that was asked again after a refusal skipped entries | fixed |
+| [tester-client-10](tester-client-10.md) | the example rejected the repeat of its own request | fixed |
 | [tester-client-2](tester-client-2.md) | a typed receive took a message, and then claimed no effect when its client closed or expired | fixed |
 | [tester-client-3](tester-client-3.md) | changing the programs' token as the manual says locked every running program out | fixed |
 | [tester-client-4](tester-client-4.md) | one read in a transaction froze the whole client | fixed |
@@ -129,10 +130,12 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-client-6](tester-client-6.md) | a list's `readAsync` blocked on the loop, and a map that a body had closed could not split | fixed |
 | [tester-client-7](tester-client-7.md) | the example confirmed a scan with no time, and then failed every later one | fixed |
 | [tester-client-8](tester-client-8.md) | on a full heap, a transaction could not read a list whose last page was full | fixed |
+| [tester-client-9](tester-client-9.md) | after an expiry, a read built a dropped index again | fixed |
 | [tester-core-1](tester-core-1.md) | one lost disk and a restart together stop a group until an operator speaks | **open** |
 | [tester-gc-1](tester-gc-1.md) | reads of a shard whose log was stuck still stopped collection | fixed |
 | [tester-gc-2](tester-gc-2.md) | a cycle whose shards were all absent was kept for ever | fixed |
 | [tester-gc-3](tester-gc-3.md) | a shard with a very slow log kept garbage from being collected anywhere | fixed |
+| [tester-gc-4](tester-gc-4.md) | one migration out of a shard whose log was stuck stopped collection on the others | fixed |
 | [tester-kept-1](tester-kept-1.md) | a message that was kept for an idle or departed consumer stopped a small channel, and came late to the next | fixed |
 | [tester-kept-3](tester-kept-3.md) | an index build that met a limit said that it had had no effect | fixed |
 | [tester-kept-5](tester-kept-5.md) | indexes that were built one by one could make an entry too large to remove | fixed |

@@ -36,8 +36,6 @@ final class IncomingMigrations {
     void applyQuestion(MoveMessage move, Reader in) {
         int shard = move.source();
         long id = move.id();
-        // Q3: the answer may tell the absent shard of a new object.
-        if (collector.boundary().lacksShard(shard)) collector.forgetBoundary();
         Source source = sources.computeIfAbsent(shard, _ -> new Source());
         source.oldest = Math.max(source.oldest, move.oldest());
         while (!source.arrivals.isEmpty() && source.arrivals.firstKey() < source.oldest) {
@@ -47,7 +45,11 @@ final class IncomingMigrations {
         }
         switch (move.stage()) {
             case SAVE -> {
-                if (id >= source.oldest && !source.arrivals.containsKey(id)) source.arrivals.put(id, save(in));
+                if (id < source.oldest || source.arrivals.containsKey(id)) return;
+                // Q3: the answer tells the absent shard of a new object. No other answer does, and a shard whose log
+                // is stuck asks again without end.
+                if (collector.boundary().lacksShard(shard)) collector.forgetBoundary();
+                source.arrivals.put(id, save(in));
             }
             case SHORTEN -> {
                 var shortcut = MoveMessage.Shortcut.read(in);

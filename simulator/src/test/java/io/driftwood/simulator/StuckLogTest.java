@@ -96,10 +96,7 @@ class StuckLogTest {
     @Test
     void aProgramThatReadsItBreaksNoBoundary() {
         int stuck = shardApartFromCoordinator();
-        SimulatedProcess process = net.addHost("program", Link.Role.PROGRAM).start(random.split());
-        var embedded = Driftwood.embed(Options.seeds(cluster.seeds()), process, process, process::wake);
-        process.begin(embedded.actor(), () -> {});
-        AsyncScope scope = await(embedded.connected()).scope().async();
+        AsyncScope scope = scopeOfNewProgram();
         Ref old = await(scope.allocate(Place.onShard(stuck), Draft.of().longs(7)));
         followersOf(stuck).forEach(machine -> machine.disk().setHung(EnumSet.allOf(Disk.IoQueue.class)));
         assertTrue(collectUntil(() -> partialCycles() >= 1), cluster::describe);
@@ -111,6 +108,39 @@ class StuckLogTest {
             assertTrue(collectUntil(() -> partialCycles() >= before + 2), cluster::describe);
             assertEquals(boundary, requireNonNull(cluster.cycle()).boundary().id());
         }
+    }
+
+    /** Q3. It can't log the answer, so it asks for as long as it is stuck. */
+    @Test
+    void norDoesAMigrationFromItThatIsLeftHalfDone() {
+        int stuck = shardApartFromCoordinator();
+        List<Machine> followers = followersOf(stuck);
+        int healthy = shardWhere(members -> !members.containsAll(followers));
+        AsyncScope scope = scopeOfNewProgram();
+        Ref object = await(scope.allocate(Place.onShard(stuck), Draft.of().longs(7)));
+        long before = objectsOn(healthy);
+        var _ = scope.migrate(object, Place.onShard(healthy));
+        assertTrue(world.runUntil(() -> objectsOn(healthy) > before, SECOND));
+        followers.forEach(machine -> machine.disk().setHung(EnumSet.allOf(Disk.IoQueue.class)));
+        assertTrue(collectUntil(() -> partialCycles() >= 1), cluster::describe);
+
+        long boundary = requireNonNull(cluster.cycle()).boundary().id();
+        assertFalse(
+                collectUntil(() -> requireNonNull(cluster.cycle()).boundary().id() != boundary));
+    }
+
+    private long objectsOn(int shard) {
+        return shadows.objects()
+                .longStream()
+                .filter(ref -> Refs.shard(ref) == shard)
+                .count();
+    }
+
+    private AsyncScope scopeOfNewProgram() {
+        SimulatedProcess process = net.addHost("program", Link.Role.PROGRAM).start(random.split());
+        var embedded = Driftwood.embed(Options.seeds(cluster.seeds()), process, process, process::wake);
+        process.begin(embedded.actor(), () -> {});
+        return await(embedded.connected()).scope().async();
     }
 
     @Test
