@@ -159,6 +159,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-raft-2](tester-raft-2.md) | a power cut stopped a shard until an operator spoke, though no disk was lost | fixed |
 | [tester-raft-3](tester-raft-3.md) | the tests' operators helped any group that asked | fixed |
 | [tester-raft-4](tester-raft-4.md) | a log that had lost its tail counted as a witness | fixed |
+| [tester-raft-5](tester-raft-5.md) | a log and its end record that had both lost their tails counted as a witness | fixed |
 | [tester-record-7](tester-record-7.md) | a program that expired, joined again and later exited still lost the messages that it had kept | fixed |
 | [tester-record-8](tester-record-8.md) | after an expiry, a channel's only consumer got later messages while an earlier one was held back | fixed |
 | [tester-record-9](tester-record-9.md) | every named collection stops while the roots' shard is out of reach | **open** |

@@ -14,7 +14,8 @@ the write would have left.
 puts back a last batch that the log lacks. A batch over 2 MB, or one for which there is no room, is recorded after its sync instead, with no copy. A log that still ends before its record counts as a
 lost disk, and so does one whose record is gone. The record is read back and mended like any file, and `restore` refuses such a directory. So `recover` and `status` no longer have a proviso for a log's end.
 
-What still passes is a disk whose log and record have both gone back, or whose last batch and its copy are both garbled. That is byte for byte what an earlier power cut could have left: an old copy of the disk.
+What still passes is a disk whose log and record have both gone back. That is byte for byte what an earlier power cut could have left: an old copy of the disk.
+A last batch that is garbled together with its copy is [tester-raft-5](tester-raft-5.md).
 
 Cheaper ways were weighed:
 

@@ -37,7 +37,8 @@ public record NodeReport(
             writeNodes(status.members(), out);
             writeNodes(status.voters(), out);
             out.i64(status.lastIndex()).i64(status.appliedIndex());
-            out.bool(status.whole()).bool(status.caughtUp()).bool(status.settled());
+            out.bool(status.whole()).bool(status.endInDoubt());
+            out.bool(status.caughtUp()).bool(status.settled());
             writeNodes(status.waitingFor(), out);
             writeNodes(status.witnesses(), out);
             out.string(status.problem()).string(status.loss());
@@ -61,6 +62,7 @@ public record NodeReport(
                     in.list(Reader::i32),
                     in.i64(),
                     in.i64(),
+                    in.bool(),
                     in.bool(),
                     in.bool(),
                     in.bool(),

@@ -110,6 +110,56 @@ class RefilledDiskTest {
         assertEquals(Action.FORCE_WITH_LOSS, step.action());
     }
 
+    /** A power cut can leave the same bytes, so it restarts unaided, and is trusted again once it has caught up. */
+    @Test
+    void norDoesOneWhoseLastBatchIsDamagedWithItsRecord() {
+        damageTheLastBatchOfN2();
+        cluster.start("n3");
+        // It must still know after another restart.
+        cluster.start("n2");
+        cluster.run(1000 * MS);
+        cluster.kill("n2");
+        cluster.start("n2");
+        RemovalPlan.Step step = planToRemoveN1();
+        assertTrue(member("n2").whole() && member("n2").lastIndex() < committed);
+        assertEquals(Action.FORCE_WITH_LOSS, step.action());
+        assertTrue(step.text().contains("last write to the disk of node 2"), step.text());
+    }
+
+    @Test
+    void butThatOneDoesOnceItHasCaughtUp() {
+        damageTheLastBatchOfN2();
+        TestCluster.SEEDS.forEach(cluster::start);
+        cluster.awaitSettled(3);
+        cluster.destroy("n1");
+        cluster.kill("n3");
+        cluster.start("n3");
+        assertEquals(Action.FORCE, planToRemoveN1().action());
+    }
+
+    /** Stops every node. Only n1 and n2 had that batch, and the shard has committed an entry of it. */
+    private void damageTheLastBatchOfN2() {
+        cluster.kill("n3");
+        cluster.run(1000 * MS);
+        cluster.send(cluster.coordinator(), Role.OPERATOR, ask(AdminCommand.COLLECT, ""));
+        long before = member("n2").lastIndex();
+        awaitClosely(() -> member("n2").lastIndex() > before);
+        Map<String, byte[]> files = new TreeMap<>();
+        cluster.files("n2").forEach((name, bytes) -> files.put(name, bytes.clone()));
+        awaitClosely(() -> member("n1").appliedIndex() > before);
+        committed = member("n1").appliedIndex();
+        cluster.kill("n1");
+        cluster.kill("n2");
+        cluster.files("n2").forEach((name, bytes) -> {
+            int changed = Arrays.mismatch(files.getOrDefault(name, bytes), bytes);
+            if (changed >= 0) bytes[changed] ^= 1;
+        });
+    }
+
+    private static Writer ask(AdminCommand command, String arguments) {
+        return new AskMessage(1, command.word(), arguments.getBytes(StandardCharsets.UTF_8)).frame(new Writer(), 0);
+    }
+
     @Test
     void aNodeThatStopsBeforeItsGroupsHaveStartedStillKnowsOfTheLoss() {
         TestCluster.SEEDS.forEach(cluster::kill);
@@ -143,6 +193,10 @@ class RefilledDiskTest {
                         : bytes);
         cluster.start("n2");
         cluster.start("n3");
+        return planToRemoveN1();
+    }
+
+    private RemovalPlan.Step planToRemoveN1() {
         cluster.run(5000 * MS);
         TestCluster.Answer answer = cluster.ask("n2", Role.OPERATOR, AdminCommand.RECOVER, "gone 1");
         return RemovalPlan.read(Reader.of(answer.bytes())).steps().stream()
@@ -181,11 +235,7 @@ class RefilledDiskTest {
         loseOneDiskWhileAnotherIsBehind();
         forceTheDirectory();
         // The refill would be over by the time that the answer had been waited for.
-        byte[] arguments = (SHARD + " force").getBytes(StandardCharsets.UTF_8);
-        cluster.send(
-                cluster.coordinator(),
-                Role.OPERATOR,
-                new AskMessage(1, AdminCommand.RECOVER.word(), arguments).frame(new Writer(), 0));
+        cluster.send(cluster.coordinator(), Role.OPERATOR, ask(AdminCommand.RECOVER, SHARD + " force"));
         awaitClosely(() -> member("n1").role() == MemberStatus.Role.LEADER);
         cluster.cut("n1", "n3");
         awaitClosely(() -> member("n2").lastIndex() > 0);

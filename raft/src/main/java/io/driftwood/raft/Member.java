@@ -448,6 +448,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
                 log.lastIndex(),
                 applier.appliedIndex(),
                 log.isWhole(),
+                log.isEndInDoubt(context.node()),
                 isFollowing || isLeading(),
                 role instanceof Leader leader && leader.isSettled(),
                 recovery == null ? List.of() : recovery.waitingFor(),

@@ -13,6 +13,7 @@ import java.util.List;
  * @param leader a node, or 0
  * @param members the nodes of its latest configuration, learners included
  * @param whole its copy is neither empty nor being refilled, so it has all that its node has ever acknowledged
+ * @param endInDoubt but its last write was torn, as by a power cut; or was acknowledged, and then damaged in two files (S12)
  * @param caughtUp it votes, follows a live leader (or leads), and has applied nearly all that is committed
  * @param settled it leads, its voters are exactly the placement's nodes, and all are caught up
  * @param waitingFor while the group cannot elect a leader: the nodes that a full-restart recovery needs and has not heard from
@@ -31,6 +32,7 @@ public record MemberStatus(
         long lastIndex,
         long appliedIndex,
         boolean whole,
+        boolean endInDoubt,
         boolean caughtUp,
         boolean settled,
         List<Integer> waitingFor,

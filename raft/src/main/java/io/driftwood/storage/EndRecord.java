@@ -136,6 +136,11 @@ final class EndRecord {
         return isExpected && foundOther == BLANK ? logEnd > foundEnd : logEnd >= foundEnd;
     }
 
+    /** Whether a file that is torn may have named a batch after all those that a log which ends there has. */
+    boolean mayHaveNamedMoreThan(long logEnd) {
+        return foundOther == TORN && logEnd <= foundEnd;
+    }
+
     /**
      * For a batch whose own write has just begun. Does what can be done meanwhile, and says whether that is anything.
      *

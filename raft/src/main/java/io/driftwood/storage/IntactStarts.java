@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 final class IntactStarts {
     private static final int MAX_KEPT = 16;
 
+    final DoubtedEnd doubtedEnd = new DoubtedEnd();
+
     private List<Long> incarnations = List.of();
 
     boolean contains(long incarnation) {
@@ -19,6 +21,7 @@ final class IntactStarts {
     }
 
     void add(long incarnation) {
+        doubtedEnd.noteStart(incarnation);
         incarnations = Stream.concat(Stream.of(incarnation), incarnations.stream())
                 .limit(MAX_KEPT)
                 .toList();
@@ -29,10 +32,13 @@ final class IntactStarts {
     }
 
     byte[] encode() {
-        return new Writer().list(incarnations, (each, to) -> to.i64(each)).toArray();
+        Writer out = new Writer().list(incarnations, (each, to) -> to.i64(each));
+        doubtedEnd.encode(out);
+        return out.toArray();
     }
 
     void decode(Reader in) {
         incarnations = in.list(Reader::i64);
+        doubtedEnd.decode(in);
     }
 }

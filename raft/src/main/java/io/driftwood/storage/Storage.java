@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,7 @@ public final class Storage {
         long sequence = Math.max(Math.max(noted, end.foundSequence()), found.highestSequence()) + 1;
         log = new SharedLog(budget, loop, segmentFiles, health, end, found, sequence);
         if (hasLostItsEnd || !lost.isEmpty() || found.unreadable() != null) starts.clear();
+        if (end.mayHaveNamedMoreThan(found.end())) starts.doubtedEnd.raise();
         budget.leaveRoomFor(log::pendingBytes);
         reader = new LogReader(disk, loop, log, health, settings.pageBytes(), this::giveUp);
         scrubber = new Scrubber(disk, loop, settings.pageBytes(), this::checks);
@@ -135,6 +137,15 @@ public final class Storage {
      */
     public boolean hasLostItsEnd() {
         return hasLostItsEnd;
+    }
+
+    /**
+     * S12. Whether a group may lack one batch that was durable: see {@link DoubtedEnd}.
+     *
+     * @param isNamed whether its log has the entry that names a process, and so all that came before that one started
+     */
+    public boolean isEndInDoubt(LongPredicate isNamed) {
+        return starts.doubtedEnd.standsUnless(isNamed);
     }
 
     /** Makes small changes, other than appends, durable all together or not at all. */

@@ -16,6 +16,7 @@ import io.driftwood.wire.Refs;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -187,6 +188,18 @@ public final class ForcedRecovery {
                 ? "Programs that joined in them are expired. No object is lost."
                 : "Writes in them are undone, even acknowledged ones. References to objects made in them, and"
                         + " references that they had overwritten, may report 'freed'; none names another object.";
+    }
+
+    /** S12. After a space; or nothing. */
+    static String aboutDoubtedEnds(ShardEntry group, NodeLiveness liveness) {
+        var nodes = new TreeSet<>(survivors(group, liveness).stream()
+                .filter(member -> member.status().endInDoubt())
+                .map(MemberReport::node)
+                .toList());
+        if (nodes.isEmpty()) return "";
+        return " The last write to the disk of " + StatusFormat.nodes(nodes)
+                + " can't be read. If a power cut tore it, it was"
+                + " never confirmed. If its files were damaged or repaired, it may have been.";
     }
 
     /** What the operator must know of nodes that only lost maps have listed, after a space; or nothing. */

@@ -227,7 +227,8 @@ public final class NodeRemoval {
         List<MemberStatus> logs = survivors.stream().map(MemberReport::status).toList();
         NavigableSet<Integer> absent = union(logs, MemberStatus::witnesses);
         // A disk that is still being refilled has some of the log, but not what it had before it was lost.
-        for (MemberReport survivor : survivors) if (survivor.status().whole()) absent.remove(survivor.node());
+        for (MemberReport survivor : survivors)
+            if (survivor.status().whole() && !survivor.status().endInDoubt()) absent.remove(survivor.node());
         boolean known = logs.stream()
                 .allMatch(
                         log -> log.epoch() == group.epoch() && !log.witnesses().isEmpty());
@@ -241,7 +242,8 @@ public final class NodeRemoval {
         return step(
                 group,
                 Action.FORCE_WITH_LOSS,
-                start + "CONFIRMED WRITES MAY BE LOST: " + which + ForcedRecovery.costOfLostEntries(group.id()));
+                start + "CONFIRMED WRITES MAY BE LOST: " + which + ForcedRecovery.costOfLostEntries(group.id())
+                        + ForcedRecovery.aboutDoubtedEnds(group, liveness));
     }
 
     private static NavigableSet<Integer> union(

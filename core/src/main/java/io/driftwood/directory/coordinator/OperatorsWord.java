@@ -29,9 +29,12 @@ public final class OperatorsWord {
         List<Integer> witnesses = agreedWitnesses(map, group, liveness);
         if (witnesses.isEmpty()) return false;
         String name = StatusFormat.group(group.id());
-        String terms = name
-                + " goes on from its best log. That loses nothing, provided that the cluster has no nodes but" + " the "
-                + map.nodes().size() + " that have answered, and that none has a disk that was put back from a copy.";
+        String doubt = ForcedRecovery.aboutDoubtedEnds(group, liveness);
+        String terms = name + " goes on from its best log. That loses nothing"
+                + (doubt.isEmpty() ? "" : " but perhaps one write")
+                + ", provided that the cluster has no nodes but the "
+                + map.nodes().size()
+                + " that have answered, and that none has a disk that was put back from a copy." + doubt;
         if (!request.isForced()) {
             request.answerText("Nothing has been done yet. With --force, " + terms);
             return true;

@@ -3,6 +3,7 @@ package io.driftwood.raft.log;
 import static io.driftwood.wire.Invariants.check;
 
 import io.driftwood.raft.config.Configuration;
+import io.driftwood.raft.config.Identity;
 import io.driftwood.raft.config.Terms;
 import io.driftwood.storage.CheckpointWriter;
 import io.driftwood.storage.EntryCallback;
@@ -171,6 +172,12 @@ public final class RaftLog {
     /** R4. A copy that began empty stands for a lost disk, until it has all that the node can have acknowledged before. */
     public boolean isWhole() {
         return !isEmpty() && refillingFor.isEmpty();
+    }
+
+    /** S12. Whether a copy on that node may lack the last that it acknowledged, though it counts as whole. */
+    public boolean isEndInDoubt(int node) {
+        Identity named = configuration().on(node);
+        return storage.isEndInDoubt(process -> named != null && named.isOfProcess(process));
     }
 
     /** The copy has lost nothing since any of these incarnations began, and has yet to see one of them named. */

@@ -12,6 +12,7 @@ import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.Refs;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * R4's last resort. One node is gone for good, and others restart before it has been replaced, so some groups wait for
@@ -23,6 +24,7 @@ public final class LostMajority {
     private final Cluster cluster;
     private final SimulatedOperator operator;
     private int goneNode;
+    private boolean wasDirectoryInDoubt;
 
     LostMajority(World world, SeededRandom random, Cluster cluster, SimulatedOperator operator) {
         this.world = world;
@@ -58,12 +60,39 @@ public final class LostMajority {
         world.after(random.below(300 * MS), machine::start);
     }
 
-    /** Half of the operators name the node. They accept no loss, so the cluster must prove that there is none. */
+    /**
+     * Half of the operators name the node. They accept no loss, so the cluster must prove that there is none, unless a power
+     * cut has torn a survivor's last write (S12). Even then, the run's checks allow nothing to be lost.
+     */
     public void forceWhatIsStuck() {
+        wasDirectoryInDoubt |= isInDoubt(Refs.DIRECTORY);
         if (goneNode % 2 == 0) forceEachGroup();
-        else if (cluster.leaderOf(Refs.DIRECTORY) != null)
-            operator.ask(AdminCommand.RECOVER, "gone " + goneNode + " force");
-        else operator.ask(random.pick(cluster.machines()), AdminCommand.RECOVER, "gone " + goneNode + " force");
+        else if (cluster.leaderOf(Refs.DIRECTORY) != null) operator.ask(AdminCommand.RECOVER, removal());
+        else operator.ask(random.pick(cluster.machines()), AdminCommand.RECOVER, removal());
+    }
+
+    private String removal() {
+        IntStream groups = IntStream.concat(IntStream.of(Refs.DIRECTORY), IntStream.of(cluster.openShards()));
+        String accepted = groups.filter(this::isInDoubt)
+                .mapToObj(group -> " " + group)
+                .findFirst()
+                .orElse("");
+        if (!accepted.isEmpty()) world.count("forced on: in spite of a torn last write");
+        return "gone " + goneNode + " force" + accepted;
+    }
+
+    private boolean isInDoubt(int group) {
+        return cluster.leaderOf(group) == null
+                && cluster.machines().stream()
+                        .map(machine -> machine.member(group))
+                        .anyMatch(member -> member != null && member.endInDoubt());
+    }
+
+    /** What a directory that may have lost entries asks for, before it runs a cycle. Returns whether it still does. */
+    public boolean sayAllStarted() {
+        if (!wasDirectoryInDoubt || !cluster.map().lost().awaited()) return false;
+        operator.ask(AdminCommand.RECOVER, "all-started force");
+        return true;
     }
 
     /** The command must refuse those that need no forcing. */

@@ -1,0 +1,45 @@
+package io.driftwood.storage;
+
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Writer;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+
+/**
+ * S12. Remembers a start that found the {@link EndRecord} torn, and no batch in the log that it could have named. A power cut
+ * leaves that, and then nothing was acknowledged. But so does damage to both files, which takes a batch that was. It is too
+ * common to count as a lost disk, so it only keeps an operator from being told that nothing can be lost.
+ */
+final class DoubtedEnd {
+    private static final int MAX_KEPT = 16;
+
+    private boolean isRaised;
+    private List<Long> laterStarts = List.of();
+
+    void raise() {
+        isRaised = true;
+        laterStarts = List.of();
+    }
+
+    void noteStart(long incarnation) {
+        if (!isRaised) return;
+        laterStarts = Stream.concat(Stream.of(incarnation), laterStarts.stream())
+                .limit(MAX_KEPT)
+                .toList();
+    }
+
+    boolean standsUnless(LongPredicate hasCaughtUp) {
+        return isRaised && laterStarts.stream().noneMatch(hasCaughtUp::test);
+    }
+
+    /** Nothing at all, unless there has been a doubt. */
+    void encode(Writer out) {
+        if (isRaised) out.list(laterStarts, (each, to) -> to.i64(each));
+    }
+
+    void decode(Reader in) {
+        isRaised = in.hasMore();
+        laterStarts = isRaised ? in.list(Reader::i64) : List.of();
+    }
+}
