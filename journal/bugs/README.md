@@ -177,6 +177,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 
 | id | what went wrong | |
 |---|---|---|
+| [bench-farewell](bench-farewell.md) | a planner of the benchmark could fail as it left | fixed |
 | [busy-loop-window](busy-loop-window.md) | a program took its own long turns for a slow disk | fixed |
 | [collections-21](collections-21.md) | a program went on writing to a collection whose root had gone | fixed |
 | [collections-22](collections-22.md) | a watch missed a change if its caller had changed the last value | fixed |

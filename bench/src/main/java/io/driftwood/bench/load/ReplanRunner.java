@@ -209,8 +209,7 @@ final class ReplanRunner {
 
     private void receive(Ref handOffs) {
         TypedScope scope = schema.scope();
-        orDie(scope.raw().async().receive(handOffs, WAIT).handle((message, failure) -> {
-            if (failure != null && Retry.cause(failure) instanceof ClosedException) return false;
+        var dealt = scope.raw().async().receive(handOffs, WAIT).handle((message, failure) -> {
             // If the channel is out of reach, its messages will keep.
             if (failure != null && !isMiss(Retry.cause(failure))) throw Retry.cause(failure);
             if (failure == null && message.isPresent())
@@ -218,6 +217,11 @@ final class ReplanRunner {
             else scope.close();
             receive(handOffs);
             return true;
+        });
+        // The worker may leave while the receive waits, or between its message and the next receive.
+        orDie(dealt.exceptionally(failure -> {
+            if (Retry.cause(failure) instanceof ClosedException) return false;
+            throw Retry.cause(failure);
         }));
     }
 
