@@ -145,6 +145,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-nodes-1](tester-nodes-1.md) | a shard that could not log stopped all collection | fixed |
 | [tester-nodes-2](tester-nodes-2.md) | a leader whose disk was slower than its load never handed over | fixed |
 | [tester-nodes-3](tester-nodes-3.md) | a wide object that got shorter made every cycle give up | fixed |
+| [tester-nodes-4](tester-nodes-4.md) | a quiet shard was handed back to a node with a slow disk every four seconds | fixed |
 | [tester-ops-1](tester-ops-1.md) | nodes that restarted on each other's IP addresses stopped the cluster for good | fixed |
 | [tester-ops-2](tester-ops-2.md) | `why` said that no named root led to an object, though one always did | fixed |
 | [tester-ops-3](tester-ops-3.md) | a node that had lost its newest log file counted as a witness | fixed |

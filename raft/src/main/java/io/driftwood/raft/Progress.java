@@ -103,6 +103,7 @@ final class Progress {
     private long timedIndex;
     private long timedNs;
     private long roundTripNs;
+    private long latestRoundTripNs;
 
     // As its latest acknowledgement said.
     private boolean isReady;
@@ -169,6 +170,11 @@ final class Progress {
     }
 
     /** How long it usually takes to have an entry on its disk, or 0 if that is not known. */
+    /** Of an entry, so it includes the follower's sync. */
+    long latestRoundTripNs() {
+        return latestRoundTripNs;
+    }
+
     long roundTripNs() {
         return roundTripNs;
     }
@@ -349,6 +355,7 @@ final class Progress {
         if (state == State.PROBE) state = State.REPLICATE;
         if (timedIndex != 0 && index >= timedIndex) {
             long sampleNs = context.nowNs() - timedNs;
+            latestRoundTripNs = sampleNs;
             // One long sample, as after a pause, says little about the next.
             roundTripNs =
                     roundTripNs == 0 ? sampleNs : roundTripNs + (Math.min(sampleNs, 4 * roundTripNs) - roundTripNs) / 8;

@@ -3,6 +3,7 @@ package io.driftwood.raft;
 import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.GroupPlacement;
 import io.driftwood.raft.config.Identity;
+import io.driftwood.raft.log.EntryTag;
 import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.IncarnationQueryMessage;
 import java.util.Comparator;
@@ -170,6 +171,12 @@ final class Reconfigurer {
         // A group that is not in use yet has no calls to disturb.
         boolean steady = !placement.founders().isEmpty()
                 || context.nowNs() - unsteadyNs >= context.settings().steadyNs();
-        return steady && preferred != null && canLead(preferred) ? preferred : null;
+        if (!steady || preferred == null || !canLead(preferred)) return null;
+        if (!placement.founders().isEmpty()
+                || preferred.latestRoundTripNs() < context.settings().electionNs() / 3) return preferred;
+        // It keeps up with a quiet log. But a new leader is silent for one sync, and the voters would not wait so long.
+        unsteadyNs = context.nowNs();
+        leader.append(EntryTag.NO_OP, new byte[0], 0); // to time it again
+        return null;
     }
 }

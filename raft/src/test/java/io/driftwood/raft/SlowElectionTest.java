@@ -1,9 +1,11 @@
 package io.driftwood.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,5 +25,25 @@ class SlowElectionTest {
                 assertTrue(ms >= 0, "no write, with slow disks on " + slow + " and seed " + seed);
             }
         }
+    }
+
+    @Test
+    void aQuietGroupIsHandedBackToItsPreferredNodeOnlyOnceThatDiskIsQuick() {
+        Cluster cluster = new Cluster(1, 3, 3, ReplicationSettings.DEFAULT);
+        cluster.place(0, 1, 2, 3);
+        cluster.writing = false;
+        cluster.run(1000);
+        cluster.node(1).diskDelayNs = MILLISECONDS.toNanos(500);
+        cluster.node(1).pause(true);
+        cluster.run(1000);
+        cluster.node(1).pause(false);
+        TestNode successor =
+                cluster.node(2).status().role() == MemberStatus.Role.LEADER ? cluster.node(2) : cluster.node(3);
+        long term = successor.status().term();
+        cluster.run(30_000);
+        assertEquals(term, successor.status().term());
+
+        cluster.node(1).diskDelayNs = MILLISECONDS.toNanos(1);
+        cluster.await("the preferred node to lead", () -> cluster.leader() == cluster.node(1));
     }
 }

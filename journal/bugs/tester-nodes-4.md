@@ -1,0 +1,18 @@
+# tester-nodes-4: a quiet shard was handed back to a node with a slow disk every four seconds
+
+**Status.** Fixed.
+
+**Found by** a tester, on real processes.
+
+**How it showed.** Each write of the preferred node's disk took 0.5 s, and the shard was only read. Its term rose by two every 4 s, and reads stalled
+for up to 210 ms each time.
+
+**Cause.** A slow disk was known only by its lag, and a quiet log has none. The node won the election, and was silent until its term was synced, which
+the voters did not wait for.
+
+**Fix.** A group is handed back only to a node that acknowledged its latest entry within a third of an election's time. Otherwise the leader times it
+again with an empty entry.
+
+**Tests.** `SlowElectionTest.aQuietGroupIsHandedBackToItsPreferredNodeOnlyOnceThatDiskIsQuick` fails without the fix.
+
+**Cost.** Leaders are not balanced onto a node whose writes take over 100 ms, and each such group logs an empty entry every 3 s.
