@@ -304,6 +304,8 @@ final class LeaseManager {
     }
 
     long silenceNs(int program) {
+        // It may have left since the cycle asked for its roots.
+        if (state.programs.live(program) == null) return 0;
         LeaseState lease = leases.get(program);
         return clockNs.getAsLong() - (lease == null ? 0 : lease.heardAtNs);
     }
