@@ -116,6 +116,8 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | id | what went wrong | |
 |---|---|---|
 | [tester-back-2](tester-back-2.md) | an `open` that had built one index said that it had no effect | fixed |
+| [tester-back-1](tester-back-1.md) | a message that a successor had inherited was lost in silence when the JVM exited | fixed |
+| [tester-back-3](tester-back-3.md) | a message was lost in silence if an abandoned receive's take was never answered | fixed |
 | [tester-calls-1](tester-calls-1.md) | a message that could not be put back was lost at an orderly close | fixed |
 | [tester-calls-2](tester-calls-2.md) | a mix of plain sends and transactions on one channel stalled | fixed |
 | [tester-calls-3](tester-calls-3.md) | messages whose lists were being read were put back in reverse order | fixed |

@@ -26,4 +26,4 @@ is away, a close with a message in hand takes up to 30 s, where it took 3. A rec
 changes.
 
 On real processes, one run of the outside check's `expire_with_kept_messages` still missed two messages. Their receives were cancelled just as the program was cut
-off, for longer than its lease, and it seems never to have had the takes' replies. That is what is left, as above: a take whose outcome was never known.
+off, for longer than its lease, and it seems never to have had the takes' replies. That was [tester-back-3](tester-back-3.md).

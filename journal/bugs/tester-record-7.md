@@ -9,8 +9,7 @@
 **Cause.** The successor had the only copies, and could not put them back without a handle on their channel.
 
 **Fix.** They go back to their channel 10 ms after they are given up. Only one that
-was in hand at the expiry is still inherited, and dies with a client that never receives from that channel again and leaves closing to the
-exit.
+was in hand at the expiry is still inherited: see [tester-back-1](tester-back-1.md).
 
 **Tests.** `AbandonedReceivesTest.itOutlivesItsProgram...` fails without it.
 

@@ -100,7 +100,7 @@ final class CallFuture<T extends @Nullable Object> extends CompletableFuture<T> 
         };
     }
 
-    private static DriftwoodException exception(CallFailure failure) {
+    static DriftwoodException exception(CallFailure failure) {
         String why = failure.message();
         return switch (failure.kind()) {
             case REFUSED -> new RefusedException(why);

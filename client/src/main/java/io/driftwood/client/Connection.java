@@ -7,10 +7,6 @@ import io.driftwood.transport.EventLoop;
 import java.lang.ref.Cleaner;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,17 +15,11 @@ import org.slf4j.LoggerFactory;
 final class Connection {
     private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
 
-    /** For the loop to begin closing. It may be the very thread that is waiting to exit. */
-    private static final long EXIT_BEGINS_MS = 6500;
-
-    /** A little longer than it tries to put messages back, and then to leave. */
-    private static final long EXIT_MS = 33_500;
-
     final Engine engine;
     private final @Nullable EventLoop ownLoop;
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
-    private final AtomicReference<List<StrandedMessage>> stranded = new AtomicReference<>(List.of());
-    private boolean hasLeft;
+    /** T2: once its program has closed, the messages that it could not put back. */
+    final CompletableFuture<List<StrandedMessage>> left = new CompletableFuture<>();
 
     /** Starts its thread only when a client first needs it. */
     private static final class Shared {
@@ -55,36 +45,7 @@ final class Connection {
         loop.spaceTurns(() -> engine.program.isBusy() ? options.lingerNs : 0).start(() -> engine);
         Connection connection = new Connection(engine, loop);
         var unused = loop.stopped().whenComplete((nothing, thrown) -> connection.stopped(thrown));
-        if (role == Link.Role.PROGRAM && options.closesAtExit) connection.closeAtExit();
         return connection;
-    }
-
-    /** A program that only vanished would hold up full cycles for the whole of its lease (T3). */
-    private void closeAtExit() {
-        Thread hook = new Thread(this::exit, "driftwood-exit");
-        unlessExiting(() -> Runtime.getRuntime().addShutdownHook(hook));
-        var unused =
-                closed.thenRun(() -> unlessExiting(() -> Runtime.getRuntime().removeShutdownHook(hook)));
-    }
-
-    private void exit() {
-        CompletableFuture<Void> done = closeAsync();
-        CompletableFuture<Void> begun = done.copy();
-        engine.post(() -> begun.complete(null));
-        try {
-            begun.orTimeout(EXIT_BEGINS_MS, TimeUnit.MILLISECONDS).join();
-            done.orTimeout(EXIT_MS, TimeUnit.MILLISECONDS).join();
-        } catch (CompletionException tooLong) {
-            LOG.warn("the JVM is exiting, and the client's loop is stuck");
-        }
-    }
-
-    private static void unlessExiting(Runnable changeOfHooks) {
-        try {
-            changeOfHooks.run();
-        } catch (IllegalStateException exiting) {
-            LOG.debug("the JVM is exiting already", exiting);
-        }
     }
 
     private void stopped(@Nullable Throwable thrown) {
@@ -93,6 +54,7 @@ final class Connection {
             engine.program.close(
                     new CallFailure(CallFailure.Kind.BROKEN, "the client's loop has failed: " + thrown), () -> {});
             engine.stop();
+            left.complete(engine.program.strandedMessages());
         }
         closed.complete(null);
     }
@@ -106,27 +68,27 @@ final class Connection {
     }
 
     CompletableFuture<Void> closeAsync() {
-        engine.post(() -> engine.program.closeInOrder(Engine.STOPPED, this::left));
+        engine.post(() -> engine.program.closeInOrder(Engine.STOPPED, this::leave));
         return closed.copy();
     }
 
-    private void left(List<StrandedMessage> messages) {
-        if (!hasLeft) strand(messages);
-        hasLeft = true;
+    /** Cuts short the wait of {@link #closeAsync} for messages to go back. */
+    void stopWaiting() {
+        engine.post(() -> engine.program.close(Engine.STOPPED, () -> {}));
+    }
+
+    private void leave() {
         engine.stop();
+        left.complete(engine.program.strandedMessages());
         if (ownLoop == null) closed.complete(null);
         else ownLoop.close();
     }
 
-    void strand(List<StrandedMessage> messages) {
-        stranded.updateAndGet(
-                earlier -> Stream.concat(earlier.stream(), messages.stream()).toList());
-    }
-
-    /** T2: once it has closed, throws the messages that it could not put back. Only the first caller gets them. */
-    void handOverStranded() {
-        List<StrandedMessage> messages = stranded.getAndSet(List.of());
-        if (!messages.isEmpty()) throw StrandedMessages.exception(engine, messages);
+    /** Completes once the loop has done all that was asked of it before, or its program has closed. */
+    CompletableFuture<?> nextTurn() {
+        CompletableFuture<Boolean> turn = left.thenApply(messages -> true);
+        engine.post(() -> turn.complete(true));
+        return turn;
     }
 
     void close() {

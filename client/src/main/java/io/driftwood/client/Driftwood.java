@@ -39,8 +39,8 @@ public final class Driftwood implements AutoCloseable {
      */
     public record Embedded(Actor actor, CompletableFuture<Driftwood> connected) {}
 
-    private Driftwood(Connection connection, Options options) {
-        membership = new Membership(connection, options);
+    private Driftwood(Membership membership, Options options) {
+        this.membership = membership;
         timeoutNs = Options.nanos(options.deadline);
     }
 
@@ -76,11 +76,11 @@ public final class Driftwood implements AutoCloseable {
     }
 
     private static CompletableFuture<Driftwood> join(Connection connection, Options options) {
-
+        Membership membership = new Membership(connection, options);
         CompletableFuture<Driftwood> connected = new CompletableFuture<>();
-        Membership.join(connection, options).whenDone((nothing, failure) -> {
+        var unused = membership.join().whenComplete((nothing, failure) -> {
             if (failure != null) connected.completeExceptionally(failure);
-            if (failure != null || !connected.complete(new Driftwood(connection, options))) connection.close();
+            if (failure != null || !connected.complete(new Driftwood(membership, options))) membership.close();
         });
         return connected;
     }
@@ -198,20 +198,18 @@ public final class Driftwood implements AutoCloseable {
 
     /**
      * Lets go of every handle and leaves the cluster, after up to three seconds for takes that have left, or 30 for putting
-     * back messages that it has taken for nobody. Calls in flight fail with {@link ClosedException}. This also
+     * back messages that it has taken for nobody, or may have. Calls in flight fail with {@link ClosedException}. This also
      * happens when the JVM exits, unless it is killed or {@link Options#stayOpenAtExit} was asked for.
      *
-     * @throws UnreturnedMessagesException with the messages that it could not put back. It has closed all the same
+     * @throws UnreturnedMessagesException with the messages that it could not put back, and the takes whose outcome it
+     *     could not learn. It has closed all the same
      */
     @Override
     public void close() {
-        Connection connection = membership.close();
-        connection.close();
-        connection.handOverStranded();
+        membership.close();
     }
 
     public CompletableFuture<Void> closeAsync() {
-        Connection connection = membership.close();
-        return connection.closeAsync().thenRun(connection::handOverStranded);
+        return membership.closeAsync();
     }
 }

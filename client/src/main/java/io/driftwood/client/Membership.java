@@ -1,5 +1,6 @@
 package io.driftwood.client;
 
+import io.driftwood.client.internal.channels.ChannelTable;
 import io.driftwood.client.internal.channels.StrandedMessage;
 import io.driftwood.platform.Link;
 import java.util.List;
@@ -14,6 +15,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Which program a client is to its cluster. When that one expires (T3), it joins as another. The new one shares nothing
  * with the old, not even a socket, so no late reply to the one can be taken for a reply to the other.
+ *
+ * <p>T2: each program inherits the messages that the last left stranded. A client that is closing still joins again for their sake.
  */
 final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Driftwood.class);
@@ -25,11 +28,22 @@ final class Membership {
     /** Not done while a successor is being sought. */
     private volatile CompletableFuture<Void> rejoined = CompletableFuture.completedFuture(null);
 
+    /** From when one program has closed until the next has joined, or the search is given up. A close need not end it. */
+    private boolean isSeeking;
+
     private @Nullable Connection joining;
-    /** T2: what the expired program had taken for nobody, until it has a successor. */
+    /** T2: what the latest program left stranded, until it has a successor. */
     private List<StrandedMessage> orphans = List.of();
 
     private volatile boolean closed;
+    private boolean hasExpired;
+    private boolean isOutOfTime;
+
+    /** When the last program has closed, and no other will follow it. */
+    private final CompletableFuture<Void> gone = new CompletableFuture<>();
+
+    private final StrandedMessages stranded = new StrandedMessages();
+    private final @Nullable ExitHook exitHook;
 
     record Joined(Connection connection, int id, int rejoins, Scope automatic) {
         Engine engine() {
@@ -37,13 +51,32 @@ final class Membership {
         }
     }
 
-    /** On the connection's loop, once it has joined. */
     Membership(Connection first, Options options) {
         this.options = options;
-        current = adopt(first, 0);
+        current = joinedAs(first, 0, options);
+        exitHook = first.hasOwnLoop() && options.closesAtExit
+                ? new ExitHook(this::closeUnheard, () -> current.connection.nextTurn())
+                : null;
     }
 
-    static CallFuture<Void> join(Connection connection, Options options) {
+    /** Joins as the first program. The future completes on its loop. */
+    CompletableFuture<Void> join() {
+        Connection first = current.connection;
+        var unused = first.left.thenAccept(this::programClosed);
+        if (exitHook != null) exitHook.add();
+        CompletableFuture<Void> adopted = new CompletableFuture<>();
+        join(first).whenDone((nothing, failure) -> {
+            if (failure != null) {
+                adopted.completeExceptionally(failure);
+                return;
+            }
+            adopt(first, 0);
+            adopted.complete(null);
+        });
+        return adopted;
+    }
+
+    private CallFuture<Void> join(Connection connection) {
         Engine engine = connection.engine;
         CallFuture<Void> joined = new CallFuture<>();
         long timeoutNs = Options.nanos(options.connectTimeout);
@@ -51,10 +84,15 @@ final class Membership {
         return joined;
     }
 
-    private Joined adopt(Connection connection, int rejoins) {
+    private void adopt(Connection connection, int rejoins) {
         Engine engine = connection.engine;
         engine.isClientClosed = () -> closed;
         if (options.rejoins && connection.hasOwnLoop()) engine.onExpiry = this::expired;
+        current = joinedAs(connection, rejoins, options);
+    }
+
+    private static Joined joinedAs(Connection connection, int rejoins, Options options) {
+        Engine engine = connection.engine;
         Scope automatic = new Scope(HandleOwner.automatic(engine), Options.nanos(options.deadline));
         return new Joined(connection, engine.program.id(), rejoins, automatic);
     }
@@ -87,20 +125,30 @@ final class Membership {
 
     /** On the old loop, before any of its calls has failed. */
     private synchronized void expired() {
+        hasExpired = true;
         if (closed) return;
         LOG.warn("program {} has expired, and its handles are void. Joining again", current.id);
         rejoined = new CompletableFuture<>();
-        orphans = current.engine().program.bequeathMessages();
         var unused = current.connection.closeAsync();
-        tryToRejoin();
+    }
+
+    private synchronized void programClosed(List<StrandedMessage> messages) {
+        orphans = messages;
+        isSeeking = true;
+        if (wantsSuccessor()) tryToRejoin();
+        else end();
+    }
+
+    private boolean wantsSuccessor() {
+        return hasExpired && (!closed || (!isOutOfTime && orphans.stream().anyMatch(StrandedMessage::needsSuccessor)));
     }
 
     private synchronized void tryToRejoin() {
-        if (closed) return;
+        if (!isSeeking) return;
         try {
             Connection next = Connection.open(options.toRejoin(current.engine().topology()), Link.Role.PROGRAM);
             joining = next;
-            join(next, options).whenDone((nothing, failure) -> {
+            join(next).whenDone((nothing, failure) -> {
                 if (failure == null) succeedWith(next);
                 else tryLater(next, failure);
             });
@@ -109,8 +157,8 @@ final class Membership {
         }
     }
 
-    private void tryLater(@Nullable Connection failed, Throwable why) {
-        if (closed) return;
+    private synchronized void tryLater(@Nullable Connection failed, Throwable why) {
+        if (!isSeeking) return;
         LOG.warn("could not join again, and will go on trying: {}", why.getMessage());
         if (failed != null) {
             var unused = failed.closeAsync();
@@ -120,12 +168,19 @@ final class Membership {
 
     private void succeedWith(Connection next) {
         synchronized (this) {
-            if (closed) return;
-            next.engine.program.inheritMessages(orphans);
+            if (!isSeeking) return;
+            List<StrandedMessage> inherited = orphans;
+            // Posted before any caller can see the successor, so that no receive overtakes them.
+            next.engine.post(() -> next.engine.program.inheritMessages(inherited));
             orphans = List.of();
-            current = adopt(next, current.rejoins + 1);
+            isSeeking = false;
+            hasExpired = false;
             joining = null;
+            var unused = next.left.thenAccept(this::programClosed);
+            if (closed) unused = next.closeAsync();
+            adopt(next, current.rejoins + 1);
             rejoined.complete(null);
+            if (closed) return;
         }
         LOG.info("joined again, as program {}", current.id);
         for (Runnable listener : listeners) {
@@ -137,13 +192,59 @@ final class Membership {
         }
     }
 
-    /** Returns the connection to wait for. */
-    synchronized Connection close() {
+    private void end() {
+        isSeeking = false;
+        stranded.leftWith(current.engine(), orphans);
+        orphans = List.of();
+        Connection last = joining == null ? current.connection : joining;
+        var unused = last.closeAsync().thenRun(() -> gone.complete(null));
+    }
+
+    /** Waits if it can. */
+    void close() {
+        if (!current.connection.hasOwnLoop()) {
+            beginClosing();
+            stranded.throwOnce();
+        } else if (isOnAnyLoop()) {
+            var unused = closeUnheard();
+        } else {
+            stranded.expectCaller();
+            beginClosing();
+            Waiter.awaitAlone(gone.copy(), () -> {});
+            stranded.throwOnce();
+        }
+    }
+
+    CompletableFuture<Void> closeAsync() {
+        stranded.expectCaller();
+        beginClosing();
+        return gone.thenRun(stranded::throwOnce);
+    }
+
+    private CompletableFuture<Void> closeUnheard() {
+        beginClosing();
+        return gone.thenRun(stranded::reportAsUncaught);
+    }
+
+    private synchronized void beginClosing() {
+        if (closed) return;
         closed = true;
         rejoined.complete(null);
-        Connection last = joining == null ? current.connection : joining;
-        last.strand(orphans);
-        orphans = List.of();
-        return last;
+        var unused = current.connection.closeAsync();
+        if (isSeeking && !wantsSuccessor()) end();
+        if (exitHook != null) unused = gone.thenRun(exitHook::remove);
+        if (!current.connection.hasOwnLoop()) return;
+        unused = gone.copy()
+                .orTimeout(ChannelTable.PATIENT_CLOSE_NS, TimeUnit.NANOSECONDS)
+                .whenComplete((nothing, tooLong) -> {
+                    if (tooLong != null) stopWaiting();
+                });
+    }
+
+    /** However many programs it has taken, a close has only so long. */
+    private synchronized void stopWaiting() {
+        isOutOfTime = true;
+        if (isSeeking) end();
+        else current.connection.stopWaiting();
     }
 }

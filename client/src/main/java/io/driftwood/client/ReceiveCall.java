@@ -1,9 +1,11 @@
 package io.driftwood.client;
 
+import io.driftwood.client.internal.channels.Receive;
+import io.driftwood.client.internal.channels.StrandedMessage;
 import io.driftwood.client.internal.channels.TakenMessage;
 import io.driftwood.client.internal.common.CallFailure;
-import io.driftwood.client.internal.common.Caller;
 import io.driftwood.wire.Refs;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +14,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One receive. However it ends, a message that was taken for it reaches its caller, or is handed back to the program (T2). */
-final class ReceiveCall<T> implements Caller<TakenMessage> {
+final class ReceiveCall<T> implements Receive {
     /** A refusal may come at once, if the client is overloaded. */
     private static final long RETRY_NS = 50_000_000;
 
@@ -31,8 +33,6 @@ final class ReceiveCall<T> implements Caller<TakenMessage> {
 
     /** On the loop. */
     void start(long untilNs, long timeoutNs) {
-        if (engine.program.reportStranded(channel.id, all -> promise.fail(StrandedMessages.exception(engine, all))))
-            return;
         engine.program.receive(channel.id, channel.owner.rootSet, owner.rootSet, untilNs, timeoutNs, this);
     }
 
@@ -96,8 +96,13 @@ final class ReceiveCall<T> implements Caller<TakenMessage> {
     }
 
     @Override
-    public void failed(CallFailure failure) {
-        promise.failed(failure);
+    public boolean endWith(CallFailure failure) {
+        return promise.fail(CallFuture.exception(failure));
+    }
+
+    @Override
+    public boolean endWith(List<StrandedMessage> messages) {
+        return promise.fail(StrandedMessages.exception(engine, messages));
     }
 
     @Override

@@ -116,6 +116,10 @@ final class Stage implements Loop {
         deliver(1, map);
     }
 
+    Engine engine() {
+        return (Engine) actor;
+    }
+
     static long id(int shard, int slot) {
         return Refs.of(shard, slot, 1);
     }

@@ -30,6 +30,7 @@ final class ClientSessions {
     private static final int MAX_IDLE_BYTES = 512 << 10;
 
     final ReplyQuota quota;
+    final LastReplies last = new LastReplies();
     private final Heap heap;
     private final Int2ObjectHashMap<ClientSession> byProgram = new Int2ObjectHashMap<>();
     private final Writer reply = new Writer();
@@ -89,8 +90,15 @@ final class ClientSessions {
         quota.add(session.replies.bytes() - before);
     }
 
-    void fenced(ExpiredPrograms fence) {
-        for (int program : programs()) if (fence.excludes(program)) forget(byProgram.remove(program), Long.MAX_VALUE);
+    /** @param isOldEntry a member that loaded a checkpoint of disk version 4, in place of this entry, has no last replies */
+    void fenced(ExpiredPrograms fence, boolean isOldEntry) {
+        for (int program : programs()) {
+            if (!fence.excludes(program)) continue;
+            NativeQueue replies = byProgram.remove(program).replies;
+            quota.add(-replies.bytes());
+            if (isOldEntry) replies.clear();
+            else last.add(program, replies);
+        }
     }
 
     /** In order, since the table's own differs between members. */
@@ -128,19 +136,22 @@ final class ClientSessions {
             NativeQueue replies = open(program).replies;
             if (!replies.isEmpty()) all.add(program, replies.share());
         }
+        last.shareWith(all);
         return all;
     }
 
     /** Takes one of the replies that a {@link ReplySnapshot} wrote. */
     void readReply(Reader in) {
-        ClientSession session = open(in.i32());
+        int program = in.i32();
         long number = in.i64();
         int length = in.i32();
-        keep(session, number, in.array(), in.skip(length), length);
+        int at = in.skip(length);
+        if (!last.restore(program, number, in.array(), at, length)) keep(open(program), number, in.array(), at, length);
     }
 
     void close() {
         if (snapshot != null) snapshot.abandon();
         for (ClientSession session : byProgram.values()) forget(session, Long.MAX_VALUE);
+        last.close();
     }
 }

@@ -3,6 +3,7 @@ package io.driftwood.shard;
 import io.driftwood.gc.local.ClientRootSet;
 import io.driftwood.heap.Heap;
 import io.driftwood.heap.HeapAccessException;
+import io.driftwood.wire.Fate;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.MessageType;
@@ -210,6 +211,7 @@ final class Interpreter {
             case GET_ENTRY -> expect(tables.get(readable(), in, walker, kind));
             case EXPECT_ENTRY -> expect(tables.expect(readable(), in));
             case GET_ROOT -> results.ref(state.pins.root(rootName()));
+            case GET_FATE -> getFate(in.i32(), in.i64(), in.i32());
             case LIST_ROOTS -> {
                 List<String> names = state.pins.namesAfter(in.string(), Math.clamp(in.i32(), 0, MAX_LISTED_ROOTS));
                 results.plain().list(names, (name, out) -> out.string(name));
@@ -351,6 +353,13 @@ final class Interpreter {
         results.ref(message);
         results.plain().bool(message != Refs.NULL);
         if (message != Refs.NULL) results.image(Refs.slot(message));
+    }
+
+    private void getFate(int whose, long frame, int index) {
+        // T2: until the fence, the request may yet run. A successor brings that, unless the id has been given out
+        // twice.
+        if (!state.collector.isFenced(whose)) results.plain().code(Fate.FORGOTTEN);
+        else mutator.charge(state.sessions.last.writeFate(whose, frame, index, results.plain()));
     }
 
     private void locate(long ref) {

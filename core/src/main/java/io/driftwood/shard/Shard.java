@@ -286,6 +286,7 @@ public final class Shard implements StateMachine {
         return state.heap.freeSlotBytes()
                 + state.collector.cycleBytes()
                 + state.sessions.quota.allowedBytes()
+                + state.sessions.last.bytes()
                 + state.pins.bytes()
                 + state.outbox.bytes();
     }

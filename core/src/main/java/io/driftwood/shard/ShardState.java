@@ -39,6 +39,9 @@ final class ShardState implements RootProvider {
 
     long entries;
 
+    /** Whether the entry that is being applied was logged under disk version 4. */
+    private boolean isOldEntry;
+
     ShardState(int id, ShardContext context) {
         observer = context.observer();
         heap = new Heap(id);
@@ -60,7 +63,8 @@ final class ShardState implements RootProvider {
         entries++;
         int first = entry.u8();
         int epoch = first & ~RecordKind.SINCE_VERSION_5;
-        collector.edges().beginEntry(first == epoch);
+        isOldEntry = first == epoch;
+        collector.edges().beginEntry(isOldEntry);
         if (epoch > heap.epoch()) {
             heap.raiseEpoch(epoch);
             collector.giveUpCycle();
@@ -97,7 +101,7 @@ final class ShardState implements RootProvider {
 
     @Override
     public void fenced(ExpiredPrograms fence) {
-        sessions.fenced(fence);
+        sessions.fenced(fence, isOldEntry);
         home.fenced(fence);
     }
 
@@ -120,6 +124,7 @@ final class ShardState implements RootProvider {
         claims.write(out.next());
         outbox.write(out.next());
         home.write(out.next());
+        sessions.last.write(out.next());
         return out;
     }
 
@@ -137,5 +142,6 @@ final class ShardState implements RootProvider {
         claims.read(in);
         outbox.read(in);
         home.read(in);
+        if (in.hasMore()) sessions.last.read(in); // Disk version 4 has none.
     }
 }

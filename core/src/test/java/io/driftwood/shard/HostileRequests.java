@@ -109,6 +109,7 @@ final class HostileRequests {
             case CAS_BYTES -> () -> field().bytes(blob()).bytes(blob());
             case GET_ROOT -> this::rootName;
             case LIST_ROOTS -> () -> rootName().i32(number(5));
+            case GET_FATE -> () -> out.i32(number(2)).i64(number(4)).i32(number(4));
             case SWAP_ROOT -> () -> rootName().i64(value());
             case CAS_ROOT -> () -> rootName().i64(expected()).i64(value());
             case ALLOCATE -> () -> object(++allocated).write(out);

@@ -2,6 +2,7 @@ package io.driftwood.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.driftwood.wire.Fate;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.MalformedException;
 import io.driftwood.wire.ObjectLayout;
@@ -90,6 +91,12 @@ final class ShardModel {
         }
     }
 
+    /** No program expires here, so there is none whose requests' fate is known. */
+    private Writer getFate() {
+        in.skip(Integer.BYTES + Long.BYTES + Integer.BYTES);
+        return out.code(Fate.FORGOTTEN);
+    }
+
     /** A new operation does not compile until it has a meaning here, and operands in {@link HostileRequests}. */
     private Object step(Op op, boolean first) {
         return switch (op) {
@@ -105,6 +112,7 @@ final class ShardModel {
             case EXPECT_TYPE -> expectType(visible(), in.u16());
             case GET_ROOT -> out.i64(state.roots.getOrDefault(rootName(), Refs.NULL));
             case LIST_ROOTS -> listRoots(in.string(), in.i32());
+            case GET_FATE -> getFate();
             case ALLOCATE -> out.i64(fill(make(allocated++)));
             case RESERVE -> reserve(in.u16());
             case FILL -> fill(existing(target()));

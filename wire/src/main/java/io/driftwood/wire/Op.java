@@ -48,6 +48,11 @@ public enum Op implements Coded {
     GET_ROOT(9, Access.READS),
     /** {@code after:string limit:i32 -> count:i32 string...}. Names in order. */
     LIST_ROOTS(10, Access.READS),
+    /**
+     * {@code program:i32 frame:i64 index:i32 -> fate:u8 [results]}. The {@link Fate} of a request in a WRITE frame that a fenced
+     * program had not resolved, and its results if it was done. The references in those are not held.
+     */
+    GET_FATE(48, Access.READS),
 
     /** {@code image -> ref}. The image may hold the names of objects that the request creates later. */
     ALLOCATE(11, Access.WRITES),

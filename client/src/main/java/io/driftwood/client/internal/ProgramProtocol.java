@@ -1,8 +1,8 @@
 package io.driftwood.client.internal;
 
 import io.driftwood.client.internal.channels.ChannelTable;
+import io.driftwood.client.internal.channels.Receive;
 import io.driftwood.client.internal.channels.StrandedMessage;
-import io.driftwood.client.internal.channels.TakenMessage;
 import io.driftwood.client.internal.common.CallFailure;
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.MessageEncoder;
@@ -59,7 +59,6 @@ import io.driftwood.wire.message.TermCheckReplyMessage;
 import io.driftwood.wire.message.WakeMessage;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,7 +119,7 @@ public final class ProgramProtocol implements Actor {
         pools = new BlankPools(loop, dispatcher, selector, roots);
         committer = new Committer(loop, dispatcher, selector, forwarding, roots, pools, sessions, this::id);
         contention = new Contention(loop, dispatcher, forwarding);
-        channels = new ChannelTable(loop, dispatcher, sessions, roots);
+        channels = new ChannelTable(loop, dispatcher, sessions, roots, this::id);
         watches = new WatchTable(loop, sessions, forwarding);
         lease = new Lease(loop, encoder, maps, coordinator, roots, why -> close(why, () -> {}));
     }
@@ -147,17 +146,17 @@ public final class ProgramProtocol implements Actor {
         lease.leave(why, boundary, then);
     }
 
-    /** The same, once it has put back the messages that it has taken for nobody (T2). The task is given those that it could not. */
-    public void closeInOrder(CallFailure why, Consumer<List<StrandedMessage>> then) {
-        channels.close(why, () -> close(why, () -> then.accept(channels.stranded())));
+    /** The same, once it has put back the messages that it has taken for nobody (T2). */
+    public void closeInOrder(CallFailure why, Runnable then) {
+        channels.close(why, () -> close(why, then));
     }
 
-    /** See {@link ChannelTable#bequeath}. Unlike the other methods, it is for the callback that tells of an expiry. */
-    public List<StrandedMessage> bequeathMessages() {
-        return channels.bequeath();
+    /** See {@link ChannelTable#stranded}. */
+    public List<StrandedMessage> strandedMessages() {
+        return channels.stranded();
     }
 
-    /** The same, for the callback that tells of a join. */
+    /** See {@link ChannelTable#inherit}. */
     public void inheritMessages(List<StrandedMessage> messages) {
         channels.inherit(messages);
     }
@@ -210,18 +209,12 @@ public final class ProgramProtocol implements Actor {
     }
 
     /** Gives the next message, with its references in the second set, or null if none came in time. The first holds the channel. */
-    public void receive(
-            long channel, RootSet holder, RootSet rootSet, long untilNs, long timeoutNs, Caller<TakenMessage> caller) {
+    public void receive(long channel, RootSet holder, RootSet rootSet, long untilNs, long timeoutNs, Receive caller) {
         if (isRunning(caller)) channels.receive(channel, holder, rootSet, untilNs, timeoutNs, caller);
     }
 
-    /** See {@link ChannelTable#reportStranded}. */
-    public boolean reportStranded(long channel, Predicate<List<StrandedMessage>> caller) {
-        return isRunning() && channels.reportStranded(channel, caller);
-    }
-
     /** See {@link ChannelTable#callOff}. */
-    public void callOff(long channel, Caller<TakenMessage> caller) {
+    public void callOff(long channel, Receive caller) {
         if (isRunning()) channels.callOff(channel, caller);
     }
 

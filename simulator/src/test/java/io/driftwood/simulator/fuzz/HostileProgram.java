@@ -156,6 +156,7 @@ final class HostileProgram implements Actor {
             case EXPECT_TYPE -> "rh";
             case GET_ROOT -> "s";
             case LIST_ROOTS -> "si";
+            case GET_FATE -> "ini";
             case ALLOCATE -> "o";
             case RESERVE -> "h";
             case FILL, POST, EXPECT_IMAGE, SET_IMAGE, PUT_BACK -> "ro";

@@ -3,28 +3,22 @@ package io.driftwood.client.internal.channels;
 import static io.driftwood.client.internal.common.ProgramLoop.MS;
 
 import io.driftwood.client.internal.common.CallFailure;
-import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.common.ProgramLoop;
 import io.driftwood.client.internal.roots.ProgramRoots;
 import io.driftwood.client.internal.roots.RootSet;
 import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
+import io.driftwood.client.internal.rpc.SentWrite;
 import io.driftwood.client.internal.rpc.ShardSession;
 import io.driftwood.wire.Limit;
-import io.driftwood.wire.MalformedException;
-import io.driftwood.wire.ObjectLayout;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
-import io.driftwood.wire.Refs;
 import io.driftwood.wire.message.WatchMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The program's receives from one channel (T2). It takes while there are messages, and otherwise asks to be woken.
@@ -32,11 +26,9 @@ import org.slf4j.LoggerFactory;
  * <p>A take that has left cannot be called back, so a receive never times out while one is in flight for it, and none is
  * made for a receive that has ended. A message that finds nobody left is kept for the next receive, but only for a
  * moment, since it would die with the program. Then it goes back to the head of the channel. So it does at once if the program closes,
- * or lets go of the handle that it last received by.
+ * or lets go of the handle that it last received by. What an expired program left is settled before any take is made.
  */
 final class ChannelReceiver {
-    private static final Logger LOG = LoggerFactory.getLogger(ChannelReceiver.class);
-    private static final byte[] NOTHING = {};
     private static final long PUT_BACK_NS = 5000 * MS;
     private static final long WATCH_NS = 250 * MS;
     /** Lets a take that shares a receive's deadline be refused first. */
@@ -59,6 +51,7 @@ final class ChannelReceiver {
     private final long channel;
     private final RootSet holdsChannel = new RootSet();
     private final KeptMessages kept;
+    private final Inheritance inherited;
     private final Predicate<TakenMessage> deliver = this::deliver;
     private List<Waiter> waiters = new ArrayList<>();
 
@@ -86,7 +79,7 @@ final class ChannelReceiver {
 
     private static final class Waiter {
         final RootSet rootSet;
-        final Caller<TakenMessage> caller;
+        final Receive caller;
         final long untilNs;
         final long timeoutNs;
 
@@ -96,7 +89,7 @@ final class ChannelReceiver {
         boolean overdue;
         boolean isCalledOff;
 
-        Waiter(RootSet rootSet, Caller<TakenMessage> caller, long untilNs, long timeoutNs, long afterTake) {
+        Waiter(RootSet rootSet, Receive caller, long untilNs, long timeoutNs, long afterTake) {
             this.rootSet = rootSet;
             this.caller = caller;
             this.untilNs = untilNs;
@@ -119,15 +112,23 @@ final class ChannelReceiver {
         this.session = session;
 
         this.channel = channel;
-        kept = new KeptMessages(dispatcher, roots, channel, this::woken);
-        roots.hold(holdsChannel, channel);
+        kept = new KeptMessages(dispatcher, roots, table.stranded, channel, this::woken);
+        inherited = new Inheritance(loop, dispatcher, this::woken);
     }
 
-    void receive(RootSet holder, RootSet rootSet, long untilNs, long timeoutNs, Caller<TakenMessage> caller) {
+    /** Before any receive. */
+    void inherit(List<StrandedMessage> messages) {
+        inherited.begin(messages);
+        advance();
+    }
+
+    void receive(RootSet holder, RootSet rootSet, long untilNs, long timeoutNs, Receive caller) {
         if (waiters.size() >= MAX_WAITERS) {
             caller.failed(CallFailure.refused(Limit.WAITING_RECEIVES.reached()));
             return;
         }
+        // T1: not before the first receive, since a successor has no handle on the channel until then.
+        if (lastHolder == holdsChannel) roots.hold(holdsChannel, channel);
         lastHolder = holder;
         waiters.add(new Waiter(rootSet, caller, untilNs, timeoutNs, lastTake));
         setAlarm(untilNs);
@@ -135,7 +136,7 @@ final class ChannelReceiver {
     }
 
     /** The receive ends with nothing, unless a take that has left already brings it a message. */
-    void callOff(Caller<TakenMessage> caller) {
+    void callOff(Receive caller) {
         for (Waiter waiter : waiters) if (waiter.caller == caller) waiter.isCalledOff = true;
         setAlarm(loop.now());
     }
@@ -148,11 +149,14 @@ final class ChannelReceiver {
 
     /** Whether it has no message, and none can come. */
     boolean isSettled() {
-        return takes.isEmpty() && kept.count() == 0;
+        return takes.isEmpty() && kept.count() == 0 && inherited.isEmpty();
     }
 
-    boolean hasMessages() {
-        return kept.count() > 0;
+    /** Whether it has a message, or may get one, that no receive would be told of if the program ended now. */
+    boolean hasUnwanted() {
+        long waiting =
+                waiters.stream().filter(waiter -> !waiter.caller.hasGivenUp()).count();
+        return kept.count() > 0 || !inherited.isEmpty() || takes.size() > waiting;
     }
 
     void woken() {
@@ -197,6 +201,7 @@ final class ChannelReceiver {
 
     private void advance() {
         if (loop.ended() != null || holdsChannel.isReleased()) return;
+        if (!inherited.isEmpty() && !inherited.isInquiring()) settleInheritance();
         kept.offer(deliver);
         while (!waiters.isEmpty() && isGone(waiters.get(0))) waiters.remove(0);
         for (int left = width - takes.size(); left > 0 && !seemsEmpty && mayTake(); left--) take();
@@ -215,6 +220,23 @@ final class ChannelReceiver {
         }
     }
 
+    /** If any message can't be given out, the next receive is to fail with them all, so that no later one comes first. */
+    private void settleInheritance() {
+        List<StrandedMessage> all = inherited.all();
+        if (!all.stream().allMatch(StrandedMessage::outlivesProgram)) {
+            while (!inherited.isEmpty() && !waiters.isEmpty()) {
+                Waiter waiter = waiters.remove(0);
+                if (!isGone(waiter) && waiter.caller.endWith(all)) inherited.clear();
+            }
+            if (inherited.isEmpty() || !table.isClosing()) return;
+        }
+        inherited.clear();
+        for (StrandedMessage message : all) {
+            if (message.image() != null && message.outlivesProgram()) kept.add(message.image(), nobody -> false);
+            else table.stranded.add(message);
+        }
+    }
+
     private void lookAfterKept() {
         boolean hasLetGo = table.isClosing() || lastHolder.isReleased();
         boolean isEarly = isKeepingHere && loop.now() - keepHereUntilNs < 0;
@@ -225,7 +247,7 @@ final class ChannelReceiver {
 
     /** Whether some receive that still waits has no take in flight for it. */
     private boolean mayTake() {
-        if (table.isClosing() || kept.isPuttingBack()) return false;
+        if (table.isClosing() || kept.isPuttingBack() || !inherited.isEmpty()) return false;
         while (waiters.size() > takes.size() && isOver(waiters.get(takes.size()))) waiters.remove(takes.size());
         return waiters.size() > takes.size();
     }
@@ -307,27 +329,22 @@ final class ChannelReceiver {
         advance();
     }
 
-    List<StrandedMessage> kept() {
-        return kept.all();
-    }
-
-    /** A message that an earlier program of this client took, and that no receive has had. */
-    void inherit(byte[] image) {
-        kept.add(image, message -> false);
-    }
-
-    void failAll(CallFailure failure) {
+    /** The program has ended. Strands all that has left the channel, or may have, in the order of taking. */
+    void end(CallFailure failure) {
         int inDoubt = takes.size() + kept.count();
-        if (inDoubt > 0)
-            LOG.warn(
-                    "Up to {} messages from channel {} have reached no receive, and are not back: {}",
-                    inDoubt,
-                    Refs.format(channel),
-                    failure.message());
+        inherited.all().forEach(table.stranded::add);
         kept.end(failure);
         waiters.removeIf(this::isGone);
-        for (Waiter waiter : waiters) waiter.caller.failed(inDoubt-- > 0 ? failure.afterSending() : failure);
+        int reported = 0;
+        for (Waiter waiter : waiters) {
+            if (inDoubt-- <= 0) waiter.caller.failed(failure);
+            else if (waiter.caller.endWith(failure.afterSending())) reported++;
+        }
         waiters.clear();
+        for (Take take : takes)
+            if (take.hasLeft())
+                table.stranded.add(
+                        StrandedMessage.ofTake(channel, table.stranded.nameOf(channel, take), reported-- > 0));
     }
 
     private final class Take extends Request {
@@ -341,12 +358,9 @@ final class ChannelReceiver {
 
         @Override
         protected void onReply(Reader in) {
-            boolean empty = in.i64() == Refs.NULL;
-            if (!empty && !in.bool()) throw new MalformedException("a message has no body");
-            int at = in.position();
-            byte[] image = empty ? NOTHING : Arrays.copyOfRange(in.array(), at, at + ObjectLayout.skip(in));
+            byte[] image = TakenMessage.readImage(in);
             end();
-            if (empty) {
+            if (image == null) {
                 lastEmptyTake = Math.max(lastEmptyTake, number);
                 // Halving for each empty take of a wide round would leave two, and it takes many round trips to regrow.
                 width = width > NARROW ? width - 1 : Math.max(2, width / 2);
@@ -372,6 +386,7 @@ final class ChannelReceiver {
 
         @Override
         protected void onFailure(CallFailure failure) {
+            if (loop.ended() != null) return;
             end();
             if (failure.kind() == CallFailure.Kind.REFUSED) {
                 // Those with time left try again at the next WAKE.
@@ -379,8 +394,11 @@ final class ChannelReceiver {
                 timeOut(failure);
                 return;
             }
+            boolean isReported = false;
             while (waiters.size() > takes.size())
-                waiters.remove(waiters.size() - 1).caller.failed(failure);
+                isReported |= waiters.remove(waiters.size() - 1).caller.endWith(failure);
+            if (failure.mayHaveRun() && !isReported)
+                table.stranded.add(StrandedMessage.ofTake(channel, SentWrite.FORGOTTEN, false));
             advance();
         }
 

@@ -18,21 +18,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The channels that the program is sending to or waiting on at the moment (T2). */
 public final class ChannelTable {
-    private static final Logger LOG = LoggerFactory.getLogger(ChannelTable.class);
-
     // Each is long enough for a failover.
     private static final long CALL_OFF_NS = 1000 * MS;
     private static final long CLOSE_NS = 3000 * MS;
 
     /** After so long a silent program may have been expired, and then no message could go back. */
-    private static final long PUT_BACK_NS = 30_000 * MS;
+    public static final long PATIENT_CLOSE_NS = 30_000 * MS;
 
     private final ProgramLoop loop;
     private final Dispatcher dispatcher;
@@ -45,17 +42,17 @@ public final class ChannelTable {
     private final List<ChannelReceiver> lively = new ArrayList<>();
 
     private final ArrayDeque<Runnable> afterClose = new ArrayDeque<>();
-    /** The messages that no receiver has: those that were inherited, and once the program has ended, all. */
-    private final List<StrandedMessage> stranded = new ArrayList<>();
+    final StrandedList stranded;
 
-    private boolean hasBequeathed;
     private @Nullable CallFailure closing;
 
-    public ChannelTable(ProgramLoop loop, Dispatcher dispatcher, ShardSessions sessions, ProgramRoots roots) {
+    public ChannelTable(
+            ProgramLoop loop, Dispatcher dispatcher, ShardSessions sessions, ProgramRoots roots, IntSupplier program) {
         this.loop = loop;
         this.dispatcher = dispatcher;
         this.sessions = sessions;
         this.roots = roots;
+        stranded = new StrandedList(sessions, program);
     }
 
     /** Any thread may call this, before the request is submitted. */
@@ -105,8 +102,7 @@ public final class ChannelTable {
     }
 
     /** @param holder holds the handle on the channel */
-    public void receive(
-            long channel, RootSet holder, RootSet rootSet, long untilNs, long timeoutNs, Caller<TakenMessage> caller) {
+    public void receive(long channel, RootSet holder, RootSet rootSet, long untilNs, long timeoutNs, Receive caller) {
         if (closing != null) {
             caller.failed(closing);
             return;
@@ -115,51 +111,23 @@ public final class ChannelTable {
     }
 
     private ChannelReceiver newReceiver(long channel) {
-        var receiver = new ChannelReceiver(loop, dispatcher, roots, this, sessions.get(Refs.shard(channel)), channel);
-        // T1: only now does the program hold the channel, and so could put them back.
-        for (StrandedMessage message : strandedFrom(channel)) receiver.inherit(message.image());
-        stranded.removeIf(message -> message.channel() == channel);
-        return receiver;
+        return new ChannelReceiver(loop, dispatcher, roots, this, sessions.get(Refs.shard(channel)), channel);
     }
 
-    /**
-     * Before each receive. If any inherited message of this channel can't be given out, the receive is to fail with all of them, so
-     * that no later one comes first. Returns whether that is so.
-     *
-     * @param caller says whether it has been told, and had not given up
-     */
-    public boolean reportStranded(long channel, Predicate<List<StrandedMessage>> caller) {
-        if (stranded.isEmpty()) return false;
-        List<StrandedMessage> all = strandedFrom(channel);
-        if (all.stream().allMatch(StrandedMessage::outlivesProgram)) return false;
-        if (caller.test(all)) stranded.removeIf(message -> message.channel() == channel);
-        return true;
-    }
-
-    private List<StrandedMessage> strandedFrom(long channel) {
-        return stranded.stream().filter(message -> message.channel() == channel).toList();
-    }
-
-    /** As the program expires, just before it {@link #end ends}. Gives up all its messages, for its successor to {@link #inherit}. */
-    public List<StrandedMessage> bequeath() {
-        strandAll();
-        hasBequeathed = true;
-        List<StrandedMessage> all = List.copyOf(stranded);
-        stranded.clear();
-        return all;
-    }
-
-    /** Before the first receive. */
+    /** Takes on what the client's last program left {@link #stranded}. Before the first receive. */
     public void inherit(List<StrandedMessage> messages) {
-        stranded.addAll(messages);
-    }
-
-    private void strandAll() {
-        if (!hasBequeathed) for (ChannelReceiver receiver : receivers.values()) stranded.addAll(receiver.kept());
+        if (loop.ended() != null) {
+            messages.forEach(stranded::add);
+            return;
+        }
+        messages.stream()
+                .collect(Collectors.groupingBy(StrandedMessage::channel, LinkedHashMap::new, Collectors.toList()))
+                .forEach((channel, its) ->
+                        receivers.computeIfAbsent(channel, this::newReceiver).inherit(its));
     }
 
     /** The receive ends soon: with a message if one is on its way to it and comes in time, or else with nothing. */
-    public void callOff(long channel, Caller<TakenMessage> caller) {
+    public void callOff(long channel, Receive caller) {
         ChannelReceiver receiver = receivers.get(channel);
         if (receiver == null) return;
         receiver.callOff(caller);
@@ -181,9 +149,9 @@ public final class ChannelTable {
         if (loop.ended() != null || isSettled()) closed();
     }
 
-    /** The messages that the program had taken for nobody, and had not put back, when it ended. */
+    /** The messages that the program had taken for nobody, or may have, and had not put back when it ended. */
     public List<StrandedMessage> stranded() {
-        return stranded;
+        return stranded.all();
     }
 
     boolean isClosing() {
@@ -194,10 +162,10 @@ public final class ChannelTable {
         return receivers.values().stream().allMatch(ChannelReceiver::isSettled);
     }
 
-    /** Messages in hand are worth a longer wait, since there may be nobody to hand them to, as when the JVM is exiting. */
+    /** Messages that no receive wants are worth a longer wait, since there may be nobody to hand them to, as when the JVM is exiting. */
     private void stopWaitingForTakes() {
-        if (loop.ended() == null && receivers.values().stream().anyMatch(ChannelReceiver::hasMessages))
-            loop.afterEvenIfEnded(PUT_BACK_NS - CLOSE_NS, this::closed);
+        if (loop.ended() == null && receivers.values().stream().anyMatch(ChannelReceiver::hasUnwanted))
+            loop.afterEvenIfEnded(PATIENT_CLOSE_NS - CLOSE_NS, this::closed);
         else closed();
     }
 
@@ -231,13 +199,7 @@ public final class ChannelTable {
     public void end(CallFailure why) {
         for (ChannelSender sender : senders.values()) sender.failLaterSends(why);
         senders.clear();
-        if (!stranded.isEmpty())
-            LOG.warn(
-                    "{} messages that were taken before an expiry have reached no receive: {}",
-                    stranded.size(),
-                    why.message());
-        strandAll();
-        for (ChannelReceiver receiver : List.copyOf(receivers.values())) receiver.failAll(why);
+        for (ChannelReceiver receiver : List.copyOf(receivers.values())) receiver.end(why);
         if (closing != null) loop.afterEvenIfEnded(0, this::closed);
     }
 }

@@ -6,9 +6,11 @@ import io.driftwood.client.internal.roots.ProgramRoots;
 import io.driftwood.client.internal.roots.RootSet;
 import io.driftwood.client.internal.rpc.Dispatcher;
 import io.driftwood.client.internal.rpc.Request;
+import io.driftwood.client.internal.rpc.SentWrite;
 import io.driftwood.client.internal.transactions.Access;
 import io.driftwood.wire.Op;
 import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -26,6 +28,7 @@ final class KeptMessages {
 
     private final Dispatcher dispatcher;
     private final ProgramRoots roots;
+    private final StrandedList stranded;
     private final long channel;
     private final Runnable changed;
 
@@ -39,9 +42,10 @@ final class KeptMessages {
     private @Nullable PutBack putBack;
     private long lastNumber;
 
-    KeptMessages(Dispatcher dispatcher, ProgramRoots roots, long channel, Runnable changed) {
+    KeptMessages(Dispatcher dispatcher, ProgramRoots roots, StrandedList stranded, long channel, Runnable changed) {
         this.dispatcher = dispatcher;
         this.roots = roots;
+        this.stranded = stranded;
         this.channel = channel;
         this.changed = changed;
     }
@@ -121,19 +125,21 @@ final class KeptMessages {
         dispatcher.submit(putBack, deadlineNs);
     }
 
-    /** All of them, oldest first. */
-    List<StrandedMessage> all() {
-        boolean hasLeft = putBack != null && putBack.hasLeft();
-        return Stream.of(unclaimed, lent, returning)
+    /** The program has ended. Strands them all, oldest first. */
+    void end(CallFailure why) {
+        SentWrite unanswered = putBack != null && putBack.hasLeft() ? stranded.nameOf(channel, putBack) : null;
+        Stream.of(unclaimed, lent, returning)
                 .flatMap(Collection::stream)
                 .sorted(OLDEST_FIRST)
-                .map(message -> new StrandedMessage(channel, message.image(), hasLeft && returning.contains(message)))
-                .toList();
+                .forEach(message -> strand(message, returning.contains(message) ? unanswered : null));
+        for (TakenMessage message : lent) if (message.borrower != null) message.borrower.failed(why.afterSending());
+        unclaimed.clear();
+        lent.clear();
+        returning.clear();
     }
 
-    void end(CallFailure why) {
-        for (TakenMessage message : lent) if (message.borrower != null) message.borrower.failed(why.afterSending());
-        lent.clear();
+    private void strand(TakenMessage message, @Nullable SentWrite unanswered) {
+        stranded.add(StrandedMessage.of(channel, message.image(), unanswered));
     }
 
     private void hold(TakenMessage message) {
@@ -151,9 +157,12 @@ final class KeptMessages {
             super(imageBytes + 9 * returning.size());
             for (TakenMessage message : returning) {
                 op(Op.PUT_BACK);
-                ref(channel, Use.TARGET);
+                // T1: a successor does not hold the channel, so it may only name it. If that has been freed, the shard
+                // says so.
+                ops.i64(channel);
                 Access.storeImage(this, message.image(), LongUnaryOperator.identity());
             }
+            onlyAt(Refs.shard(channel));
         }
 
         @Override
@@ -163,11 +172,16 @@ final class KeptMessages {
             changed.run();
         }
 
-        /** Unless it may have run, they are kept, and the receiver's next look tries again. */
+        /** Unless it may have run, or the channel is gone, they are kept, and the receiver's next look tries again. */
         @Override
         protected void onFailure(CallFailure failure) {
-            if (failure.mayHaveRun()) returning.forEach(KeptMessages.this::release);
-            else unclaimed.addAll(returning);
+            if (failure.mayHaveRun() || failure.kind() == CallFailure.Kind.FREED) {
+                returning.sort(OLDEST_FIRST);
+                returning.forEach(message -> strand(message, failure.mayHaveRun() ? SentWrite.FORGOTTEN : null));
+                returning.forEach(KeptMessages.this::release);
+            } else {
+                unclaimed.addAll(returning);
+            }
             returning.clear();
         }
     }

@@ -2,6 +2,11 @@ package io.driftwood.client.internal.channels;
 
 import io.driftwood.client.internal.common.Caller;
 import io.driftwood.client.internal.roots.RootSet;
+import io.driftwood.wire.MalformedException;
+import io.driftwood.wire.ObjectLayout;
+import io.driftwood.wire.Reader;
+import io.driftwood.wire.Refs;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A message that has left its channel. Until a caller has it, the program must keep it or put it back (T2). */
@@ -24,6 +29,14 @@ public final class TakenMessage {
         this.keeper = keeper;
         this.number = number;
         this.image = image;
+    }
+
+    /** From a take's results. Null if the channel was empty. */
+    static byte @Nullable [] readImage(Reader in) {
+        if (in.i64() == Refs.NULL) return null;
+        if (!in.bool()) throw new MalformedException("a message has no body");
+        int at = in.position();
+        return Arrays.copyOfRange(in.array(), at, at + ObjectLayout.skip(in));
     }
 
     public byte[] image() {
