@@ -169,12 +169,12 @@ final class Progress {
         successor = next;
     }
 
-    /** How long it usually takes to have an entry on its disk, or 0 if that is not known. */
     /** Of an entry, so it includes the follower's sync. */
     long latestRoundTripNs() {
         return latestRoundTripNs;
     }
 
+    /** How long it usually takes to have an entry on its disk, or 0 if that is not known. */
     long roundTripNs() {
         return roundTripNs;
     }
