@@ -171,6 +171,8 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-shard-3](tester-shard-3.md) | a leader whose checkpoint was far behind held up every write of its shard | fixed |
 | [tester-shard-4](tester-shard-4.md) | a transaction could still freeze its client, in two other ways | fixed |
 | [tester-tools-1](tester-tools-1.md) | `restore` took a backup that was mixed from two stops | fixed |
+| [tester-tools-10](tester-tools-10.md) | two processes with one address went unnoticed | fixed |
+| [tester-tools-11](tester-tools-11.md) | the refusal of an old data directory advised emptying it | fixed |
 | [tester-tools-2](tester-tools-2.md) | after a recovery with a loss, a type's number was given out twice | fixed |
 | [tester-tools-3](tester-tools-3.md) | after a recovery with a loss, one reference named two objects | fixed |
 | [tester-tools-4](tester-tools-4.md) | `restore --allow-killed` took directories whose logs had lost their ends | fixed |

@@ -23,6 +23,9 @@ public final class NodeLiveness implements NodeObservations {
     /** How many grace periods to wait when so many nodes are silent that the fault is more likely the network's. */
     private static final int MASS_SILENCE_GRACE_PERIODS = 10;
 
+    /** A late heartbeat may follow that of a restart, but not so often. */
+    private static final int RETURNS_OF_A_TWIN = 4;
+
     private final LongSupplier clockNs;
     private final DirectorySettings settings;
     private final Map<Integer, LastHeartbeat> nodes = new HashMap<>();
@@ -39,12 +42,20 @@ public final class NodeLiveness implements NodeObservations {
         long writableAtNs;
         boolean declaredDead;
 
+        /** The process that was heard before the latest; how often such a one has spoken again, and when last. */
+        long displaced;
+
+        int returns;
+        long returnedAtNs;
+
         LastHeartbeat copy() {
             LastHeartbeat copy = new LastHeartbeat();
             copy.report = report;
             copy.atNs = atNs;
             copy.writableAtNs = writableAtNs;
             copy.declaredDead = declaredDead;
+            copy.returns = returns;
+            copy.returnedAtNs = returnedAtNs;
             return copy;
         }
     }
@@ -101,6 +112,7 @@ public final class NodeLiveness implements NodeObservations {
         if (heard == null) return;
         NodeReport last = heard.report;
         if (last != null && last.incarnation() == report.incarnation() && last.uptimeNs() > report.uptimeNs()) return;
+        if (last != null && last.incarnation() != report.incarnation()) noteOtherProcess(heard, last, report);
         unlist(heard);
         heard.report = report;
         heard.declaredDead = false;
@@ -112,6 +124,20 @@ public final class NodeLiveness implements NodeObservations {
             if (member.status().role() == Role.LEADER)
                 rates.put(group, rates.getOrDefault(group, RequestRate.UNKNOWN).after(report, member));
         }
+    }
+
+    private void noteOtherProcess(LastHeartbeat heard, NodeReport last, NodeReport next) {
+        heard.returns = next.incarnation() == heard.displaced ? heard.returns + 1 : 0;
+        heard.returnedAtNs = clockNs.getAsLong();
+        heard.displaced = last.incarnation();
+    }
+
+    /** Whether two processes are reporting in turn as this node. */
+    public boolean hasTwin(int node) {
+        LastHeartbeat heard = nodes.get(node);
+        return heard != null
+                && heard.returns >= RETURNS_OF_A_TWIN
+                && clockNs.getAsLong() - heard.returnedAtNs < silentAfterNs;
     }
 
     /** Ends a silent node's grace period, on an operator's word. Its next report, if any, takes that back. */

@@ -31,7 +31,7 @@ final class FileFormat {
         int version = buffer.getInt(4);
         if (version >= OLDEST_READ_VERSION && version <= VERSION) return true;
         throw new StorageException(("the data directory's file %s is in format %d, and this Driftwood reads format %d:"
-                        + " run the release that wrote it, or give this node an empty directory to refill from the others")
+                        + " keep it, and run the release that wrote it. See Upgrading in docs/operations.md")
                 .formatted(file, version, VERSION));
     }
 

@@ -115,7 +115,9 @@ final class MapEditor {
         boolean current = listed != null
                 && listed.host().equals(node.host())
                 && listed.memoryLimitBytes() == node.memoryLimitBytes();
-        if (!current && applicants.size() < MAX_WAITING) applicants.put(node.address(), node);
+        // Twins would each undo the other's description, without end.
+        boolean isDisputed = listed != null && liveness.hasTwin(listed.id());
+        if (!current && !isDisputed && applicants.size() < MAX_WAITING) applicants.put(node.address(), node);
         return listed != null && listed.id() == node.id();
     }
 

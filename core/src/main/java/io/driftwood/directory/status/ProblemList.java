@@ -160,6 +160,9 @@ final class ProblemList {
             boolean timed = report != null || node.state() == NodeState.DEAD;
             add(observer + " has not heard from " + name
                     + (timed ? " for " + StatusFormat.duration(node.silentMs()) : "") + "." + aboutSilent(node));
+        } else if (liveness.hasTwin(node.id())) {
+            add("Two processes say that they are " + name
+                    + ". Stop the one that is not at that address, and correct its 'advertise'.");
         } else if (report != null && !report.diskProblem().isEmpty() && liveness.isHeard(node.id())) {
             add(StatusFormat.capital(name) + " " + report.diskProblem());
         } else if (node.disk().isRunningOut() && liveness.isHeard(node.id())) {
