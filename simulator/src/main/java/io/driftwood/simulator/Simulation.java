@@ -177,7 +177,6 @@ public final class Simulation {
         for (long endNs = world.nowNs() + PATIENCE_NS;
                 world.nowNs() < endNs && world.violation() == null && !cluster.isRepaired();
                 world.runFor(SECOND)) fault.forceWhatIsStuck();
-        for (int tries = 0; tries < 10 && fault.sayAllStarted(); tries++) world.runFor(SECOND);
         fault.count();
         heal();
     }

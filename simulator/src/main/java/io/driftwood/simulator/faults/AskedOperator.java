@@ -37,6 +37,7 @@ final class AskedOperator {
     private final Set<Machine> remounted = new HashSet<>();
 
     private long nextLookNs;
+    private boolean wasDirectoryInDoubt;
 
     AskedOperator(World world, Cluster cluster, SimulatedOperator operator) {
         this.world = world;
@@ -73,11 +74,35 @@ final class AskedOperator {
                 .forEach(this::forceIfAsked);
     }
 
+    /** S12. Whether the group waits, and a power cut has torn the last write of one of its members. */
+    boolean isInDoubt(int group) {
+        return cluster.leaderOf(group) == null
+                && cluster.machines().stream()
+                        .map(machine -> machine.member(group))
+                        .anyMatch(member -> member != null && member.endInDoubt());
+    }
+
+    /** Before any order to force a group on. */
+    void noteDoubt() {
+        wasDirectoryInDoubt |= isInDoubt(Refs.DIRECTORY);
+    }
+
+    /** A directory that was forced on in such doubt runs no cycle until it is told this. Returns whether it still waits. */
+    boolean sayAllStarted() {
+        if (!wasDirectoryInDoubt || !cluster.map().lost().awaited()) return false;
+        if (world.nowNs() >= nextLookNs) {
+            waitAfresh();
+            operator.ask(AdminCommand.RECOVER, "all-started force");
+        }
+        return true;
+    }
+
     private void forceIfAsked(int group) {
         List<Machine> asking = cluster.machines().stream()
                 .filter(machine -> asks(machine.member(group)))
                 .toList();
         if (asking.isEmpty()) return;
+        noteDoubt();
         world.log("an operator forces group " + group + " on");
         world.count("forced on: for a copy that is not whole");
         if (group == Refs.DIRECTORY) operator.ask(asking.getFirst(), AdminCommand.RECOVER, group + " force");

@@ -317,7 +317,7 @@ public final class FaultInjector {
     /** Whether the cluster has repaired itself. Until it has, the operator repeats commands that may have been lost. */
     public boolean isRepaired() {
         askedOperator.forgetWhatIsMadeGood();
-        if (cluster.isRepaired()) return true;
+        if (cluster.isRepaired()) return !askedOperator.sayAllStarted();
         machines.undrainAll();
         askedOperator.look();
         return false;
@@ -333,7 +333,7 @@ public final class FaultInjector {
     }
 
     public LostMajority lostMajority() {
-        return new LostMajority(world, random, cluster, operator);
+        return new LostMajority(world, random, cluster, operator, askedOperator);
     }
 
     /** Until {@link #heal}. The reader still reaches that leader, and perhaps nobody else. */

@@ -23,10 +23,16 @@ public final class LostMajority {
     private final SeededRandom random;
     private final Cluster cluster;
     private final SimulatedOperator operator;
+    private final AskedOperator askedOperator;
     private int goneNode;
-    private boolean wasDirectoryInDoubt;
 
-    LostMajority(World world, SeededRandom random, Cluster cluster, SimulatedOperator operator) {
+    LostMajority(
+            World world,
+            SeededRandom random,
+            Cluster cluster,
+            SimulatedOperator operator,
+            AskedOperator askedOperator) {
+        this.askedOperator = askedOperator;
         this.world = world;
         this.random = random;
         this.cluster = cluster;
@@ -65,7 +71,7 @@ public final class LostMajority {
      * cut has torn a survivor's last write (S12). Even then, the run's checks allow nothing to be lost.
      */
     public void forceWhatIsStuck() {
-        wasDirectoryInDoubt |= isInDoubt(Refs.DIRECTORY);
+        askedOperator.noteDoubt();
         if (goneNode % 2 == 0) forceEachGroup();
         else if (cluster.leaderOf(Refs.DIRECTORY) != null) operator.ask(AdminCommand.RECOVER, removal());
         else operator.ask(random.pick(cluster.machines()), AdminCommand.RECOVER, removal());
@@ -73,26 +79,12 @@ public final class LostMajority {
 
     private String removal() {
         IntStream groups = IntStream.concat(IntStream.of(Refs.DIRECTORY), IntStream.of(cluster.openShards()));
-        String accepted = groups.filter(this::isInDoubt)
+        String accepted = groups.filter(askedOperator::isInDoubt)
                 .mapToObj(group -> " " + group)
                 .findFirst()
                 .orElse("");
         if (!accepted.isEmpty()) world.count("forced on: in spite of a torn last write");
         return "gone " + goneNode + " force" + accepted;
-    }
-
-    private boolean isInDoubt(int group) {
-        return cluster.leaderOf(group) == null
-                && cluster.machines().stream()
-                        .map(machine -> machine.member(group))
-                        .anyMatch(member -> member != null && member.endInDoubt());
-    }
-
-    /** What a directory that may have lost entries asks for, before it runs a cycle. Returns whether it still does. */
-    public boolean sayAllStarted() {
-        if (!wasDirectoryInDoubt || !cluster.map().lost().awaited()) return false;
-        operator.ask(AdminCommand.RECOVER, "all-started force");
-        return true;
     }
 
     /** The command must refuse those that need no forcing. */
