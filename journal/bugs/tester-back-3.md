@@ -21,8 +21,8 @@ Then the next receive or `close` throws `UnreturnedMessagesException`, whose `un
 with that doubt already. That is also how a receive ends that is still waiting for its take three seconds into a close.
 
 **Tests.** `InheritedMessagesTest.aSuccessorPutsBack...` and `aClientThatExpiresWhileItIsClosing...` fail without it. `UnansweredTakesTest`
-goes through the ways in which a take can end, and `LastRepliesTest` the shard's part. On real processes its script lost the message on the old
-code, and not on the new.
+goes through the ways in which a take can end, and `LastRepliesTest` the shard's part. On real processes its script lost the message at an expiry in both runs on the old
+code, and at a close in one of them. In two runs on the new it lost none.
 
 **Cost.** Protocol: one operation. Checkpoints: one section, which those of version 4 lack. Each member of a shard keeps up to 4 MiB, off the Java heap
 and outside its limit, for the last 4,096 programs that wrote to it and have gone. While the shard is away, a close with such a take lasts up
