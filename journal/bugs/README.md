@@ -170,6 +170,9 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-shard-2](tester-shard-2.md) | readers still kept out a writer that found its object by a key | fixed |
 | [tester-shard-3](tester-shard-3.md) | a leader whose checkpoint was far behind held up every write of its shard | fixed |
 | [tester-shard-4](tester-shard-4.md) | a transaction could still freeze its client, in two other ways | fixed |
+| [tester-forced-1](tester-forced-1.md) | after a recovery with a loss, a running program's puts went to leaves that were not in the tree | fixed |
+| [tester-forced-2](tester-forced-2.md) | after a recovery with a loss, programs disagreed about types | fixed |
+| [tester-forced-3](tester-forced-3.md) | an object whose migration was partly lost "kept moving" for ever | fixed |
 | [tester-tools-1](tester-tools-1.md) | `restore` took a backup that was mixed from two stops | fixed |
 | [tester-tools-10](tester-tools-10.md) | two processes with one address went unnoticed | fixed |
 | [tester-tools-11](tester-tools-11.md) | the refusal of an old data directory advised emptying it | fixed |

@@ -11,9 +11,8 @@ number, on healthy shards. The next type to be declared got that number too, and
 
 **Fix.** The registry is now kept on the roots' shard, so its reference says in which epoch it was written. The first change in a later
 epoch skips an eighth of the numbers that are left: 508 in a new heap. A schema that outlives a forced recovery puts its lines back when it
-is next used (`TypeRestorer`). If no such program is left, objects of a lost type give `WrongTypeException`. A declaration that only added a
-field to a type has no number to skip: if it is lost, not put back, and another field is then added in its place, objects that have the
-first show it as the second.
+is next used. If no such program is left, objects of a lost type give `WrongTypeException`. [tester-forced-2](tester-forced-2.md) has what
+this left: a type that is declared twice, and a declaration that only added a field.
 
 **Tests.** `AfterALossTest.aTypeThatWasLostKeepsItsNumber`, which fails without the fix.
 

@@ -9,11 +9,10 @@ until a cycle freed the copy with all that had been written to it.
 
 **Cause.** A program's hints of where objects had gone outlived the forwarders that they stood for.
 
-**Fix.** A program drops all its hints when its map shows a forced recovery. One that has been paused, or has not had its map confirmed by
-the directory for 2 s, drops them too, and again every 2 s. So what it sends to the copy in the 2 s after the order is among the writes that
-the recovery loses, and nothing later is. To close even that, every program would have to be expired, against promise 12.
+**Fix.** Such a recovery now [evicts every program](tester-forced-1.md). One that has been paused, or has not had its map confirmed by
+the directory for 2 s, also drops all its hints, and again every 2 s, in case the copy's node has not heard of the order either.
 
 **Tests.** Two cases of `AfterALossTest`, which fail without the fix.
 
-**Cost.** One more round trip for each migrated object after a forced recovery, and every 2 s while the directory is out of reach. If the
+**Cost.** One more round trip for each migrated object every 2 s while the directory is out of reach. If the
 object's birthplace is out of reach then too, calls on it are refused ([shards-4](shards-4.md)).

@@ -164,6 +164,16 @@ public final class Driftwood implements AutoCloseable {
         return engine().topology().rootEpoch;
     }
 
+    /** The same for whether any forced recovery may have lost writes. */
+    public boolean hasHadLoss() {
+        return engine().topology().hasHadLoss;
+    }
+
+    /** The same for whether this thread may make blocking calls. */
+    public boolean mayBlock() {
+        return !engine().isOnLoop();
+    }
+
     /** How many times it has written to a socket. Calls that are made together share these. */
     public long packetsSent() {
         return membership.current().connection().packetsSent();

@@ -13,6 +13,7 @@ final class Topology {
     final long cluster;
     final int rootShard;
     final int rootEpoch;
+    final boolean hasHadLoss;
     final List<Node> nodes;
     /** Whether any open shard is not full. */
     final boolean hasRoom;
@@ -25,6 +26,7 @@ final class Topology {
         rootShard = map.rootShard();
         ClusterMap.ShardEntry roots = map.shard(rootShard);
         rootEpoch = roots == null ? 0 : roots.epoch();
+        hasHadLoss = map.lost().lastEvicted() != 0;
         nodeOfShard = new int
                 [1
                         + map.shards().stream()

@@ -55,13 +55,11 @@ public final class DirectoryState {
             case DirectoryRecord.SetMap(ClusterMap map) -> {
                 Invariants.check(map.version() == map().version() + 1, "each map is made from the one before");
                 identity = new ClusterIdentity(identity.secret(), map);
+                evictAsMapSays();
             }
             case DirectoryRecord.AddProgram(long nonce, String name, int token, LeaseRange lease) ->
                 programs.join(nonce, name, token, lease);
-            case DirectoryRecord.ExpireProgram(int program, long named) -> {
-                if (programs.expire(program) && !boundary.lacksProgram(program))
-                    departuresKeptBoundary &= !boundary.isNone() && named == boundary.id();
-            }
+            case DirectoryRecord.ExpireProgram(int program, long named) -> expire(program, named);
             case DirectoryRecord.BeginCycle(OutageBoundary next) -> {
                 cycles = cycles.begin(cycles.begun() + 1);
                 boundary = next.id() == DirectoryView.NEW_BOUNDARY
@@ -75,12 +73,24 @@ public final class DirectoryState {
         }
     }
 
+    private void expire(int program, long namedBoundary) {
+        if (programs.expire(program) && !boundary.lacksProgram(program))
+            departuresKeptBoundary &= !boundary.isNone() && namedBoundary == boundary.id();
+    }
+
+    /** H5 */
+    private void evictAsMapSays() {
+        programs.skipTo(map().lost().lastEvicted());
+        for (var program : List.copyOf(programs.all())) if (map().lost().evicts(program.id())) expire(program.id(), 0);
+    }
+
     private void adopt(ClusterIdentity next) {
         // F4: the programs of a backup can't speak to the restored cluster, so nothing should wait for their leases.
         if (next.map().cluster() != map().cluster()) {
             for (var program : List.copyOf(programs.all())) programs.expire(program.id());
         }
         identity = next;
+        evictAsMapSays();
         if (next.map().version() == 1) return;
         // Entries have been lost. A program that joined in one has a key that still works, and a shard may have seen a
         // cycle that began in one: so neither kind of number may be given out again. Such programs count as expired.

@@ -1,5 +1,6 @@
 package io.driftwood.node;
 
+import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.directory.AdminRequest;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeReport;
@@ -179,6 +180,11 @@ public final class ServerNode implements Actor {
             ProgramKeys keys,
             Link from,
             Reader body) {
+        // H5: a shard that has been forced on may have a leader before the fence has reached it.
+        if (self.map().lost().evicts(program)) {
+            from.send(new ExpiredMessage(program).frame(new Writer(), group));
+            return;
+        }
         Shard shard = ledShard(group);
         if (shard == null) {
             keepOrRedirect(group, from, body, kept -> programToShard(type, group, program, seen, keys, from, kept));

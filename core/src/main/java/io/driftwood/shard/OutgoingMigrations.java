@@ -48,8 +48,8 @@ final class OutgoingMigrations {
         long oldest = oldestTo(destination) & ((1L << EPOCH_SHIFT) - 1);
         if (oldest != 0 && started - oldest >= Limit.MIGRATIONS_PAST_OLDEST.max())
             throw RequestFailure.busy(Limit.MIGRATIONS_PAST_OLDEST);
-        // With the epoch, so that a forced recovery does not reuse the number of a move that it lost.
-        long id = (long) heap.epoch() << EPOCH_SHIFT | ++started;
+        long id = nextId();
+        started++;
         moves.put(id, new Move(id, heap.refAt(slot), home, destination));
         heap.setFrozen(slot, true);
         collector.departing(slot);
@@ -57,6 +57,11 @@ final class OutgoingMigrations {
         for (int field = ObjectLayout.refs(heap.header(slot)) - 1; field >= 0; field--)
             collector.export(heap.getRef(slot, field));
         hasNews = true;
+    }
+
+    /** With the epoch, so that a forced recovery does not reuse the number of a move that it lost. */
+    long nextId() {
+        return ((long) heap.epoch() << EPOCH_SHIFT) | (started + 1);
     }
 
     /** Takes back {@link #start}, in the same request. What it told the collector only keeps more alive. */
@@ -79,7 +84,7 @@ final class OutgoingMigrations {
     }
 
     /** The destination may forget moves below this (R5). Zero says nothing. */
-    private long oldestTo(int destination) {
+    long oldestTo(int destination) {
         for (Move move : moves.values()) if (move.destination == destination) return move.id;
         return 0;
     }

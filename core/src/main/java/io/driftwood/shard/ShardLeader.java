@@ -46,6 +46,7 @@ final class ShardLeader {
     private final DeliverySender deliveries;
     private final LockMonitor lockMonitor;
     private final StuckMoves stuckMoves;
+    private final ForgottenMoves forgottenMoves;
     private final long startNs;
     private final long startClockMs;
     private final Reader peek = new Reader();
@@ -77,6 +78,7 @@ final class ShardLeader {
         this.deliveries = new DeliverySender(group.id(), state.outbox, log, context);
         this.lockMonitor = new LockMonitor(group.id(), group.term(), state.locks, context);
         this.stuckMoves = new StuckMoves(state, log, startNs);
+        this.forgottenMoves = new ForgottenMoves(state, routes, loop);
         state.outbox.listen(deliveries);
         for (Move move : state.outgoing.all()) move.asked = false;
     }
@@ -119,6 +121,7 @@ final class ShardLeader {
             case MOVE_ACK -> {
                 var ack = MoveAckMessage.read(peek);
                 stuckMoves.answered(ack.sender(), loop.nanoTime());
+                forgottenMoves.acknowledged(ack);
                 if (state.outgoing.awaits(ack)) log.add(RecordKind.MOVE_ACK, body);
             }
             case PASSED_READ -> handler.passed(PassedReadMessage.read(peek), peek);
@@ -160,6 +163,7 @@ final class ShardLeader {
         if (!state.outgoing.all().isEmpty()) stuckMoves.look(loop.nanoTime());
         log.flush();
         if (!state.outgoing.all().isEmpty()) driveMoves(loop.nanoTime());
+        forgottenMoves.endTurn();
         keepTime();
     }
 

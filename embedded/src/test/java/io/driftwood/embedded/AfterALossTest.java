@@ -1,27 +1,39 @@
 package io.driftwood.embedded;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.DriftwoodException;
+import io.driftwood.client.ExpiredException;
+import io.driftwood.client.FreedException;
 import io.driftwood.client.Operator;
 import io.driftwood.client.Place;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.WrongTypeException;
+import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Declaration;
+import io.driftwood.client.typed.DeclarationException;
+import io.driftwood.client.typed.Handle;
+import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterStatus;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,6 +44,35 @@ class AfterALossTest {
     record Booking(long id, long kilos) {}
 
     record Refund(long account, long cents) {}
+
+    @HeapName("Parcel")
+    record Parcel(long id) {}
+
+    @HeapName("Parcel")
+    record WeighedParcel(long id, long kilos) {}
+
+    @HeapName("Parcel")
+    record PricedParcel(long id, long cents) {}
+
+    @HeapName("Parcel")
+    record WholeParcel(long id, long kilos, long cents) {}
+
+    @HeapName("Mode")
+    enum Mode {
+        SEA
+    }
+
+    @HeapName("Mode")
+    enum ModeWithRail {
+        SEA,
+        RAIL
+    }
+
+    @HeapName("Mode")
+    enum ModeWithAir {
+        SEA,
+        AIR
+    }
 
     private final EmbeddedCluster cluster = settled();
     private final Driftwood running = cluster.connect();
@@ -56,7 +97,15 @@ class AfterALossTest {
         int shard = healthyShard();
         lose(() -> scope.migrate(object, Place.onShard(shard)));
 
-        scope.setLong(object, 0, 100);
+        assertThrows(DriftwoodException.class, () -> scope.setLong(object, 0, 100));
+        assertThrows(ExpiredException.class, () -> scope.getLong(object, 0));
+        assertOneObject(running);
+    }
+
+    private void assertOneObject(Driftwood mover) {
+        Scope scope = mover.scope();
+        assertEquals(1, scope.getLong(requireNonNull(scope.getRoot("moved")), 0));
+        scope.setLong(requireNonNull(scope.getRoot("moved")), 0, 100);
         Scope other = cluster.connect().scope();
         assertEquals(100, other.getLong(requireNonNull(other.getRoot("moved")), 0));
     }
@@ -79,13 +128,101 @@ class AfterALossTest {
             await(() -> paused.silence().toMillis() > 3000);
             CompletableFuture<?> write = scope.async().setLong(object, 0, 100);
             resumed.complete(null);
-            write.join();
+            assertThrows(CompletionException.class, write::join);
+            assertOneObject(paused);
         } finally {
             resumed.complete(null);
             paused.close();
         }
-        Scope other = cluster.connect().scope();
-        assertEquals(100, other.getLong(requireNonNull(other.getRoot("moved")), 0));
+    }
+
+    @Test
+    void anObjectWhoseCopyWasLostIsReportedFreed() {
+        Scope before = running.scope();
+        Ref object = before.allocate(Place.onShard(healthyShard()), Draft.of().longs(1));
+        before.setRoot("moved", object);
+        lose(() -> before.migrate(object, Place.onShard(roots.id())));
+
+        Scope scope = cluster.connect().scope();
+        Ref lost = requireNonNull(scope.getRoot("moved"));
+        assertThrows(FreedException.class, () -> scope.getLong(lost, 0));
+        assertThrows(FreedException.class, () -> scope.setLong(lost, 0, 100));
+        assertThrows(FreedException.class, () -> scope.migrate(lost, Place.onShard(roots.id())));
+        assertThrows(
+                FreedException.class,
+                () -> scope.transact(tx -> {
+                    tx.setLong(lost, 0, 100);
+                    return null;
+                }));
+    }
+
+    /** The tree's root goes back to being its only leaf. The leaves that it had got live on, on other shards. */
+    @Test
+    void noPutGoesToALeafThatIsNotInTheTree() {
+        Schema schema = Schema.declare(running, Booking.class);
+        String name = Stream.iterate(0, i -> i + 1)
+                .map(i -> "bookings-" + i)
+                .filter(each -> bookings(schema, each).ref().homeShard() == roots.id())
+                .findFirst()
+                .orElseThrow();
+        HeapMap<Long, Booking> map = bookings(schema, name);
+        lose(() -> LongStream.range(0, 300).forEach(id -> map.put(schema.scope(), id, new Booking(id, 1))));
+        forceAll();
+
+        Set<Long> confirmed = new TreeSet<>();
+        for (long id = 1000; id < 1050; id++) {
+            if (isConfirmed(schema, map, id)) confirmed.add(id);
+        }
+        Schema later = Schema.declare(cluster.connect(), Booking.class);
+        assertEquals(confirmed, bookings(later, name).keys(later.scope()).collect(toCollection(TreeSet::new)));
+        assertEquals(50, confirmed.size());
+    }
+
+    private static boolean isConfirmed(Schema schema, HeapMap<Long, Booking> map, long id) {
+        try (TypedScope scope = schema.scope()) {
+            map.put(scope, id, new Booking(id, 2));
+            return true;
+        } catch (DriftwoodException e) {
+            return false;
+        }
+    }
+
+    private static HeapMap<Long, Booking> bookings(Schema schema, String name) {
+        return HeapMap.open(schema, name, Long.class, Booking.class);
+    }
+
+    @Test
+    void programsAgreeOnATypeThatWasLostAndDeclaredAgain() {
+        Place healthy = Place.onShard(healthyShard());
+        Schema[] earlier = new Schema[1];
+        byte[][] ticket = new byte[1][];
+        lose(() -> {
+            earlier[0] = Schema.declare(running, Booking.class);
+            TypedScope scope = earlier[0].scope();
+            Handle<Booking> booking = scope.transact(tx -> tx.create(new Booking(1, 10), healthy));
+            ticket[0] = scope.raw().issueTicket(booking.ref(), Duration.ofMinutes(5));
+        });
+        TypedScope fresh = Schema.declare(cluster.connect(), Booking.class).scope();
+        TypedScope old = earlier[0].scope();
+
+        old.setRoot("old", old.transact(tx -> tx.create(new Booking(2, 20), healthy)));
+        fresh.setRoot("fresh", fresh.transact(tx -> tx.create(new Booking(3, 30), healthy)));
+        assertEquals(new Booking(2, 20), fresh.get(requireNonNull(fresh.getRoot("old", Booking.class))));
+        assertEquals(new Booking(3, 30), old.get(requireNonNull(old.getRoot("fresh", Booking.class))));
+        assertEquals(
+                new Booking(1, 10),
+                fresh.get(Handle.of(Booking.class, fresh.raw().redeem(ticket[0]))));
+    }
+
+    /** Neither program could read what the other writes, as they would have been told had nothing been lost. */
+    @Test
+    void aConstantThatWasLostIsCheckedAgain() {
+        Schema.declare(running, Mode.class);
+        Schema[] earlier = new Schema[1];
+        lose(() -> earlier[0] = Schema.declare(running, ModeWithRail.class, Booking.class));
+        earlier[0].scope().close();
+
+        assertThrows(DeclarationException.class, () -> Schema.declare(cluster.connect(), ModeWithAir.class));
     }
 
     @Test
@@ -106,6 +243,30 @@ class AfterALossTest {
         assertEquals(new Booking(77, 24_000), later.get(requireNonNull(later.getRoot("booking", Booking.class))));
     }
 
+    @Test
+    void aFieldThatWasLostIsNotTakenForAnother() {
+        Driftwood writer = cluster.connect();
+        Schema.declare(writer, Parcel.class);
+        Place healthy = Place.onShard(healthyShard());
+        byte[][] ticket = new byte[1][];
+        lose(() -> {
+            TypedScope scope = Schema.declare(writer, WeighedParcel.class).scope();
+            Handle<WeighedParcel> parcel = scope.transact(tx -> tx.create(new WeighedParcel(7, 24), healthy));
+            ticket[0] = scope.raw().issueTicket(parcel.ref(), Duration.ofMinutes(5));
+        });
+
+        Driftwood later = cluster.connect();
+        Schema.declare(later, Parcel.class, Refund.class);
+        assertThrows(DeclarationException.class, () -> Schema.declare(later, PricedParcel.class));
+        assertThrows(DeclarationException.class, () -> Schema.declareAfterRecovery(later, 2, PricedParcel.class));
+
+        Schema.declareAfterRecovery(later, 1, WeighedParcel.class);
+        TypedScope scope = Schema.declare(later, WholeParcel.class).scope();
+        assertEquals(
+                new WholeParcel(7, 24, 0),
+                scope.get(Handle.of(WholeParcel.class, scope.raw().redeem(ticket[0]))));
+    }
+
     private void lose(Runnable writes) {
         int[] nodes = roots.nodes();
         cluster.awaitCollection();
@@ -118,6 +279,16 @@ class AfterALossTest {
             await(() -> force(operator, roots.id()) || (force(operator, 0) && force(operator, roots.id())));
         }
         await(() -> running.rootEpoch() == 1 && group(roots.id()).leader() != 0);
+    }
+
+    /** Other shards have lost their majorities with it. */
+    private void forceAll() {
+        try (Operator operator = Operator.connect(cluster.options())) {
+            for (ClusterStatus.Group shard : cluster.status().shards())
+                await(() -> group(shard.id()).leader() != 0 || force(operator, shard.id()));
+        }
+        await(() -> cluster.status().shards().stream().allMatch(shard -> shard.leader() != 0));
+        await(() -> cluster.status().programs().stream().anyMatch(program -> program.id() == running.programId()));
     }
 
     private static boolean force(Operator operator, int group) {

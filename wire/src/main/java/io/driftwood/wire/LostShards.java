@@ -8,15 +8,18 @@ import java.util.List;
  *
  * @param firstId with the last, the ids that lost maps may have given out. Both are 0 if no map has been lost
  * @param awaited whether cycles wait for an operator's word that every node which still has its data has been started
+ * @param lastEvicted programs up to this id have been evicted, since they may remember writes that a shard has lost (H5). Or 0
  * @param leftOut copies with writes that a forced recovery went on without. No cycle runs while there is one
  */
-public record LostShards(int firstId, int lastId, boolean awaited, List<LeftOutCopy> leftOut) {
+public record LostShards(int firstId, int lastId, boolean awaited, int lastEvicted, List<LeftOutCopy> leftOut) {
     private static final int AWAITED = 1;
 
-    /** The maps of disk version 4 end without that list. */
+    /** The maps of disk version 4 end without that id, and without the list. */
+    private static final int HAS_EVICTED = 2;
+
     private static final int HAS_LEFT_OUT = 4;
 
-    public static final LostShards NONE = new LostShards(0, 0, false, List.of());
+    public static final LostShards NONE = new LostShards(0, 0, false, 0, List.of());
 
     public record LeftOutCopy(int shard, int node) {
         void write(Writer out) {
@@ -34,19 +37,29 @@ public record LostShards(int firstId, int lastId, boolean awaited, List<LeftOutC
 
     /** With these ids too, which are above all that it has. */
     public LostShards with(int first, int last) {
-        return new LostShards(firstId == 0 ? first : firstId, last, awaited, leftOut);
+        return new LostShards(firstId == 0 ? first : firstId, last, awaited, lastEvicted, leftOut);
     }
 
     public LostShards withAwaited(boolean next) {
-        return new LostShards(firstId, lastId, next, leftOut);
+        return new LostShards(firstId, lastId, next, lastEvicted, leftOut);
     }
 
     public LostShards withLeftOut(List<LeftOutCopy> copies) {
-        return new LostShards(firstId, lastId, awaited, copies);
+        return new LostShards(firstId, lastId, awaited, lastEvicted, copies);
+    }
+
+    public LostShards withLastEvicted(int program) {
+        return new LostShards(firstId, lastId, awaited, program, leftOut);
+    }
+
+    public boolean evicts(int program) {
+        return program > 0 && program <= lastEvicted;
     }
 
     void write(Writer out) {
-        out.u16(firstId).u16(lastId).u8((awaited ? AWAITED : 0) | (leftOut.isEmpty() ? 0 : HAS_LEFT_OUT));
+        int flags = (awaited ? AWAITED : 0) | (lastEvicted == 0 ? 0 : HAS_EVICTED) | (leftOut.isEmpty() ? 0 : HAS_LEFT_OUT);
+        out.u16(firstId).u16(lastId).u8(flags);
+        if (lastEvicted != 0) out.i32(lastEvicted);
         if (!leftOut.isEmpty()) out.list(leftOut, LeftOutCopy::write);
     }
 
@@ -54,7 +67,8 @@ public record LostShards(int firstId, int lastId, boolean awaited, List<LeftOutC
         int firstId = in.u16();
         int lastId = in.u16();
         int flags = in.u8();
+        int lastEvicted = (flags & HAS_EVICTED) != 0 ? in.i32() : 0;
         List<LeftOutCopy> leftOut = (flags & HAS_LEFT_OUT) != 0 ? in.list(LeftOutCopy::read) : List.of();
-        return new LostShards(firstId, lastId, (flags & AWAITED) != 0, leftOut);
+        return new LostShards(firstId, lastId, (flags & AWAITED) != 0, lastEvicted, leftOut);
     }
 }

@@ -290,6 +290,7 @@ public final class ProgramProtocol implements Actor {
                 boolean first = maps.isEmpty();
                 ClusterMap map = MapMessage.read(in).map();
                 if (!maps.received(from, map)) return;
+                if (map.lost().evicts(id())) expired(new ExpiredMessage(id()));
                 router.update(map);
                 selector.update(map);
                 onMap.accept(map);

@@ -2,10 +2,8 @@ package io.driftwood.client.typed;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
-import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
-import io.driftwood.client.RefusedException;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.Watch;
@@ -40,35 +38,25 @@ public final class Schema {
     private static final int[] NO_FIELDS = {};
 
     private final Driftwood heap;
-    private final List<TypeRegistry.Entry> entries;
-    private final TypeRestorer restorer;
+    private final Redeclaring numbers;
 
-    /** By {@link RecordLayout#index}. Zero for what is not declared. */
-    private final int[] numberOfLayout;
-
-    /** By line of the registry. */
-    private final @Nullable RecordLayout[] layouts;
-
-    private Schema(Driftwood heap, List<RecordLayout> declared, List<TypeRegistry.Entry> entries, int epoch) {
+    private Schema(Driftwood heap, Redeclaring numbers) {
         this.heap = heap;
-        restorer = new TypeRestorer(heap, entries, epoch);
-        this.entries = entries;
-        numberOfLayout = new int
-                [1 + declared.stream().mapToInt(layout -> layout.index).max().orElse(0)];
-        layouts = new RecordLayout[entries.size()];
-        for (RecordLayout layout : declared) {
-            int line = TypeRegistry.indexOf(entries, layout);
-            numberOfLayout[layout.index] = TypeRegistry.FIRST_NUMBER + line;
-            TypeRegistry.Entry written = entries.get(line);
-            for (int other = 0; other <= line; other++) {
-                if (written.extendsOrIs(entries.get(other))
-                        || entries.get(other).extendsOrIs(written)) layouts[other] = layout;
-            }
-        }
+        this.numbers = numbers;
     }
 
     /** Declares these records, sealed interfaces or enums, and every type that they hold or point to. */
     public static Schema declare(Driftwood heap, Class<?>... types) {
+        return declareAfterRecovery(heap, 0, types);
+    }
+
+    /**
+     * The same, with your word that these records have every field that any program has added to any record. A forced recovery that may have
+     * lost declarations makes {@link #declare} refuse to add fields until some program has called this.
+     *
+     * @param recoveries the number that the refusal gives. With any other this is only {@code declare}, so it does not vouch for a later loss
+     */
+    public static Schema declareAfterRecovery(Driftwood heap, int recoveries, Class<?>... types) {
         Set<Class<?>> closure = new LinkedHashSet<>();
         for (Class<?> type : types) gather(type, closure);
         List<RecordLayout> declared =
@@ -81,13 +69,8 @@ public final class Schema {
             String name = RecordShape.nameOf(layout.type);
             if (!names.add(name)) throw new DeclarationException("two classes are both called " + name);
         }
-        int epoch = heap.rootEpoch();
-        try {
-            return new Schema(heap, declared, TypeRegistry.declare(heap, declared, enums), epoch);
-        } catch (OutcomeUnknownException e) {
-            // Declaring twice does no harm, and that write's outcome is no schema.
-            throw new RefusedException("the types could not be declared: " + e.getMessage());
-        }
+        return new Schema(
+                heap, new Redeclaring(heap, declared, () -> TypeRegistry.declare(heap, recoveries, declared, enums)));
     }
 
     private static void gather(Class<?> type, Set<Class<?>> closure) {
@@ -109,7 +92,7 @@ public final class Schema {
 
     /** The typed calls of a scope that is already open, such as the automatic one. Closing either closes both. */
     public TypedScope in(Scope scope) {
-        restorer.check();
+        numbers.prepare();
         return new TypedScope(this, scope);
     }
 
@@ -135,13 +118,13 @@ public final class Schema {
     }
 
     <T> T decode(View view, Lists lists, Class<T> expected) {
-        int line = view.type() - TypeRegistry.FIRST_NUMBER;
-        RecordLayout layout = line >= 0 && line < layouts.length ? layouts[line] : null;
+        TypeNumbers known = numbers.currentFor(view.type());
+        RecordLayout layout = known.layoutOf(view.type());
         if (layout != null && expected.isAssignableFrom(layout.type)) return expected.cast(layout.decode(view, lists));
-        boolean isNamed =
-                line >= 0 && line < layouts.length && !entries.get(line).isSkipped();
-        String found = isNamed ? "a " + entries.get(line).name() : "of an undeclared type";
-        if (layout == null && isNamed) found += ", which this schema does not declare";
+        TypeRegistry.Entry entry = known.entryOf(view.type());
+        String found = "of an undeclared type";
+        if (entry != null && !entry.isSkipped())
+            found = "a " + entry.name() + (layout == null ? ", which this schema does not declare" : "");
         throw new WrongTypeException("expected a " + RecordShape.nameOf(expected) + ", but " + view + " is " + found);
     }
 
@@ -157,8 +140,7 @@ public final class Schema {
 
     /** None, for an object of a type that is not declared here. */
     int[] listFields(View view) {
-        int line = view.type() - TypeRegistry.FIRST_NUMBER;
-        RecordLayout layout = line >= 0 && line < layouts.length ? layouts[line] : null;
+        RecordLayout layout = numbers.currentFor(view.type()).layoutOf(view.type());
         return layout == null ? NO_FIELDS : layout.listFields;
     }
 
@@ -172,15 +154,13 @@ public final class Schema {
     }
 
     int number(RecordLayout layout) {
-        restorer.check();
-        int number = layout.index < numberOfLayout.length ? numberOfLayout[layout.index] : 0;
-        if (number == 0) throw new DeclarationException(layout.type.getName() + " is not declared in this schema");
-        return number;
+        return numbers.current().numberOf(layout);
     }
 
     /** Whether some objects of the field's type may have been made without it. */
     boolean wasAddedLater(Field<?, ?> field) {
-        return field.slot.member().position()
-                >= entries.get(number(field.layout) - TypeRegistry.FIRST_NUMBER).original();
+        TypeNumbers known = numbers.current();
+        TypeRegistry.Entry entry = known.entries.get(known.numberOf(field.layout) - TypeRegistry.FIRST_NUMBER);
+        return field.slot.member().position() >= entry.original();
     }
 }

@@ -47,6 +47,11 @@ final class TypeRegistry {
         /** No class or enum has this name. */
         private static final Entry SKIPPED = new Entry("", false, 0, List.of());
 
+        /** A skipped line, which records a caller's word that no field is missing after so many forced recoveries. */
+        static Entry vouching(int recoveries) {
+            return new Entry("", false, recoveries, List.of());
+        }
+
         static Entry parse(String line) {
             List<String> parts = List.of(line.split(";", -1));
             boolean isImmutable = line.startsWith(IMMUTABLE);
@@ -77,7 +82,7 @@ final class TypeRegistry {
         }
 
         boolean isSkipped() {
-            return equals(SKIPPED);
+            return name.isEmpty();
         }
 
         /** Whether it is the other, with any fields added at its end. */
@@ -136,9 +141,16 @@ final class TypeRegistry {
 
     private TypeRegistry() {}
 
-    /** Makes sure that the heap knows these layouts, and returns all that it knows. It declares all or none. */
-    static List<Entry> declare(Driftwood heap, Collection<RecordLayout> layouts, Collection<Class<?>> enums) {
-        return change(heap, entries -> {
+    /**
+     * Makes sure that the heap knows these layouts, and returns all that it knows. It declares all or none.
+     *
+     * @param recoveries see {@link Schema#declareAfterRecovery}. Or 0
+     */
+    static List<Entry> declare(
+            Driftwood heap, int recoveries, Collection<RecordLayout> layouts, Collection<Class<?>> enums) {
+        return change(heap, true, entries -> {
+            Entry word = Entry.vouching(recoveries);
+            if (recoveries > 0 && recoveries == heap.rootEpoch() && !entries.contains(word)) entries.add(word);
             for (RecordLayout layout : layouts) merge(entries, layout);
             for (Class<?> type : enums) mergeEnum(entries, type);
         });
@@ -146,7 +158,7 @@ final class TypeRegistry {
 
     /** Puts back what a forced recovery has taken from lines that were read before it. */
     static void restore(Driftwood heap, List<Entry> remembered) {
-        change(heap, entries -> {
+        change(heap, false, entries -> {
             for (int line = 0; line < remembered.size(); line++) {
                 Entry own = remembered.get(line);
                 if (line == entries.size()) entries.add(own);
@@ -156,7 +168,7 @@ final class TypeRegistry {
     }
 
     /** The registry is kept on the roots' shard, so the two are lost together, and its reference has that shard's epoch. */
-    private static List<Entry> change(Driftwood heap, Consumer<List<Entry>> edit) {
+    private static List<Entry> change(Driftwood heap, boolean isNews, Consumer<List<Entry>> edit) {
         try (Scope scope = heap.scope()) {
             int epoch = heap.rootEpoch();
             while (true) {
@@ -169,6 +181,7 @@ final class TypeRegistry {
                         current == null || current.homeShard() != heap.rootShard() ? 0 : Refs.epoch(current.id());
                 wanted = skipLostLines(known, epoch - writtenIn);
                 edit.accept(wanted);
+                if (isNews && heap.hasHadLoss()) checkAddedFields(known, wanted, epoch);
                 if (wanted.size() > Limit.DECLARED_TYPES.max())
                     throw new DeclarationException(Limit.DECLARED_TYPES.exceededBy(wanted.size()));
                 byte[][] lines = wanted.stream().map(Entry::toBytes).toArray(byte[][]::new);
@@ -177,6 +190,20 @@ final class TypeRegistry {
                 if (Refs.epoch(next.id()) != epoch) epoch = Refs.epoch(next.id());
                 else if (scope.compareAndSetTypes(current, next)) return wanted;
             }
+        }
+    }
+
+    /** A field has no number to skip. If one was lost, objects that have it would show it as whichever is added in its place. */
+    private static void checkAddedFields(List<Entry> known, List<Entry> wanted, int recoveries) {
+        if (recoveries == 0 || wanted.contains(Entry.vouching(recoveries))) return;
+        int linesFromBefore = Math.min(known.size(), wanted.lastIndexOf(Entry.SKIPPED));
+        for (int line = 0; line < linesFromBefore; line++) {
+            Entry entry = known.get(line);
+            if (entry.isEnum() || entry.equals(wanted.get(line))) continue;
+            throw new DeclarationException(entry.name + " gains a field, but a forced recovery may have lost one that"
+                    + " objects already have in its place. The heap has " + entry.name + "("
+                    + String.join(", ", entry.fields) + "). Once, call Schema.declareAfterRecovery(heap, " + recoveries
+                    + ", ...) with the latest version of every record that had gained fields");
         }
     }
 

@@ -10,6 +10,7 @@ import io.driftwood.directory.status.StatusFormat;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
+import io.driftwood.wire.Limit;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.RemovalPlan;
 import java.util.Arrays;
@@ -177,6 +178,7 @@ final class AdminCommandHandler {
         if (removal.isForced() && liveness.isComplete()) removal.nodes().forEach(liveness::declareDead);
         ClusterMap draft = state.map();
         Map<ShardEntry, ShardEntry> successors = new LinkedHashMap<>();
+        boolean mayLose = false;
         for (RemovalPlan.Step step : plan.steps()) {
             ShardEntry shard = draft.shard(step.group());
             if (shard == null || !removal.forces(step)) continue;
@@ -184,10 +186,33 @@ final class AdminCommandHandler {
             // Each is placed in view of the ones before, or all would go to the idlest node.
             ShardEntry next = ForcedRecovery.successor(draft, shard, liveness);
             successors.put(shard, next);
+            mayLose |= step.action() == RemovalPlan.Action.FORCE_WITH_LOSS;
             draft = replaced(draft, shard, next);
         }
         if (successors.isEmpty()) request.answer(plan::write);
-        else edit(request, map -> replaced(map, successors), () -> request.answer(plan::write));
+        else force(request, successors, mayLose, () -> request.answer(plan::write));
+    }
+
+    /** H5: one map has both the order and the eviction, so no node can follow the one without the other. */
+    private void force(AdminRequest request, Map<ShardEntry, ShardEntry> successors, boolean mayLose, Runnable done) {
+        if (!mayLose) {
+            edit(request, map -> replaced(map, successors), done);
+            return;
+        }
+        edit(request, map -> replacedAndEvicted(map, successors), () -> {
+            leases.evictedByMap();
+            done.run();
+        });
+    }
+
+    private ClusterMap replacedAndEvicted(ClusterMap map, Map<ShardEntry, ShardEntry> successors) {
+        ClusterMap next = replaced(map, successors);
+        if (next.shards().equals(map.shards()))
+            return map; // A repeat, which was judged before the first had been committed.
+        // One more than any, so that every such order raises it, and a program that joins can tell that it has the
+        // latest.
+        int last = (int) Math.min(state.programs.highest() + 1L, Limit.PROGRAM_IDS.max());
+        return next.withLost(next.lost().withLastEvicted(last));
     }
 
     private static ClusterMap replaced(ClusterMap map, Map<ShardEntry, ShardEntry> successors) {
@@ -212,7 +237,7 @@ final class AdminCommandHandler {
         ForcedRecovery.RecoveryPlan plan = ForcedRecovery.plan(state.map(), shard, liveness, request);
         if (plan == null) return;
         LOG.warn("An operator forces a recovery. {}", plan.explanation());
-        edit(request, map -> replaced(map, shard, plan.group()), () -> request.answerText(plan.explanation()));
+        force(request, Map.of(shard, plan.group()), plan.evicts(), () -> request.answerText(plan.explanation()));
     }
 
     private static ClusterMap replaced(ClusterMap map, ShardEntry before, ShardEntry after) {

@@ -37,8 +37,13 @@ public final class ForcedRecovery {
 
     private static final int LOST_SHARD_IDS = 400;
 
-    /** @param explanation what is done and what may be lost, for the operator */
-    public record RecoveryPlan(ShardEntry group, String explanation) {}
+    private static final String EVICTION = " Every program is evicted, since it may remember what is lost.";
+
+    /**
+     * @param evicts whether it may lose writes, and so evicts every program (H5)
+     * @param explanation what is done and what may be lost, for the operator
+     */
+    public record RecoveryPlan(ShardEntry group, boolean evicts, String explanation) {}
 
     private ForcedRecovery() {}
 
@@ -52,8 +57,10 @@ public final class ForcedRecovery {
             request.refuse(StatusFormat.capital(StatusFormat.group(group.id())) + " " + objection);
             return null;
         }
-        String explanation = explain(next, survivors, liveness) + aboutUnknownNodes(map, group, liveness);
-        if (request.isForced()) return new RecoveryPlan(next, explanation);
+        boolean evicts = group.id() != Refs.DIRECTORY && mayLoseWrites(group, liveness, survivors);
+        String explanation =
+                explain(next, survivors, liveness) + (evicts ? EVICTION : "") + aboutUnknownNodes(map, group, liveness);
+        if (request.isForced()) return new RecoveryPlan(next, evicts, explanation);
         boolean isEveryNodeUp = map.nodes().stream().allMatch(node -> liveness.stateOf(node.id()) == Liveness.UP);
         String condition = isEveryNodeUp && !survivors.isEmpty()
                 ? "Every node is up, but some have lost their disks, or are on old copies. If their latest disks"
@@ -62,6 +69,18 @@ public final class ForcedRecovery {
         request.answerText("Nothing has been done yet. " + condition + " can't be brought back, --force does this: "
                 + explanation);
         return null;
+    }
+
+    /** The proof is for a group that only waits for some node. One that is stuck for another reason may be on old disks. */
+    private static boolean mayLoseWrites(ShardEntry group, NodeLiveness liveness, List<MemberReport> survivors) {
+        return !NodeRemoval.losesNothing(group, liveness)
+                || survivors.stream()
+                        .allMatch(member -> member.status().waitingFor().isEmpty());
+    }
+
+    /** What a loss in this group means for programs, after a space; or nothing. */
+    static String aboutPrograms(int group) {
+        return group == Refs.DIRECTORY ? "" : EVICTION;
     }
 
     /** The group in its next epoch. */

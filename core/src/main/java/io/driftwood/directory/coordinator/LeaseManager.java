@@ -153,7 +153,8 @@ final class LeaseManager {
                         program.lease().minMs(),
                         state.boundary(),
                         sealedFence(),
-                        proposals.committed()));
+                        proposals.committed(),
+ state.map().lost().lastEvicted()));
     }
 
     private byte[] sealedFence() {
@@ -239,6 +240,12 @@ final class LeaseManager {
             else fence(_ -> tell.run());
             lease.ended.run();
         });
+    }
+
+    /** H5: the map has expired some. Each is told when it next speaks to any node that has the map. */
+    void evictedByMap() {
+        leases.entrySet().removeIf(lease -> state.map().lost().evicts(lease.getKey()) && !lease.getValue().ending);
+        fence(_ -> {});
     }
 
     /** T5: tells every shard who has expired, and then gives those that have not logged that in good time. */

@@ -176,8 +176,11 @@ public final class NodeRemoval {
         if (ForcedRecovery.successor(map, group, liveness).nodes().length < 2)
             return step(group, Action.BLOCKED, "needs at least two nodes that are up. Start another.");
         Step step = ofStuck(group, liveness);
+        String programs = step.action() == Action.FORCE_WITH_LOSS ? ForcedRecovery.aboutPrograms(group.id()) : "";
         return new Step(
-                step.group(), step.action(), step.text() + ForcedRecovery.aboutUnknownNodes(map, group, liveness));
+                step.group(),
+                step.action(),
+                step.text() + programs + ForcedRecovery.aboutUnknownNodes(map, group, liveness));
     }
 
     /** While an ordinary election is on, its members wait for the missing node too. */

@@ -168,6 +168,15 @@ class CheckerTest {
         breaks(LEASES, evict, expired, "5100-25000 lease life expired key=9");
     }
 
+    @Test
+    void aRecoveryExcusesOnlyIfItSaidThatItEvicts() {
+        String expired = "0-5000 lease life expired key=7\n4990-5001 step walk expired";
+        String order = "4900-4950 watch recover done note=evicted";
+        passes(order, expired);
+        assertEquals(List.of(LEASES, LEASES, LEASES), Script.broken("4900-4950 watch recover done\n" + expired));
+        breaks(LEASES, order, "5100-25000 lease life expired key=9");
+    }
+
     private static String contacts(int fromMs, int toMs, int term) {
         return IntStream.iterate(fromMs, ms -> ms <= toMs, ms -> ms + 200)
                 .mapToObj(ms -> ms + "-" + (ms + 40) + " lease contact done result=" + term)

@@ -43,6 +43,7 @@ public final class Lease {
     private long leaseMs;
     private long nonce;
     private int id;
+    private int lastEvicted;
 
     private long boundaryLeft;
     private @Nullable Caller<Void> joining;
@@ -148,6 +149,8 @@ public final class Lease {
     public void mapChanged() {
         if (state == State.JOINING && coordinator.unanswered() == 0) speak();
         if (state != State.JOINED || joining == null || !maps.hasOpenRootShard()) return;
+        // H5: by a map from before a loss, a schema would not know to declare itself again.
+        if (maps.routes().map().lost().lastEvicted() < lastEvicted) return;
         Caller<Void> caller = joining;
         joining = null;
         caller.done(null);
@@ -167,6 +170,7 @@ public final class Lease {
     public void joined(Link from, JoinedMessage joined) {
         roots.report().joined(joined.boundary());
         id = joined.program();
+        lastEvicted = joined.lastEvicted();
         encoder.identify(id, joined.key());
         leaseMs = Math.min(joined.leaseMs(), Integer.MAX_VALUE);
         state = state == State.JOINING ? State.JOINED : State.LEAVING;

@@ -31,7 +31,7 @@ public final class ShardSelector {
     private final ClusterMapCache maps;
     private final LeaderLocators locators;
     private final ForwardingCache forwarding;
-    private int sumOfEpochs;
+
     private long hintsDroppedNs;
 
     private final ByShard<Room> rooms = new ByShard<>();
@@ -63,7 +63,7 @@ public final class ShardSelector {
         hintsDroppedNs = steppedNs;
     }
 
-    /** A program that has been paused, or does not hear the directory, may have missed a forced recovery. Call it in every turn. */
+    /** A program that has been paused, or does not hear the directory, may have missed its eviction (H5), and so may a shard. Call it in every turn. */
     public void dropDoubtfulHints() {
         if (maps.isFresh() || loop.now() - hintsDroppedNs < ClusterMapCache.FRESH_NS) return;
         hintsDroppedNs = loop.now();
@@ -71,11 +71,6 @@ public final class ShardSelector {
     }
 
     public void update(ClusterMap map) {
-        // A forced recovery may have undone a move. Its copy then lives on, and only a hint leads to it.
-        int epochs =
-                map.shards().stream().mapToInt(ClusterMap.ShardEntry::epoch).sum();
-        if (epochs != sumOfEpochs) forwarding.clear();
-        sumOfEpochs = epochs;
         open.clear();
         isOpen.clear();
         byNode.clear();

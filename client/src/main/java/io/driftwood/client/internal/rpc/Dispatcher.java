@@ -243,18 +243,29 @@ public final class Dispatcher implements OutcomeHandler {
 
     /** Follows forwarders to where the object is, leaves a hint, and gives the reference that it has there. */
     public void locate(long home, long deadlineNs, Caller<Long> caller) {
-        ObjectProbe probe = new ObjectProbe(home, forwarding.locationOf(home)) {
+        follow(home, forwarding.locationOf(home), Refs.NULL, deadlineNs, caller);
+    }
+
+    /**
+     * It keeps its own place, since other requests may leave hints that are out of date.
+     *
+     * @param gone null, or a location that was found empty before this search set out from home. If the way still leads there, a forced
+     *     recovery has lost the object
+     */
+    private void follow(long home, long from, long gone, long deadlineNs, Caller<Long> caller) {
+        ObjectProbe probe = new ObjectProbe(home, from) {
             @Override
             void found(Presence presence, long next) {
                 if (presence == Presence.HERE || presence == Presence.MOVING) {
                     caller.done(at);
-                } else if (presence == Presence.GONE && at == home) {
+                } else if (presence == Presence.GONE && (at == home || at == gone)) {
                     caller.failed(new CallFailure(CallFailure.Kind.FREED, Refs.format(home) + " names no object"));
                 } else {
                     if (presence == Presence.GONE) forwarding.forget(home);
                     else forwarding.put(home, next);
-                    if (loop.now() - deadlineNs < 0) locate(home, deadlineNs, caller);
-                    else caller.failed(CallFailure.refused("the object keeps moving"));
+                    if (loop.now() - deadlineNs >= 0) caller.failed(CallFailure.refused("the object keeps moving"));
+                    else if (presence == Presence.GONE) follow(home, home, at, deadlineNs, caller);
+                    else follow(home, next, gone, deadlineNs, caller);
                 }
             }
 
@@ -299,7 +310,10 @@ public final class Dispatcher implements OutcomeHandler {
                     // The object moved on, and its forwarder here has been collected. The one at its home has not.
                     forwarding.forget(home);
                     request.located = false;
-                    redirect(request, shard);
+                    // If it has been sent here twice, the object may rather be lost.
+                    if (request.lastMissing == missing) locateFor(request, List.of(home), () -> dispatch(request));
+                    else redirect(request, shard);
+                    request.lastMissing = missing;
                 }
             }
             case UNCONFIRMED -> {

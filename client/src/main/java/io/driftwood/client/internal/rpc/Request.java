@@ -65,6 +65,9 @@ public abstract class Request {
     /** Those of the hints when it began to be located. */
     int clearings;
 
+    /** The latest location that it was sent to in vain, or null. */
+    long lastMissing;
+
     boolean ended;
 
     /** Null until it is submitted. */
