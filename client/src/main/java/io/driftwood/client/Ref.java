@@ -38,7 +38,8 @@ public final class Ref {
         return !owner.isClosed();
     }
 
-    boolean isPending() {
+    /** Whether it is for an object of a transaction or batch that has not committed. */
+    public boolean isPending() {
         return id == Refs.NULL || Refs.isName(id);
     }
 

@@ -1,6 +1,5 @@
 package io.driftwood.node;
 
-import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.directory.AdminRequest;
 import io.driftwood.directory.NodeLiveness;
 import io.driftwood.directory.NodeReport;
@@ -33,6 +32,7 @@ import io.driftwood.wire.Referrer;
 import io.driftwood.wire.Refs;
 import io.driftwood.wire.Writer;
 import io.driftwood.wire.message.AskMessage;
+import io.driftwood.wire.message.ExpiredMessage;
 import io.driftwood.wire.message.FenceMessage;
 import io.driftwood.wire.message.GetMapMessage;
 import io.driftwood.wire.message.JoinMessage;

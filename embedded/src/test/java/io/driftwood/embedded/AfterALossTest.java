@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.driftwood.client.Draft;
 import io.driftwood.client.Driftwood;
@@ -18,6 +19,7 @@ import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Declaration;
 import io.driftwood.client.typed.DeclarationException;
+import io.driftwood.client.typed.Field;
 import io.driftwood.client.typed.Handle;
 import io.driftwood.client.typed.HeapName;
 import io.driftwood.client.typed.Schema;
@@ -202,16 +204,31 @@ class AfterALossTest {
             Handle<Booking> booking = scope.transact(tx -> tx.create(new Booking(1, 10), healthy));
             ticket[0] = scope.raw().issueTicket(booking.ref(), Duration.ofMinutes(5));
         });
-        TypedScope fresh = Schema.declare(cluster.connect(), Booking.class).scope();
+        forceAll();
+        Schema schema = Schema.declare(cluster.connect(), Booking.class);
+        TypedScope fresh = schema.scope();
         TypedScope old = earlier[0].scope();
 
         old.setRoot("old", old.transact(tx -> tx.create(new Booking(2, 20), healthy)));
         fresh.setRoot("fresh", fresh.transact(tx -> tx.create(new Booking(3, 30), healthy)));
         assertEquals(new Booking(2, 20), fresh.get(requireNonNull(fresh.getRoot("old", Booking.class))));
         assertEquals(new Booking(3, 30), old.get(requireNonNull(old.getRoot("fresh", Booking.class))));
-        assertEquals(
-                new Booking(1, 10),
-                fresh.get(Handle.of(Booking.class, fresh.raw().redeem(ticket[0]))));
+
+        Handle<Booking> first = Handle.of(Booking.class, fresh.raw().redeem(ticket[0]));
+        Field<Booking, Long> kilos = Field.of(Booking::kilos);
+        assertEquals(10, fresh.getAndAdd(first, kilos, 1));
+        assertTrue(fresh.compareAndSetAsync(first, kilos, 11L, 12L).join());
+        fresh.update(tx -> tx.set(first, kilos, 13L));
+        assertEquals(new Booking(1, 13), fresh.get(first));
+        HeapMap<Long, Booking> map = bookings(schema, "bookings");
+        map.put(fresh, 1L, first);
+        assertTrue(map.set(fresh, 1L, kilos, 14L));
+        assertEquals(new Booking(1, 14), fresh.get(first));
+
+        Handle<Booking> impostor = Handle.of(
+                Booking.class, fresh.raw().allocate(healthy, Draft.of().longs(1, 2)));
+        assertThrows(WrongTypeException.class, () -> fresh.set(impostor, kilos, 3L));
+        assertThrows(WrongTypeException.class, () -> fresh.update(tx -> tx.set(impostor, kilos, 3L)));
     }
 
     /** Neither program could read what the other writes, as they would have been told had nothing been lost. */

@@ -57,7 +57,8 @@ public record LostShards(int firstId, int lastId, boolean awaited, int lastEvict
     }
 
     void write(Writer out) {
-        int flags = (awaited ? AWAITED : 0) | (lastEvicted == 0 ? 0 : HAS_EVICTED) | (leftOut.isEmpty() ? 0 : HAS_LEFT_OUT);
+        int flags =
+                (awaited ? AWAITED : 0) | (lastEvicted == 0 ? 0 : HAS_EVICTED) | (leftOut.isEmpty() ? 0 : HAS_LEFT_OUT);
         out.u16(firstId).u16(lastId).u8(flags);
         if (lastEvicted != 0) out.i32(lastEvicted);
         if (!leftOut.isEmpty()) out.list(leftOut, LeftOutCopy::write);

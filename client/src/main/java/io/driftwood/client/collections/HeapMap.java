@@ -10,6 +10,7 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.View;
 import io.driftwood.client.Watch;
+import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.typed.Context;
 import io.driftwood.client.typed.DeclarationException;
 import io.driftwood.client.typed.Fetch;
@@ -313,8 +314,8 @@ public sealed class HeapMap<K, V> implements AutoCloseable permits HeapSortedMap
             try {
                 return opened.name.write(
                         scope, () -> Parts.decide(() -> scope.set(batch, found, field, value), () -> true));
-            } catch (ConflictException absentOrElsewhere) {
-                // A transaction can tell which.
+            } catch (ConflictException | WrongTypeException absentOrElsewhere) {
+                // A transaction can tell which, or that the value has a number from before a loss.
             }
         }
         return Parts.transact(context, tx -> {

@@ -19,13 +19,13 @@ final class FieldWrite implements Slot.Sink {
      * A handle's type is only its holder's claim, so the shard checks it. An object that is older than the field gains it,
      * and no later one, so that a field that is there needs no room.
      */
-    FieldWrite(Schema schema, Batch batch, Handle<?> handle, Field<?, ?> field) {
+    FieldWrite(Schema schema, Batch batch, Handle<?> handle, int type, Field<?, ?> field) {
         field.checkMutable();
         this.batch = batch;
         this.object = handle.ref();
         this.field = field;
         this.slot = field.slot;
-        batch.expectType(object, schema.number(field.layout));
+        batch.expectType(object, type);
         if (schema.wasAddedLater(field))
             batch.grow(object, slot.refField() + 1, slot.longField() + 1, slot.bytesField() + 1);
     }

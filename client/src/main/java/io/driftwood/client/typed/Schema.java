@@ -157,8 +157,20 @@ public final class Schema {
         return numbers.current().numberOf(layout);
     }
 
+    /** Whether some objects of the field's type may have a number that a lost declaration gave it. */
+    boolean mayHaveOtherNumbers(Field<?, ?> field) {
+        return numbers.current().isAfterGap(field.layout) && heap.hasHadLoss();
+    }
+
+    /** The object's own number, which must be one of those of the field's type. */
+    int numberOf(View object, Field<?, ?> field) {
+        if (numbers.currentFor(object.type()).layoutOf(object.type()) == field.layout) return object.type();
+        throw new WrongTypeException("expected a " + RecordShape.nameOf(field.layout.type) + ", but found " + object);
+    }
+
     /** Whether some objects of the field's type may have been made without it. */
     boolean wasAddedLater(Field<?, ?> field) {
+        if (mayHaveOtherNumbers(field)) return true;
         TypeNumbers known = numbers.current();
         TypeRegistry.Entry entry = known.entries.get(known.numberOf(field.layout) - TypeRegistry.FIRST_NUMBER);
         return field.slot.member().position() >= entry.original();

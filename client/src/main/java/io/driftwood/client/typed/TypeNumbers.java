@@ -13,8 +13,13 @@ final class TypeNumbers {
     /** By line of the registry. */
     private final @Nullable RecordLayout[] layouts;
 
+    /** The lines from here on are from after a forced recovery. */
+    private final int firstAfterGap;
+
     TypeNumbers(List<RecordLayout> declared, List<TypeRegistry.Entry> entries) {
         this.entries = entries;
+        firstAfterGap =
+                (int) entries.stream().takeWhile(entry -> !entry.isSkipped()).count();
         numberOfLayout = new int
                 [1 + declared.stream().mapToInt(layout -> layout.index).max().orElse(0)];
         layouts = new RecordLayout[entries.size()];
@@ -33,6 +38,11 @@ final class TypeNumbers {
         int number = layout.index < numberOfLayout.length ? numberOfLayout[layout.index] : 0;
         if (number == 0) throw new DeclarationException(layout.type.getName() + " is not declared in this schema");
         return number;
+    }
+
+    /** Whether it was declared after a forced recovery, and so perhaps in the lost entries too. */
+    boolean isAfterGap(RecordLayout layout) {
+        return numberOf(layout) - TypeRegistry.FIRST_NUMBER >= firstAfterGap;
     }
 
     @Nullable

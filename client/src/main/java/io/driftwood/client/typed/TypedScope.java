@@ -4,6 +4,7 @@ import io.driftwood.client.Batch;
 import io.driftwood.client.Message;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.Place;
+import io.driftwood.client.ReadPath;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.UnreadableMessageException;
@@ -117,7 +118,7 @@ public final class TypedScope implements Context, AutoCloseable {
 
     /** The same, as the last operation of a batch, which it commits. */
     public <T, V> void set(Batch batch, Handle<T> object, Field<T, V> field, @Nullable V value) {
-        new FieldWrite(schema, batch, object, field).set(value);
+        new FieldWrite(schema, batch, object, numberOf(object, field), field).set(value);
     }
 
     /** Sets a field if it holds what is expected, and says whether it did. */
@@ -129,7 +130,16 @@ public final class TypedScope implements Context, AutoCloseable {
 
     public <T, V> CompletableFuture<Boolean> compareAndSetAsync(
             Handle<T> object, Field<T, V> field, @Nullable V expected, @Nullable V value) {
-        FieldWrite write = write(object, field);
+        if (!schema.mayHaveOtherNumbers(field))
+            return compareAndSetAsync(object, schema.number(field.layout), field, expected, value);
+        return scope.async()
+                .read(object.ref(), ReadPath.NONE)
+                .thenCompose(view -> compareAndSetAsync(object, schema.numberOf(view, field), field, expected, value));
+    }
+
+    private <T, V> CompletableFuture<Boolean> compareAndSetAsync(
+            Handle<T> object, int type, Field<T, V> field, @Nullable V expected, @Nullable V value) {
+        FieldWrite write = new FieldWrite(schema, scope.batch(), object, type, field);
         CompletableFuture<Boolean> exact = write.commitAsync(write.compareAndSet(expected, value));
         if (!field.slot.mayReadRounded()) return exact;
         CompletableFuture<Boolean> outcome = new CompletableFuture<>();
@@ -155,7 +165,13 @@ public final class TypedScope implements Context, AutoCloseable {
     }
 
     private FieldWrite write(Handle<?> object, Field<?, ?> field) {
-        return new FieldWrite(schema, scope.batch(), object, field);
+        return new FieldWrite(schema, scope.batch(), object, numberOf(object, field), field);
+    }
+
+    private int numberOf(Handle<?> object, Field<?, ?> field) {
+        return schema.mayHaveOtherNumbers(field) && !object.ref().isPending()
+                ? schema.numberOf(scope.read(object.ref()), field)
+                : schema.number(field.layout);
     }
 
     public <T> @Nullable Handle<T> getRoot(String name, Class<T> type) {

@@ -105,7 +105,8 @@ public final class TypedTransaction implements Context {
         field.checkMutable();
         Ref ref = object.ref();
         // A handle's type is only its holder's claim.
-        tx.expectType(ref, schema.number(field.layout));
+        if (schema.mayHaveOtherNumbers(field)) TypeCheck.add(schema, tx, ref, field);
+        else tx.expectType(ref, schema.number(field.layout));
         Slot slot = field.slot;
         if (schema.wasAddedLater(field)) tx.grow(ref, slot.refField() + 1, slot.longField() + 1, slot.bytesField() + 1);
         // A value with handles takes two writes, and another thread's call must not come between them.

@@ -154,7 +154,7 @@ final class LeaseManager {
                         state.boundary(),
                         sealedFence(),
                         proposals.committed(),
- state.map().lost().lastEvicted()));
+                        state.map().lost().lastEvicted()));
     }
 
     private byte[] sealedFence() {

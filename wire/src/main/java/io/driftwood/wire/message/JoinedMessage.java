@@ -15,11 +15,25 @@ import io.driftwood.wire.Writer;
  * @param lastEvicted as in the latest map. The program begins with none that is older than that (H5)
  */
 public record JoinedMessage(
-        long nonce, int program, long key, long leaseMs, OutageBoundary boundary, byte[] fence, Milestone milestone, int lastEvicted)
+        long nonce,
+        int program,
+        long key,
+        long leaseMs,
+        OutageBoundary boundary,
+        byte[] fence,
+        Milestone milestone,
+        int lastEvicted)
         implements MessageBody {
     public static JoinedMessage read(Reader in) {
         return new JoinedMessage(
-                in.i64(), in.i32(), in.i64(), in.i64(), OutageBoundary.read(in), in.bytes(), Milestone.read(in), in.hasMore() ? in.i32() : 0);
+                in.i64(),
+                in.i32(),
+                in.i64(),
+                in.i64(),
+                OutageBoundary.read(in),
+                in.bytes(),
+                Milestone.read(in),
+                in.hasMore() ? in.i32() : 0);
     }
 
     @Override
