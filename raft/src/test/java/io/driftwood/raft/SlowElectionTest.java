@@ -1,5 +1,6 @@
 package io.driftwood.raft;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -37,11 +38,12 @@ class SlowElectionTest {
         cluster.node(1).pause(true);
         cluster.run(1000);
         cluster.node(1).pause(false);
-        TestNode successor =
-                cluster.node(2).status().role() == MemberStatus.Role.LEADER ? cluster.node(2) : cluster.node(3);
-        long term = successor.status().term();
+        TestNode successor = requireNonNull(cluster.node(2).status()).role() == MemberStatus.Role.LEADER
+                ? cluster.node(2)
+                : cluster.node(3);
+        long term = requireNonNull(successor.status()).term();
         cluster.run(30_000);
-        assertEquals(term, successor.status().term());
+        assertEquals(term, requireNonNull(successor.status()).term());
 
         cluster.node(1).diskDelayNs = MILLISECONDS.toNanos(1);
         cluster.await("the preferred node to lead", () -> cluster.leader() == cluster.node(1));
