@@ -23,5 +23,18 @@ with plans, 12 are now over 580 ms and none over 710, and no 200 in a row from a
 are calls of ten or more trips, nine of them migrations, some queued behind other migrations of the same object. Without plans the longest
 of 1,500 is 532 ms.
 
+**What is left.** At 7ed6d87, 31 of 6,000 seeds with plans were over 580 ms, and one block of 200 in thirty would have failed the test. In
+the traces a new leader serves about 400 ms after the pause, and the rest is trips: most are migrations, often behind another of the same
+object. One such call, behind three, took 1,051 ms. Three more savings were tried, and none was kept.
+
+| tried | over 540 ms | over 580 ms |
+|---|---|---|
+| an elected member answers a search before its first commit, and a program asks who leads when it returns to a far shard that was idle; 10,000 seeds, before F7 | 285 to 210 | 62 to 38 |
+| on top of that, a call on a frozen object pauses from one try to the next; 6,000 seeds | 128 to 132 | 22 to 24 |
+| the first, with an answer that is none to a roll call (F8), and asking only with writes; 6,000 seeds | 176 to 137 | 31 to 32 |
+
+The first can't stand as it was: its answer would pass for a leader's word that it has what the program saw. To begin the pre-vote a round
+trip early was not tried, since it would shorten the timeout just where the network is overloaded.
+
 **Cost.** A leader that loses its majority within 100 ms of beginning may be sent writes, whose outcome is then unknown rather than refused.
 No change of format.
