@@ -16,7 +16,7 @@ a program may lie, and its id may be another's by now.
 F8: a shard may have all that the program saw there, while its id, or a reference that it read elsewhere, is of the undone time. So a shard that has been through a full restart serves a program only
 once that has taken the restart in, and before it does, the program asks every group that it has seen (`RollCall`).
 
-The client then joins again, perhaps under the same id or a lower one. So collections count rejoins, and no longer go by the id.
+The client then joins again, perhaps under the same id or a lower one. So collections count rejoins, and no longer go by the id. A schema declares itself again, since its numbers may now be other types'.
 [What is left](whole-cluster-snapshot.md).
 
 **Tests.** `ProgramAsWitnessTest` and `GoneBackTest`. [The runs on real processes](../../results/running-program-snapshot.md).

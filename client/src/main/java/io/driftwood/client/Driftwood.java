@@ -196,6 +196,11 @@ public final class Driftwood implements AutoCloseable {
         return membership.current().rejoins();
     }
 
+    /** It changes at a rejoin, if the whole directory has restarted since the join before. The cluster may then have gone back. */
+    public int restartMark() {
+        return membership.current().restartMark();
+    }
+
     /** The listener runs on the client's loop, each time that it has joined again after an expiry. It must not block. */
     public void afterEachRejoin(Runnable listener) {
         membership.afterEachRejoin(listener);

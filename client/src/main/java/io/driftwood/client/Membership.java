@@ -45,7 +45,7 @@ final class Membership {
     private final StrandedMessages stranded = new StrandedMessages();
     private final @Nullable ExitHook exitHook;
 
-    record Joined(Connection connection, int id, int rejoins, Scope automatic) {
+    record Joined(Connection connection, int id, int rejoins, int restartMark, Scope automatic) {
         Engine engine() {
             return connection.engine;
         }
@@ -94,7 +94,7 @@ final class Membership {
     private static Joined joinedAs(Connection connection, int rejoins, Options options) {
         Engine engine = connection.engine;
         Scope automatic = new Scope(HandleOwner.automatic(engine), Options.nanos(options.deadline));
-        return new Joined(connection, engine.program.id(), rejoins, automatic);
+        return new Joined(connection, engine.program.id(), rejoins, engine.program.directoryPast(), automatic);
     }
 
     /** The latest to have joined, even if it has expired since. */

@@ -1,5 +1,6 @@
 package io.driftwood.embedded;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,6 +10,7 @@ import io.driftwood.client.Driftwood;
 import io.driftwood.client.ExpiredException;
 import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
+import io.driftwood.client.WrongTypeException;
 import io.driftwood.client.collections.HeapMap;
 import io.driftwood.client.typed.Schema;
 import io.driftwood.client.typed.TypedScope;
@@ -27,6 +29,8 @@ import org.junit.jupiter.api.Test;
 /** F7. How a client goes on, once it has been expired because every node has gone back to a snapshot. */
 class GoneBackTest {
     record Booking(long order, long kilos) {}
+
+    record Refund(long account, long cents) {}
 
     private final EmbeddedCluster cluster = EmbeddedCluster.start();
     private final List<Driftwood> clients = new ArrayList<>();
@@ -54,6 +58,21 @@ class GoneBackTest {
             assertTrue(running.programId() <= id);
             assertEquals(new Booking(1, 2), bookings.get(scope, "one"));
         }
+    }
+
+    @Test
+    void aTypeThatWasUndoneIsNotTakenForTheOneThatNowHasItsNumber() throws IOException {
+        takeSnapshot();
+        Driftwood running = connect();
+        Schema bookings = Schema.declare(running, Booking.class);
+        goBack(running);
+        TypedScope refunds = Schema.declare(connect(), Refund.class).scope();
+
+        TypedScope scope = bookings.scope();
+        scope.setRoot("booking", scope.transact(tx -> tx.create(new Booking(77, 24_000))));
+        assertThrows(
+                WrongTypeException.class, () -> refunds.get(requireNonNull(refunds.getRoot("booking", Refund.class))));
+        assertEquals(new Booking(77, 24_000), scope.get(requireNonNull(scope.getRoot("booking", Booking.class))));
     }
 
     private Driftwood connect() {

@@ -134,6 +134,11 @@ public final class ProgramProtocol implements Actor {
         return lease.id();
     }
 
+    /** As {@link io.driftwood.wire.Milestone#past}. */
+    public int directoryPast() {
+        return encoder.seen.of(Refs.DIRECTORY).past();
+    }
+
     /** As {@link Lease#heardNs}. */
     public long leaseRenewedNs() {
         return lease.heardNs();

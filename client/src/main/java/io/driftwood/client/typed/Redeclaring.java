@@ -19,8 +19,8 @@ final class Redeclaring {
     private volatile Known known;
     private CompletableFuture<Void> latest = CompletableFuture.completedFuture(null);
 
-    /** The two counts are from before the registry was read. */
-    private record Known(int rejoins, int epoch, TypeNumbers numbers) {}
+    /** The counts and the mark are from before the registry was read. */
+    private record Known(int rejoins, int epoch, int restartMark, TypeNumbers numbers) {}
 
     /** @param declare is run now, and again after each loss */
     Redeclaring(Driftwood heap, List<RecordLayout> declared, Supplier<List<TypeRegistry.Entry>> declare) {
@@ -33,9 +33,10 @@ final class Redeclaring {
     private Known read(List<TypeRegistry.Entry> remembered) {
         int rejoins = heap.rejoins();
         int epoch = heap.rootEpoch();
+        int restartMark = heap.restartMark();
         try {
             if (!remembered.isEmpty()) TypeRegistry.restore(heap, remembered);
-            return new Known(rejoins, epoch, new TypeNumbers(declared, declare.get()));
+            return new Known(rejoins, epoch, restartMark, new TypeNumbers(declared, declare.get()));
         } catch (OutcomeUnknownException e) {
             // Declaring twice does no harm, and that write's outcome is no schema.
             throw new RefusedException("the types could not be declared: " + e.getMessage());
@@ -43,7 +44,9 @@ final class Redeclaring {
     }
 
     private boolean isInDoubt(Known now) {
-        return now.epoch != heap.rootEpoch() && now.rejoins != heap.rejoins();
+        // F7: the restart may have been on snapshots.
+        return now.rejoins != heap.rejoins()
+                && (now.epoch != heap.rootEpoch() || now.restartMark != heap.restartMark());
     }
 
     TypeNumbers current() {
