@@ -44,8 +44,8 @@ def loses_nothing(rig, gone):
 
 
 def recover_without(rig, gone, wait):
-    """Accepts any loss that it names. Whether it has finished."""
-    names = "--gone=" + ",".join(node.address for node in gone)
+    """Takes ids or addresses, and accepts any loss that it names. Whether it has finished."""
+    names = "--gone=" + ",".join(map(str, gone))
     losses = re.search(r"--force --accept-loss ([\d,]+)", rig.command("recover", names).stdout)
     return rig.command("recover", names, "--force", f"--wait={wait}", *[f"--accept-loss={losses[1]}"] if losses else []).returncode == 0
 

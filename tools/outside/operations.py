@@ -102,8 +102,9 @@ class Operations(Nemesis):
         epochs = lambda s: {group["id"]: group["epoch"] for group in s["shards"]}
         before, new = epochs(self.rig.whole), [self._add_node() for _ in gone]
         time.sleep(6)
-        finished = []
-        command = threading.Thread(target=lambda: finished.append(manual.recover_without(self.rig, gone, "15s")))
+        # An address names nobody once its node is forgotten. An id still does.
+        ids = [n["id"] for n in self.rig.whole["nodes"] if n["address"] in [node.address for node in gone]]
+        command = threading.Thread(target=manual.recover_without, args=(self.rig, [node.address for node in gone], "15s"))
         command.start()
         for node in new:
             node.disk(self.dice.choice("vvs"))
@@ -115,8 +116,7 @@ class Operations(Nemesis):
         self._restart(dead)
         command.join()
         for _ in range(4):
-            # Once it has finished, the nodes are forgotten, and their addresses name nobody.
-            if any(finished) or manual.recover_without(self.rig, gone, "40s"): break
+            if manual.recover_without(self.rig, ids, "40s"): break
             asking = manual.groups_that_ask(self.rig.status())
             if asking: self.notes["asked_again"] = asking
             manual.vouch_for(self.rig, asking)
