@@ -181,6 +181,10 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 | [tester-tools-3](tester-tools-3.md) | after a recovery with a loss, one reference named two objects | fixed |
 | [tester-tools-4](tester-tools-4.md) | `restore --allow-killed` took directories whose logs had lost their ends | fixed |
 | [tester-tools-5](tester-tools-5.md) | a program that kept asking for the status locked the operator out | fixed |
+| [tester-tools-6](tester-tools-6.md) | a forced recovery replaced the disk with the real past, if the past that it went on from had a later term | fixed |
+| [tester-tools-7](tester-tools-7.md) | the balancer placed a shard on a node that kept a left-out copy of it, and one restart then left it with two copies | fixed |
+| [tester-tools-8](tester-tools-8.md) | a second forced recovery of a shard with left-out copies never finished | fixed |
+| [tester-tools-9](tester-tools-9.md) | the only way back to left-out copies was a command that said that it deleted them | fixed |
 
 ## Found while fixing the others
 

@@ -11,7 +11,7 @@ When the cut healed they deleted their copies, cycles freed what only those writ
 
 **Fix.** Each configuration lists where the forced recoveries before it went on from (`Fork`). A copy of an older epoch is neither replaced
 nor deleted until it has been compared with that (`OvertakenCopy`). If it has more, it is kept, `status` says `TWO PASTS`, and no cycle
-runs, until `recover SHARD --force` gives it up (`LeftOutCopies`). That also holds for nodes that were thought lost, and come back. The
+runs, until `recover --give-up SHARD --force` gives it up (`LeftOutCopies`). That also holds for nodes that were thought lost, and come back. The
 directory's old copies are not kept: they hold no object. The two pasts still can't be joined ([recovery-3](recovery-3.md)).
 
 Cycles wait only for copies that [a coordinator has heard of](left-out-forgotten.md).

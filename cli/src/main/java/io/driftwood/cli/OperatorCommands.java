@@ -191,6 +191,13 @@ final class OperatorCommands {
         private boolean allStarted;
 
         @Option(
+                names = "--give-up",
+                paramLabel = "SHARD",
+                description =
+                        "DELETES the writes to that shard which a forced recovery left out, and which nodes have kept.")
+        private @Nullable Integer givenUp;
+
+        @Option(
                 names = "--force",
                 description = "Does it. Without this, it only says what it would do, and what might be lost.")
         private boolean force;
@@ -217,6 +224,12 @@ final class OperatorCommands {
 
         @Override
         void ask(Operator operator) throws InterruptedException {
+            if (givenUp != null) {
+                if (allStarted || !gone.isEmpty() || shard != null)
+                    throw new CommandException("give --give-up by itself");
+                print(operator, "give-up " + (force ? "force " : "show ") + givenUp);
+                return;
+            }
             if (allStarted) {
                 if (!gone.isEmpty() || shard != null) throw new CommandException("give --all-started by itself");
                 print(operator, "all-started" + (force ? " force" : ""));

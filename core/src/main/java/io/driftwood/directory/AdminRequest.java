@@ -71,6 +71,11 @@ public record AdminRequest(Link from, long id, AdminCommand command, List<String
         return argument(0).equals("all-started");
     }
 
+    /** Whether a {@link AdminCommand#RECOVER} gives up the writes that a forced recovery left out. */
+    public boolean givesUpLeftOut() {
+        return argument(0).equals("give-up");
+    }
+
     public void answer(Consumer<Writer> bytes) {
         send(from, id, true, bytes);
     }

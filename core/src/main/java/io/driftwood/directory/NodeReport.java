@@ -1,6 +1,7 @@
 package io.driftwood.directory;
 
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.log.LogPosition;
 import io.driftwood.routing.Detour;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.DiskStats;
@@ -42,6 +43,8 @@ public record NodeReport(
             writeNodes(status.waitingFor(), out);
             writeNodes(status.witnesses(), out);
             out.string(status.problem()).string(status.loss());
+            out.bool(status.committed().index() > 0);
+            if (status.committed().index() > 0) status.committed().write(out);
             stats.write(out);
             out.i64(limitBytes);
         }
@@ -69,7 +72,8 @@ public record NodeReport(
                     in.list(Reader::i32),
                     in.list(Reader::i32),
                     in.string(),
-                    in.string());
+                    in.string(),
+                    in.bool() ? LogPosition.read(in) : LogPosition.START);
             return new MemberReport(node, status, ShardStats.read(in), in.i64());
         }
     }

@@ -9,6 +9,7 @@ import io.driftwood.directory.coordinator.ForcedRecovery;
 import io.driftwood.directory.coordinator.NodeRemoval;
 import io.driftwood.platform.Link;
 import io.driftwood.raft.MemberStatus;
+import io.driftwood.raft.log.LogPosition;
 import io.driftwood.wire.AdminCommand;
 import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
@@ -66,7 +67,8 @@ class RecoveryLimitTest implements Link {
                 List.of(),
                 List.of(),
                 "",
-                "");
+                "",
+                LogPosition.START);
         var stats = new ShardStats(1, SHARD_BYTES, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
         List<NodeReport> reports = List.of(
                 report(nodes.get(0), List.of(new MemberReport(1, leader, stats, 0))),
@@ -112,7 +114,8 @@ class RecoveryLimitTest implements Link {
                 List.of(),
                 List.of(),
                 "full",
-                "");
+                "",
+                LogPosition.START);
         List<MemberReport> held = List.of(new MemberReport(1, copy, ClusterStatus.Member.NO_STATS, 0));
         List<NodeReport> reports = List.of(
                 new NodeReport(

@@ -60,10 +60,14 @@ class ForcedApartTest {
         cluster.run(10_000 * MS);
         assertKept(shard, cutOff, object);
 
-        String dryRun = cluster.command(AdminCommand.RECOVER, "" + shard.id()).text();
+        String dryRun = cluster.command(AdminCommand.RECOVER, "give-up show " + shard.id())
+                .text();
         assertTrue(dryRun.contains("Nothing has been done") && dryRun.contains("DELETED"), dryRun);
+        assertFalse(cluster.command(AdminCommand.RECOVER, shard.id() + " force").ok());
+        cluster.run(1000 * MS);
         assertKept(shard, cutOff, object);
-        assertTrue(cluster.command(AdminCommand.RECOVER, shard.id() + " force").ok());
+        assertTrue(cluster.command(AdminCommand.RECOVER, "give-up force " + shard.id())
+                .ok());
         assertEquals(List.of(), cluster.awaitSettled(NODES).problems());
         long full = cluster.status().fullCycles();
         cycles(cluster.coordinator());
@@ -95,8 +99,8 @@ class ForcedApartTest {
             cycles(cluster.coordinator());
             assertEquals(full, cluster.status().fullCycles());
             assertKept(shard, cutOff, object);
-            assertTrue(
-                    cluster.command(AdminCommand.RECOVER, shard.id() + " force").ok());
+            assertTrue(cluster.command(AdminCommand.RECOVER, "give-up force " + shard.id())
+                    .ok());
         } else {
             for (var other : cluster.status().shards())
                 if (other.leader() == 0)

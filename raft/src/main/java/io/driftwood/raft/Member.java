@@ -191,6 +191,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
 
     /** Neither past can be told to be the wrong one, so it stops, and keeps its copy for an operator to choose. */
     private void halt() {
+        overtaken.noteOtherPast();
         newIncarnation(twoPasts());
     }
 
@@ -221,7 +222,8 @@ final class Member implements Group, FullRestartRecovery.Seeker {
         if (recovery != null && followedLeader() == null) recovery.reported(answer.sentNs(), answer.report());
     }
 
-    OvertakenCopy overtaken() {
+    @Override
+    public OvertakenCopy overtaken() {
         return overtaken;
     }
 
@@ -242,7 +244,8 @@ final class Member implements Group, FullRestartRecovery.Seeker {
             IncarnationReplyMessage reply = IncarnationReplyMessage.read(in);
             comparePasts(header, reply.committed());
             if (role instanceof Leader leader) leader.met(header.from(), reply);
-        } else if (header.epoch() == fenceEpoch && !isHalted() && !overtaken.isKept()) {
+        } else if (header.epoch() == fenceEpoch && !isHalted()) {
+            if (overtaken.isKept() && type != RaftMessageType.RECOVERY_VOTE) return;
             receiveInEpoch(header, in);
             if (isHalted()) halt();
         }
@@ -273,7 +276,8 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     private void receiveInEpoch(RaftHeader header, Reader in) {
         switch (header.type()) {
             case RECOVERY_VOTE -> {
-                if (role instanceof Recovering recovering) recovering.vote(header, RecoveryVoteMessage.read(in));
+                if (role instanceof Recovering recovering)
+                    recovering.vote(header, RecoveryVoteMessage.read(in), overtaken);
             }
             case RECOVERY_VOTE_GRANTED -> {
                 if (recovery != null) recovery.granted(header);
@@ -390,11 +394,6 @@ final class Member implements Group, FullRestartRecovery.Seeker {
     }
 
     @Override
-    public boolean mayYieldTo(int epoch) {
-        return overtaken.mayYieldTo(epoch);
-    }
-
-    @Override
     public void remove() {
         removed = true;
     }
@@ -454,7 +453,8 @@ final class Member implements Group, FullRestartRecovery.Seeker {
                 recovery == null ? List.of() : recovery.waitingFor(),
                 recovery == null ? List.of() : recovery.witnesses(),
                 problem(),
-                log.configuration().loss());
+                log.configuration().loss(),
+                recovery == null ? LogPosition.START : committed());
     }
 
     /** A read that is failing is the node's problem, and no reason to force the group on. */

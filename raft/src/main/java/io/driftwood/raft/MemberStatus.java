@@ -1,5 +1,6 @@
 package io.driftwood.raft;
 
+import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.recovery.FullRestartRecovery;
 import io.driftwood.raft.recovery.OvertakenCopy;
 import io.driftwood.wire.Coded;
@@ -20,6 +21,7 @@ import java.util.List;
  * @param witnesses while it has no leader: nodes of which two synced each committed entry that its log lacks; empty if it can't tell
  * @param problem why it is not working, in words, or empty
  * @param loss what the latest forced recovery may have lost, in words, or empty
+ * @param committed while it has no leader: how far its own log is committed. Otherwise the start
  */
 public record MemberStatus(
         int group,
@@ -38,7 +40,8 @@ public record MemberStatus(
         List<Integer> waitingFor,
         List<Integer> witnesses,
         String problem,
-        String loss) {
+        String loss,
+        LogPosition committed) {
     /** Whether its group waits only to be told that every node is up and no disk is old: see {@link Replication#vouch}. */
     public boolean awaitsOperatorsWord() {
         return !witnesses.isEmpty() && problem.contains(FullRestartRecovery.NO_WHOLE_COPY);
@@ -47,6 +50,11 @@ public record MemberStatus(
     /** Whether its copy has writes that a forced recovery has left out, and waits to be given up: see {@link Replication#giveUp}. */
     public boolean isLeftOut() {
         return problem.startsWith(OvertakenCopy.LEFT_OUT);
+    }
+
+    /** Whether a recovery needs its vote, and would replace such writes. */
+    public boolean withholdsVote() {
+        return isLeftOut() && problem.contains(OvertakenCopy.WITHHOLDS_VOTE);
     }
 
     public enum Role implements Coded {

@@ -7,6 +7,7 @@ import io.driftwood.raft.log.RaftLog;
 import io.driftwood.raft.message.RaftHeader;
 import io.driftwood.raft.message.RecoveryVoteGrantedMessage;
 import io.driftwood.raft.message.RecoveryVoteMessage;
+import io.driftwood.raft.recovery.OvertakenCopy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,9 @@ final class Recovering implements Role {
     }
 
     /** Grants one candidate in each term. */
-    void vote(RaftHeader header, RecoveryVoteMessage request) {
+    void vote(RaftHeader header, RecoveryVoteMessage request, OvertakenCopy overtaken) {
         if (header.term() < log.term() || (header.term() == log.term() && !header.equals(grant))) return;
+        if (!overtaken.mayVoteFor(header.epoch(), request)) return;
         grant = header;
         isContinuedByCandidate = request.continuesLog();
         log.raiseTerm(header.term());

@@ -75,15 +75,38 @@ class TwoPastsTest {
     }
 
     @Test
-    void aForcedRecoveryGoesOnFromOnePastAndSetsTheOtherAside() {
+    void aForcedRecoveryGoesOnFromOnePastAndSetsTheOtherAsideOnlyOnceThatIsGivenUp() {
         cluster.node(4).start();
         cluster.run(5000);
         cluster.place(1, 1, 2, 4);
+        cluster.run(20_000);
+        assertFourthIsKept();
+        assertTrue(status(4).withholdsVote());
+
+        cluster.giveUpWhatIsLeftOut();
         cluster.await(
                 "setting aside", () -> cluster.node(4).storage().quarantine().of(Cluster.GROUP) != null);
         cluster.writing = true;
         cluster.settle();
         cluster.awaitWrite();
+    }
+
+    /** By Raft's order its log is behind the one that the group has gone on from. */
+    @Test
+    void aCopyOfTheOtherPastIsKeptThoughItsTermIsEarlier() {
+        cluster.place(1, 1, 2, 3);
+        cluster.run(5000);
+        cluster.settle();
+        cluster.node(4).start();
+        cluster.place(1, 1, 2, 4);
+        cluster.run(20_000);
+        assertFourthIsKept();
+    }
+
+    private void assertFourthIsKept() {
+        assertTrue(status(4).isLeftOut(), status(4)::toString);
+        assertEquals(0, status(4).epoch());
+        assertEquals(lastIndexOfFourth, status(4).lastIndex());
     }
 
     private void assertStopped(int... nodes) {

@@ -37,6 +37,8 @@ public enum AdminCommand {
      * step that can be taken now and loses nothing, and that of the one shard, whatever it loses.
      *
      * <p>{@code all-started [force]}: no node is left that could bring back a shard, so cycles may run ({@link LostShards}).
+     *
+     * <p>{@code give-up show|force SHARD}: deletes the copies with writes that a forced recovery left out. No other form does.
      */
     RECOVER(true),
     /** {@code SHARD REF...}, asked of the shard's leader: answers a list of {@link Referrer}. It scans the shard. */

@@ -145,7 +145,15 @@ final class AdminCommandHandler {
     void recover(AdminRequest request) {
         if (request.namesGoneNodes()) remove(request);
         else if (request.saysAllStarted()) resumeCycles(request);
+        else if (request.givesUpLeftOut()) giveUp(request);
         else recoverShard(request);
+    }
+
+    private void giveUp(AdminRequest request) {
+        String name = request.argument(2);
+        ShardEntry shard = name.matches("\\d{1,9}") ? state.map().shard(Integer.parseInt(name)) : null;
+        if (shard == null) request.refuse("There is no shard '" + name + "'.");
+        else LeftOutCopies.giveUp(shard, liveness, request, process -> host.giveUp(shard.id(), process));
     }
 
     private void resumeCycles(AdminRequest request) {
@@ -231,7 +239,6 @@ final class AdminCommandHandler {
             request.refuse("There is no shard '" + request.argument(0) + "'.");
             return;
         }
-        if (LeftOutCopies.answer(shard, liveness, request, process -> host.giveUp(shard.id(), process))) return;
         if (OperatorsWord.answer(state.map(), shard, liveness, request, process -> host.vouch(shard.id(), process)))
             return;
         ForcedRecovery.RecoveryPlan plan = ForcedRecovery.plan(state.map(), shard, liveness, request);

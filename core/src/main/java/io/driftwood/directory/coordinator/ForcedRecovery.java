@@ -14,7 +14,6 @@ import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Limit;
 import io.driftwood.wire.Refs;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,7 @@ public final class ForcedRecovery {
     /** Returns what to commit, or null if it has answered instead: with a refusal, or because this is a dry run. */
     public static @Nullable RecoveryPlan plan(
             ClusterMap map, ShardEntry group, NodeLiveness liveness, AdminRequest request) {
-        List<MemberReport> survivors = survivors(group, liveness);
+        List<MemberReport> survivors = Survivors.of(group, liveness);
         ShardEntry next = successor(map, group, liveness);
         String objection = objection(group, liveness, survivors, next.nodes());
         if (objection != null) {
@@ -85,9 +84,12 @@ public final class ForcedRecovery {
 
     /** The group in its next epoch. */
     public static ShardEntry successor(ClusterMap map, ShardEntry group, NodeLiveness liveness) {
-        List<MemberReport> survivors = survivors(group, liveness);
+        List<MemberReport> survivors = Survivors.of(group, liveness);
         int[] nodes = PlacementPlanner.placeRecovered(
-                map, survivors.stream().map(MemberReport::node).toList(), liveness);
+                LeftOutCopies.listIn(map, liveness),
+                group.id(),
+                survivors.stream().map(MemberReport::node).toList(),
+                liveness);
         long[] founders = Arrays.stream(nodes)
                 .mapToLong(node -> hasWholeCopy(node, survivors) ? 0 : liveness.incarnation(node))
                 .toArray();
@@ -100,30 +102,21 @@ public final class ForcedRecovery {
                 .anyMatch(member -> member.node() == node && member.status().whole());
     }
 
-    /** The members that are up and have some of the group's log, the best first. */
-    static List<MemberReport> survivors(ShardEntry group, NodeLiveness liveness) {
-        Comparator<MemberReport> best = Comparator.<MemberReport>comparingLong(
-                        member -> member.status().term())
-                .thenComparingLong(member -> member.status().lastIndex())
-                .thenComparingInt(member -> -member.node());
-        return liveness.members(group.id()).stream()
-                .filter(member -> liveness.stateOf(member.node()) == Liveness.UP
-                        && member.status().lastIndex() > 0)
-                .sorted(best.reversed())
-                .toList();
-    }
-
     private static @Nullable String objection(
             ShardEntry group, NodeLiveness liveness, List<MemberReport> survivors, int[] nodes) {
         if (!liveness.isComplete()) return "can't be judged until every node has had time to report. Try again.";
-        if (liveness.leaderNode(group) != 0) return "has a leader, so it needs no recovery.";
+        if (liveness.leaderNode(group) != 0)
+            return "has a leader, so it needs no recovery." + LeftOutCopies.about(group, liveness);
+        String twoPasts = Survivors.twoPasts(group, survivors);
+        if (twoPasts != null) return twoPasts;
         if (isComingBack(group, liveness, survivors))
             return "has all the nodes that it needs, and is recovering by itself.";
         String leftOut = leftOut(group, liveness);
         if (leftOut != null) return leftOut;
         if (group.epoch() >= GroupPlacement.MAX_EPOCH)
             return "cannot be forced again: " + Limit.FORCED_RECOVERIES.reached() + ".";
-        if (nodes.length < 2) return "needs at least two nodes that are up. Start another.";
+        if (nodes.length < 2)
+            return "needs at least two nodes that are up. Start another." + LeftOutCopies.about(group, liveness);
         return null;
     }
 
@@ -145,6 +138,7 @@ public final class ForcedRecovery {
     private static boolean isComingBack(ShardEntry group, NodeLiveness liveness, List<MemberReport> survivors) {
         int[] nodes = group.nodes();
         if (Arrays.stream(nodes).anyMatch(node -> liveness.stateOf(node) != Liveness.UP)) return false;
+        if (LeftOutCopies.holdUp(group, liveness)) return false;
         List<MemberStatus> inEpoch = survivors.stream()
                 .map(MemberReport::status)
                 .filter(status -> Terms.epoch(status.term()) >= group.epoch())
@@ -183,6 +177,8 @@ public final class ForcedRecovery {
         MemberReport best = survivors.getFirst();
         long kept = best.status().lastIndex();
         long seen = liveness.members(next.id()).stream()
+                .filter(member -> !liveness.isHeard(member.node())
+                        && member.status().epoch() == best.status().epoch())
                 .mapToLong(member -> member.status().appliedIndex())
                 .max()
                 .orElse(0);
@@ -190,7 +186,7 @@ public final class ForcedRecovery {
                 + (seen > kept
                         ? "A member that is gone had applied " + (seen - kept) + " later entries, which are lost. "
                         : "Any later entries, which only the missing members or disks had, are lost. ")
-                + costOfLostEntries(next.id());
+                + costOfLostEntries(next.id()) + LeftOutCopies.about(next, liveness);
     }
 
     static String costOfEmpty(int group) {
@@ -211,7 +207,7 @@ public final class ForcedRecovery {
 
     /** S12. After a space; or nothing. */
     static String aboutDoubtedEnds(ShardEntry group, NodeLiveness liveness) {
-        var nodes = new TreeSet<>(survivors(group, liveness).stream()
+        var nodes = new TreeSet<>(Survivors.of(group, liveness).stream()
                 .filter(member -> member.status().endInDoubt())
                 .map(MemberReport::node)
                 .toList());

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * R8. Copies with writes that a forced recovery went on without, on nodes that have come back. A cycle would free what
- * only those writes lead to, so none runs until an operator has given them up.
+ * only those writes lead to, so none runs until an operator has given them up. Until then such a node is, for that shard,
+ * neither a survivor nor a place for a member.
  */
 final class LeftOutCopies {
     private LeftOutCopies() {}
@@ -69,18 +70,38 @@ final class LeftOutCopies {
                                 member.status().isLeftOut() || isUncompared(member, shard, liveness.leader(shard)));
     }
 
-    /**
-     * Answers a request to recover the shard, and returns true, if it has such copies.
-     *
-     * @param giveUp gives the operator's word to a process
-     */
-    static boolean answer(ShardEntry shard, NodeLiveness liveness, AdminRequest request, Consumer<Identity> giveUp) {
-        List<Integer> nodes = liveness.members(shard.id()).stream()
-                .filter(member -> member.status().isLeftOut() && liveness.isHeard(member.node()))
-                .map(MemberReport::node)
-                .sorted()
-                .toList();
-        if (nodes.isEmpty()) return false;
+    /** Whether the order that stands can't be carried out, since it would replace such a copy. */
+    static boolean holdUp(ShardEntry group, NodeLiveness liveness) {
+        return liveness.members(group.id()).stream()
+                .anyMatch(member -> member.status().withholdsVote()
+                        && group.isOn(member.node())
+                        && liveness.isHeard(member.node()));
+    }
+
+    /** What an operator who would force the group on must know of them, after a space; or nothing. */
+    static String about(ShardEntry group, NodeLiveness liveness) {
+        List<Integer> nodes = keepers(group, liveness);
+        if (nodes.isEmpty()) return "";
+        if (areAllThereIs(group, liveness))
+            return " That is the past which an earlier forced recovery left out. All that has been written since that"
+                    + " recovery is lost, unless a node that has it comes back.";
+        return " The writes that an earlier forced recovery left out stay on " + StatusFormat.nodes(nodes)
+                + ", where the shard can have no member until 'driftwood recover --give-up " + group.id() + "'.";
+    }
+
+    /** @param giveUp gives the operator's word to a process */
+    static void giveUp(ShardEntry shard, NodeLiveness liveness, AdminRequest request, Consumer<Identity> giveUp) {
+        List<Integer> nodes = keepers(shard, liveness);
+        if (nodes.isEmpty()) {
+            request.answerText("No node that is heard from keeps writes to shard " + shard.id()
+                    + " that a forced recovery left out.");
+            return;
+        }
+        if (areAllThereIs(shard, liveness)) {
+            request.refuse("Shard " + shard.id() + " has no later copy than those on " + StatusFormat.nodes(nodes)
+                    + " just now. To go on from them, see what 'driftwood recover " + shard.id() + "' says.");
+            return;
+        }
         String effect = "the writes to shard " + shard.id() + " that a forced recovery left out, and that only "
                 + StatusFormat.nodes(nodes) + " still had, are DELETED, even acknowledged ones."
                 + " Cycles then free what only they led to.";
@@ -90,6 +111,19 @@ final class LeftOutCopies {
         } else {
             request.answerText("Nothing has been done yet. With --force, " + effect);
         }
-        return true;
+    }
+
+    private static boolean areAllThereIs(ShardEntry group, NodeLiveness liveness) {
+        return liveness.leaderNode(group) == 0
+                && Survivors.of(group, liveness).stream()
+                        .anyMatch(member -> member.status().isLeftOut());
+    }
+
+    private static List<Integer> keepers(ShardEntry shard, NodeLiveness liveness) {
+        return liveness.members(shard.id()).stream()
+                .filter(member -> member.status().isLeftOut() && liveness.isHeard(member.node()))
+                .map(MemberReport::node)
+                .sorted()
+                .toList();
     }
 }

@@ -127,9 +127,7 @@ public final class NodeRemoval {
     }
 
     private List<MemberStatus> survivors(ShardEntry group) {
-        return ForcedRecovery.survivors(group, liveness).stream()
-                .map(MemberReport::status)
-                .toList();
+        return Survivors.of(group, liveness).stream().map(MemberReport::status).toList();
     }
 
     private Step ofLed(ShardEntry group) {
@@ -147,6 +145,9 @@ public final class NodeRemoval {
     private Step ofLeaderless(ShardEntry group) {
         List<MemberStatus> survivors = survivors(group);
         NavigableSet<Integer> awaited = union(survivors, MemberStatus::waitingFor);
+        String twoPasts = Survivors.twoPasts(group, Survivors.of(group, liveness));
+        if (twoPasts != null) return step(group, Action.BLOCKED, twoPasts);
+        if (LeftOutCopies.holdUp(group, liveness)) return stuckOtherwise(group);
         // A survivor that has yet to hear from a node that is up has not seen all the logs.
         if (mayElect(group)
                 || awaited.stream().anyMatch(this::isUp)
@@ -164,11 +165,7 @@ public final class NodeRemoval {
                             + ". Bring back what you can, which loses nothing, and name the rest as gone too.");
         String leftOut = ForcedRecovery.leftOut(group, liveness);
         if (leftOut != null) return step(group, Action.BLOCKED, leftOut);
-        if (!survivors.isEmpty() && awaited.isEmpty())
-            return step(
-                    group,
-                    Action.BLOCKED,
-                    "is stuck for another reason. See what 'driftwood recover " + group.id() + "' says.");
+        if (!survivors.isEmpty() && awaited.isEmpty()) return stuckOtherwise(group);
         if (!survivors.isEmpty() && survivors.stream().noneMatch(member -> waitsInVain(member, group)))
             return step(group, Action.UNDECIDED, "has been forced on, and is electing a leader.");
         if (group.epoch() >= GroupPlacement.MAX_EPOCH)
@@ -183,9 +180,16 @@ public final class NodeRemoval {
                 step.text() + programs + ForcedRecovery.aboutUnknownNodes(map, group, liveness));
     }
 
+    private static Step stuckOtherwise(ShardEntry group) {
+        return step(
+                group,
+                Action.BLOCKED,
+                "is stuck for another reason. See what 'driftwood recover " + group.id() + "' says.");
+    }
+
     /** While an ordinary election is on, its members wait for the missing node too. */
     private boolean mayElect(ShardEntry group) {
-        List<MemberReport> voting = ForcedRecovery.survivors(group, liveness).stream()
+        List<MemberReport> voting = Survivors.of(group, liveness).stream()
                 .filter(member -> member.status().role() == MemberStatus.Role.FOLLOWER)
                 .toList();
         for (MemberReport candidate : voting) {
@@ -219,7 +223,7 @@ public final class NodeRemoval {
      * take part with their logs, the best log has every entry. Nothing else counts as proof.
      */
     private static Step ofStuck(ShardEntry group, NodeLiveness liveness) {
-        List<MemberReport> survivors = ForcedRecovery.survivors(group, liveness);
+        List<MemberReport> survivors = Survivors.of(group, liveness);
         if (survivors.isEmpty())
             return step(
                     group,
@@ -246,7 +250,7 @@ public final class NodeRemoval {
                 group,
                 Action.FORCE_WITH_LOSS,
                 start + "CONFIRMED WRITES MAY BE LOST: " + which + ForcedRecovery.costOfLostEntries(group.id())
-                        + ForcedRecovery.aboutDoubtedEnds(group, liveness));
+                        + ForcedRecovery.aboutDoubtedEnds(group, liveness) + LeftOutCopies.about(group, liveness));
     }
 
     private static NavigableSet<Integer> union(

@@ -50,7 +50,7 @@ public final class OperatorsWord {
         if (liveness.leaderNode(group) != 0
                 || map.nodes().stream().anyMatch(node -> liveness.stateOf(node.id()) != Liveness.UP)) return List.of();
         // One that has no problem has already heard the word, and this is a repeat.
-        List<MemberStatus> stuck = ForcedRecovery.survivors(group, liveness).stream()
+        List<MemberStatus> stuck = Survivors.of(group, liveness).stream()
                 .map(MemberReport::status)
                 .filter(member -> !member.problem().isEmpty())
                 .toList();

@@ -106,7 +106,7 @@ final class StrayShards {
         boolean lacksNodes = holders.removeIf(node -> draft.node(node) == null)
                 || best.status().members().isEmpty();
         if (lacksNodes && !isOverdue) return null;
-        int[] nodes = PlacementPlanner.placeRecovered(draft, List.copyOf(holders), liveness);
+        int[] nodes = PlacementPlanner.placeRecovered(draft, shard, List.copyOf(holders), liveness);
         if (nodes.length < 2) return null;
         long limitBytes = Math.max(best.stats().bytes(), listed == null ? 0 : listed.limitBytes());
         return new ShardEntry(shard, nodes, true, limitBytes, best.status().epoch(), new long[0]);

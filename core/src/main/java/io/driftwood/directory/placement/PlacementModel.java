@@ -9,6 +9,7 @@ import io.driftwood.wire.ClusterMap;
 import io.driftwood.wire.ClusterMap.NodeEntry;
 import io.driftwood.wire.ClusterMap.ShardEntry;
 import io.driftwood.wire.Fullness;
+import io.driftwood.wire.LostShards.LeftOutCopy;
 import io.driftwood.wire.Refs;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,6 +34,8 @@ final class PlacementModel {
         final List<GroupModel> shards = new ArrayList<>(REPLICATION_FACTOR + 1);
         /** The shards that are leaving it, and take its memory until they have. */
         final List<GroupModel> outgoing = new ArrayList<>(0);
+        /** R8. The shards of which it keeps a copy that a forced recovery left out. */
+        private final List<Integer> leftOut = new ArrayList<>(0);
         /** How many of its shards it should lead. */
         int homes;
         /** How many groups are being copied to it. */
@@ -68,8 +71,14 @@ final class PlacementModel {
             return incoming < MAX_INCOMING && hasRoomFor(group);
         }
 
+        /** It has none while a left-out copy is in the member's place. */
         boolean hasRoomFor(GroupModel group) {
+            if (keepsLeftOutCopyOf(group.id)) return false;
             return group.bytes == 0 || freeBytes() >= group.bytes;
+        }
+
+        boolean keepsLeftOutCopyOf(int shard) {
+            return leftOut.contains(shard);
         }
 
         long memoryBytes() {
@@ -248,6 +257,10 @@ final class PlacementModel {
             usable.add(node);
             node.host.usableNodes++;
             node.host.usableBytes += node.memoryBytes();
+        }
+        for (LeftOutCopy copy : map.lost().leftOut()) {
+            NodeModel keeper = byId.get(copy.node());
+            if (keeper != null) keeper.leftOut.add(copy.shard());
         }
         directory = load(map.directoryGroup(), byId, seen);
         for (ShardEntry entry : map.shards()) shards.add(load(entry, byId, seen));

@@ -89,7 +89,7 @@ public final class PlacementPlanner {
     }
 
     /** The nodes for a group that is forced on: every survivor, so that it can compare their logs, and others to make three. */
-    public static int[] placeRecovered(ClusterMap map, List<Integer> survivors, NodeObservations seen) {
+    public static int[] placeRecovered(ClusterMap map, int group, List<Integer> survivors, NodeObservations seen) {
         PlacementModel model = new PlacementModel(map, seen);
         List<NodeModel> chosen = new ArrayList<>();
         for (int survivor : survivors)
@@ -99,7 +99,7 @@ public final class PlacementPlanner {
                 .thenComparingInt(NodeModel::load);
         while (chosen.size() < REPLICATION_FACTOR) {
             NodeModel next = model.usable.stream()
-                    .filter(node -> !chosen.contains(node))
+                    .filter(node -> !chosen.contains(node) && !node.keepsLeftOutCopyOf(group))
                     .min(best)
                     .orElse(null);
             if (next == null) break;
@@ -133,11 +133,13 @@ public final class PlacementPlanner {
         return false;
     }
 
-    /** Replaces one member that is dead or draining. Returns it if it found nowhere to put it. */
+    /** Replaces one member that is dead or draining, or can't join. Returns it if it found nowhere to put it. */
     private @Nullable NodeModel repair(GroupModel group) {
         // Without a leader the group can't change its members, and naming others would only hide where its data is.
         if (!group.open || !group.isLed() || steps == 0) return null;
         NodeModel leaving = first(group, node -> node.liveness == Liveness.DEAD);
+        // It may have been placed there before the node had compared its copy.
+        if (leaving == null) leaving = first(group, node -> node.keepsLeftOutCopyOf(group.id) && !group.votes(node));
         if (leaving == null && isCopied(group)) leaving = first(group, NodeModel::isLeaving);
         if (leaving == null) return null;
         NodeModel target = bestTarget(model, group, leaving);

@@ -23,12 +23,18 @@ public record LogPosition(long index, int term, Configuration configuration) {
     /** Whether no one log can hold both. A later epoch may have gone on without anything, so it contradicts nothing. */
     public boolean contradicts(LogPosition other) {
         if (configuration.epoch() != other.configuration.epoch()) return false;
-        return excludes(other) || other.excludes(this);
+        return hasLaterTermNoFurtherThan(other) || other.hasLaterTermNoFurtherThan(this) || hasOtherLineageThan(other);
     }
 
-    private boolean excludes(LogPosition other) {
-        return (index <= other.index && term > other.term)
-                || configuration.lineage().misses(other.configuration.lineage(), index);
+    /** Whether one has passed by a full-restart recovery of the other's without it. */
+    public boolean hasOtherLineageThan(LogPosition other) {
+        Lineage own = configuration.lineage();
+        Lineage others = other.configuration.lineage();
+        return own.misses(others, index) || others.misses(own, other.index);
+    }
+
+    private boolean hasLaterTermNoFurtherThan(LogPosition other) {
+        return index <= other.index && term > other.term;
     }
 
     public int epoch() {

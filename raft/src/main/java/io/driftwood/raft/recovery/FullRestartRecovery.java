@@ -71,8 +71,7 @@ public final class FullRestartRecovery {
         /** Ends its identity, as a restart would. */
         void newIncarnation(String why);
 
-        /** R8: see {@link OvertakenCopy#mayYieldTo}. */
-        boolean mayYieldTo(int epoch);
+        OvertakenCopy overtaken();
 
         /** The group is whole without it, so its copy may go. */
         void remove();
@@ -186,7 +185,7 @@ public final class FullRestartRecovery {
         if (member.isHalted()) return;
         RecoveryReport leader = reports.get(leaderNode());
         if (leader != null) {
-            if (!member.mayYieldTo(leader.configuration().epoch())) {
+            if (!member.overtaken().mayYieldTo(leader.configuration().epoch())) {
                 // R8. A learner may be dropped with only the older epoch's part of the log. It can neither go nor
                 // come back until that has been compared, and only one that recovers is.
                 if (!own.isRecovering()
@@ -235,8 +234,11 @@ public final class FullRestartRecovery {
             if (report.node() != self) others.put(report.node(), report.from());
         }
         int epoch = member.fenceEpoch();
+        Configuration next =
+                found.configuration(reports, epoch, member.overtaken().hasMetOtherPast());
+        if (!member.overtaken().mayVoteFor(epoch, new RecoveryVoteMessage(true, next.forks()))) return;
         long endsNs = clock.nowNs() + (2 * electionNs << Math.min(candidacies++, 5));
-        candidacy = new Candidacy(Terms.of(epoch, count + 1), found.configuration(reports, epoch), others, endsNs);
+        candidacy = new Candidacy(Terms.of(epoch, count + 1), next, others, endsNs);
         log.raiseTerm(candidacy.term);
         ask(candidacy);
     }
@@ -244,12 +246,17 @@ public final class FullRestartRecovery {
     private void ask(Candidacy asking) {
         for (Identity other : asking.unanswered.values()) {
             RecoveryReport report = reports.get(other.node());
-            if (report != null) sender.send(other, asking.term, new RecoveryVoteMessage(continues(report)));
+            if (report != null)
+                sender.send(
+                        other, asking.term, new RecoveryVoteMessage(continues(report), asking.configuration.forks()));
         }
     }
 
     /** In a forced recovery even the best log may lack what a survivor has committed, and applied. */
     private boolean continues(RecoveryReport report) {
+        // A disk does not say that its last entries are committed, and in another past they may be.
+        if (member.overtaken().hasMetOtherPast() && report.end().hasOtherLineageThan(log.positionAt(log.lastIndex())))
+            return false;
         return report.configuration().epoch() == log.configuration().epoch() && log.continues(report.committed());
     }
 

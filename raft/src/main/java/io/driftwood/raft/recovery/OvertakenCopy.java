@@ -2,8 +2,11 @@ package io.driftwood.raft.recovery;
 
 import io.driftwood.raft.config.Configuration;
 import io.driftwood.raft.config.Fork;
+import io.driftwood.raft.config.Lineage;
 import io.driftwood.raft.log.LogPosition;
 import io.driftwood.raft.log.RaftLog;
+import io.driftwood.raft.message.RecoveryVoteMessage;
+import java.util.List;
 
 /**
  * R8. A copy that a forced recovery has gone on without. Its node may only have been cut off, and have confirmed writes
@@ -14,10 +17,16 @@ public final class OvertakenCopy {
     /** What {@link #problem} begins with. */
     public static final String LEFT_OUT = "it has TWO PASTS: a forced recovery has left out";
 
+    /** What it says if that holds up a recovery. */
+    public static final String WITHHOLDS_VOTE = "It does not vote, so the recovery waits.";
+
     private final RaftLog log;
     private boolean isReplaceable;
     private int comparedEpoch;
-    private String problem = "";
+    private long leftOutIndex;
+    private boolean isGivenUp;
+    private boolean withholdsVote;
+    private int forkedEpoch = -1;
 
     public OvertakenCopy(RaftLog log) {
         this.log = log;
@@ -25,22 +34,57 @@ public final class OvertakenCopy {
 
     /** @param later a configuration that another member knows to be committed */
     public void compareWith(Configuration later) {
-        int epoch = log.configuration().epoch();
-        if (isReplaceable || later.epoch() <= Math.max(epoch, comparedEpoch)) return;
+        if (!isYetToCompareWith(later.epoch())) return;
         comparedEpoch = later.epoch();
+        leftOutIndex = lastLeftOutBy(later.forks());
+    }
+
+    /**
+     * Whether it may vote for a candidate, itself included. To join the winner would replace the copy, so that is
+     * compared first. It stands in place of a comparison with any earlier epoch: an operator may go back to this copy.
+     */
+    public boolean mayVoteFor(int epoch, RecoveryVoteMessage request) {
+        if (isYetToCompareWith(epoch)) {
+            comparedEpoch = epoch - 1; // The candidate may not win.
+            leftOutIndex = request.continuesLog() ? 0 : lastLeftOutBy(request.forks());
+        }
+        withholdsVote = isKept();
+        return !withholdsVote;
+    }
+
+    private boolean isYetToCompareWith(int epoch) {
+        return !isReplaceable
+                && !log.isEmpty()
+                && epoch > Math.max(log.configuration().epoch(), comparedEpoch);
+    }
+
+    /** The copy's last entry that may have been confirmed, if the log that the group went on from lacks it; or 0. */
+    private long lastLeftOutBy(List<Fork> forks) {
+        int epoch = log.configuration().epoch();
         // With no fork in this epoch, the group went on from an earlier one.
-        Fork fork = later.forks().stream()
+        Fork fork = forks.stream()
                 .filter(each -> each.epoch() == epoch)
                 .findFirst()
-                .orElse(new Fork(epoch, 0, 0, false));
+                .orElse(new Fork(epoch, 0, 0, Lineage.NONE, false));
         // An entry may have been confirmed though this disk does not say so, unless the recovery would have found it.
         LogPosition last = log.positionAt(fork.hadEveryWitness() ? log.commitIndex() : log.lastIndex());
-        boolean hasMore = last.configuration().epoch() == epoch
-                && last.isAfter(new LogPosition(fork.index(), fork.term(), last.configuration()));
-        problem = !hasMore
-                ? ""
-                : LEFT_OUT + " entries of this copy, up to " + last.index() + ", whose writes may have been confirmed."
-                        + " The copy is kept, and no cycle runs. See 'Two pasts' in docs/operations.md";
+        if (last.epoch() != epoch) return 0;
+        LogPosition end = new LogPosition(
+                fork.index(),
+                fork.term(),
+                new Configuration(epoch, List.of(), List.of(), "", fork.lineage(), List.of()));
+        // Raft's order holds only within one past. Another may have a later term, and yet lack all of this.
+        boolean isOfOtherPast = log.positionAt(log.commitIndex()).contradicts(end) || last.hasOtherLineageThan(end);
+        return last.isAfter(end) || isOfOtherPast ? last.index() : 0;
+    }
+
+    /** The member has met another past of this copy's epoch, so no count of witnesses shows that it lacks nothing. */
+    public void noteOtherPast() {
+        forkedEpoch = log.configuration().epoch();
+    }
+
+    boolean hasMetOtherPast() {
+        return forkedEpoch == log.configuration().epoch();
     }
 
     /** Whether the copy may be replaced by one of this epoch, or deleted for it. */
@@ -52,11 +96,13 @@ public final class OvertakenCopy {
     }
 
     public boolean isKept() {
-        return !problem.isEmpty();
+        return leftOutIndex > 0 && !isGivenUp;
     }
 
     public String problem() {
-        return problem;
+        return LEFT_OUT + " entries of this copy, up to " + leftOutIndex + ", whose writes may have been confirmed. "
+                + (withholdsVote ? WITHHOLDS_VOTE + " " : "")
+                + "The copy is kept, and no cycle runs. See 'Two pasts' in docs/operations.md";
     }
 
     /** The group holds nothing that can't be made again. */
@@ -67,10 +113,12 @@ public final class OvertakenCopy {
     /** A later epoch may yet go on from this very copy. */
     public void forgetComparison() {
         comparedEpoch = 0;
-        problem = "";
+        leftOutIndex = 0;
+        isGivenUp = false;
+        withholdsVote = false;
     }
 
     public void giveUp() {
-        problem = "";
+        isGivenUp = true;
     }
 }

@@ -144,7 +144,7 @@ record RecoveryDecision(
     }
 
     /** The configuration that the group goes on with: the same nodes in the same parts, under the identities that reported. */
-    Configuration configuration(Map<Integer, RecoveryReport> reports, int epoch) {
+    Configuration configuration(Map<Integer, RecoveryReport> reports, int epoch, boolean hasMetOtherPast) {
         Configuration old = best.configuration();
         List<Integer> voters = forced ? List.copyOf(needed) : Configuration.nodes(old.voters());
         var recovery = new Lineage.Recovery(
@@ -156,7 +156,7 @@ record RecoveryDecision(
                 forced ? loss(reports) : old.loss(),
                 old.lineage().after(recovery),
                 forced
-                        ? Stream.concat(old.forks().stream(), Stream.of(fork(reports)))
+                        ? Stream.concat(old.forks().stream(), Stream.of(fork(reports, hasMetOtherPast)))
                                 .toList()
                         : old.forks());
         for (int node : voters)
@@ -166,14 +166,20 @@ record RecoveryDecision(
         return voters.contains(best.node()) ? next : next.withVoter(best.from());
     }
 
-    private Fork fork(Map<Integer, RecoveryReport> reports) {
+    private Fork fork(Map<Integer, RecoveryReport> reports, boolean hasMetOtherPast) {
         long absent = witnesses(reports).stream()
                 .filter(node -> !reports.containsKey(node) || !reports.get(node).isWhole())
                 .count();
-        boolean hadEveryWitness =
-                !best.isEmpty() && absent < 2 && !committed(reports).isAfter(best.end());
+        boolean hadEveryWitness = !best.isEmpty()
+                && !hasMetOtherPast
+                && absent < 2
+                && !committed(reports).isAfter(best.end());
         return new Fork(
-                best.configuration().epoch(), best.end().term(), best.end().index(), hadEveryWitness);
+                best.configuration().epoch(),
+                best.end().term(),
+                best.end().index(),
+                best.configuration().lineage(),
+                hadEveryWitness);
     }
 
     private String loss(Map<Integer, RecoveryReport> reports) {
