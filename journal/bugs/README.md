@@ -192,6 +192,7 @@ Those that are open are in the [README's known issues](../../README.md#known-iss
 |---|---|---|
 | [bench-farewell](bench-farewell.md) | a planner of the benchmark could fail as it left | fixed |
 | [busy-loop-window](busy-loop-window.md) | a program took its own long turns for a slow disk | fixed |
+| [closed-end-record](closed-end-record.md) | a node that could open no file stopped writing to those that it had open | fixed |
 | [collections-21](collections-21.md) | a program went on writing to a collection whose root had gone | fixed |
 | [collections-22](collections-22.md) | a watch missed a change if its caller had changed the last value | fixed |
 | [collections-23](collections-23.md) | a `BigDecimal` key of 100 came back as 1E+2 | fixed |

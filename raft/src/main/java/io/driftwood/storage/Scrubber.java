@@ -32,6 +32,7 @@ final class Scrubber {
     private long busyNs;
     private int allowedBytes;
     private int failures;
+    private @Nullable String latestFailure;
     private boolean isReading;
 
     Scrubber(Disk disk, Loop loop, int pageBytes, Supplier<List<FileCheck>> allFiles) {
@@ -64,7 +65,14 @@ final class Scrubber {
         disk.read(check.file(), check.offset(), piece.limit(bytes), onRead);
     }
 
+    /** Why its latest read failed, or null if that succeeded. */
+    @Nullable
+    String latestFailure() {
+        return latestFailure;
+    }
+
     private void read(@Nullable String failure) {
+        latestFailure = failure;
         isReading = false;
         FileCheck check = left.getFirst();
         // The file may have been given up, and written over, during the read.

@@ -20,8 +20,11 @@ import org.slf4j.LoggerFactory;
 public final class Storage {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
+    private static final String UNREADABLE = "can't read its disk, and keeps trying: ";
+
     /** The record of the newest segment's sequence number. It follows that segment's first sync. A byte after the number says
      * that there is an {@link EndRecord} by now, which earlier releases did not keep. */
+
     private static final String HEAD_RECORD = "head";
 
     private static final long MAX_BEHIND_NS = 1_000_000_000;
@@ -319,8 +322,11 @@ public final class Storage {
     public @Nullable String trouble() {
         String writing = writeTrouble();
         String reading = readTrouble();
-        if (writing != null) return "acknowledges nothing, because it can't write: " + writing;
-        return reading == null ? null : "can't read its disk, and keeps trying: " + reading;
+        if (writing == null) return reading == null ? null : UNREADABLE + reading;
+        // Writes may be failing only because files that could not be read back are being replaced.
+        if (reading == null) reading = scrubber.latestFailure();
+        return "acknowledges nothing, because it can't write: " + writing
+                + (reading == null ? "" : ". And it " + UNREADABLE + reading);
     }
 
     /** About how much of the log can't be trimmed yet. */

@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -70,9 +69,13 @@ final class OpenFiles {
         try {
             read(file, offset, into);
         } catch (NoSuchFileException e) {
-            if (!Files.isDirectory(directory) || !Files.notExists(directory.resolve(file), NOFOLLOW_LINKS)) throw e;
+            if (!isKnownToLack(file)) throw e;
             for (into.position(0); into.hasRemaining(); ) into.put((byte) 0);
         }
+    }
+
+    private boolean isKnownToLack(String file) {
+        return Files.isDirectory(directory) && Files.notExists(directory.resolve(file), NOFOLLOW_LINKS);
     }
 
     static void read(FileChannel from, long offset, ByteBuffer into) throws IOException {
@@ -103,7 +106,13 @@ final class OpenFiles {
     private void closeIfReplaced() throws IOException {
         if (System.nanoTime() - lookedNs < LOOK_EVERY_NS) return;
         lookedNs = System.nanoTime();
-        if (open.stream().anyMatch(each -> !Objects.equals(each.key, keyOf(each.name)))) close();
+        if (open.stream().anyMatch(this::isReplaced)) close();
+    }
+
+    /** S6. Not if it can't tell, since then the file might not open again. */
+    private boolean isReplaced(Open file) {
+        Object key = keyOf(file.name);
+        return key == null ? isKnownToLack(file.name) : !key.equals(file.key);
     }
 
     private @Nullable Object keyOf(String file) {
