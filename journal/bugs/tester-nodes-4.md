@@ -10,9 +10,9 @@ for up to 210 ms each time.
 **Cause.** A slow disk was known only by its lag, and a quiet log has none. The node won the election, and was silent until its term was synced, which
 the voters did not wait for.
 
-**Fix.** A group is handed back only to a node that acknowledged its latest entry within a third of an election's time. Otherwise the leader times it
-again with an empty entry.
+**Fix.** A group is handed back only to a node that acknowledged its latest entry within 200 ms, the longest that a voter waits. Otherwise the leader times it
+again with an empty entry, and status names the node. The first fix drew the line at 100 ms and said nothing, so a tester found that `status --check` failed for ever, with no reason, at 120.
 
 **Tests.** `SlowElectionTest.aQuietGroupIsHandedBackToItsPreferredNodeOnlyOnceThatDiskIsQuick` fails without the fix.
 
-**Cost.** Leaders are not balanced onto a node whose writes take over 100 ms, and each such group logs an empty entry every 3 s.
+**Cost.** Leaders are not balanced onto a node whose writes take over 200 ms, `status --check` fails meanwhile, and each such group logs an empty entry every 3 s.

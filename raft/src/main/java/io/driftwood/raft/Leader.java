@@ -325,6 +325,10 @@ final class Leader implements Role {
         return Math.max(settings.hedgeNs(), Math.min(3 * quickestNs, maxNs));
     }
 
+    String problem() {
+        return reconfigurer.problem(this);
+    }
+
     /** CheckQuorum (thesis 6.2): whether a majority still answers. A leader that can speak but not hear must make way. */
     boolean checkQuorum() {
         // Its log is the longest now. Were it to step down for want of answers to nothing, it would win again, for

@@ -467,6 +467,7 @@ final class Member implements Group, FullRestartRecovery.Seeker {
             return "it stays on the disk, since the node has too little memory";
         if (role instanceof Follower follower && follower.refusedBytes() > 0)
             return "its disk has no room for a copy of " + Math.ceilDiv(follower.refusedBytes(), 1 << 20) + " MB";
+        if (role instanceof Leader leader && shared.mending().isEmpty()) return leader.problem();
         if (recovery == null) return shared.mending();
         String problem = recovery.problem();
         String why = log.whySetAside();

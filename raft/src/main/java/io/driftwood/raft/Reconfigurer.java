@@ -30,6 +30,7 @@ final class Reconfigurer {
     private long tickIndex;
     private long unsteadyNs;
     private long transferredNs;
+    private int passedOver;
 
     Reconfigurer(MemberContext member) {
         this.member = member;
@@ -172,11 +173,24 @@ final class Reconfigurer {
         boolean steady = !placement.founders().isEmpty()
                 || context.nowNs() - unsteadyNs >= context.settings().steadyNs();
         if (!steady || preferred == null || !canLead(preferred)) return null;
-        if (!placement.founders().isEmpty()
-                || preferred.latestRoundTripNs() < context.settings().electionNs() / 3) return preferred;
-        // It keeps up with a quiet log. But a new leader is silent for one sync, and the voters would not wait so long.
+        if (!placement.founders().isEmpty() || !isTooSlowToLead(preferred)) return preferred;
+        passedOver++;
         unsteadyNs = context.nowNs();
         leader.append(EntryTag.NO_OP, new byte[0], 0); // to time it again
         return null;
+    }
+
+    /** It may keep up with a quiet log. But a new leader is silent for one sync, and no voter waits longer than this. */
+    private boolean isTooSlowToLead(Progress progress) {
+        return progress.latestRoundTripNs() >= 2 * context.settings().electionNs() / 3;
+    }
+
+    /** Why the group is not handed back, or nothing. One slow write is no reason to say so. */
+    String problem(Leader leader) {
+        Progress preferred = progressOn(leader, placed().getFirst());
+        if (passedOver < 2 || preferred == null || !isTooSlowToLead(preferred)) return "";
+        return "it keeps the lead, since node " + preferred.to().node() + " takes "
+                + preferred.latestRoundTripNs() / 1_000_000
+                + " ms to acknowledge a write. See to that node's disk and network";
     }
 }

@@ -24,7 +24,6 @@ public final class Storage {
 
     /** The record of the newest segment's sequence number. It follows that segment's first sync. A byte after the number says
      * that there is an {@link EndRecord} by now, which earlier releases did not keep. */
-
     private static final String HEAD_RECORD = "head";
 
     private static final long MAX_BEHIND_NS = 1_000_000_000;

@@ -45,7 +45,11 @@ class SlowElectionTest {
         cluster.run(30_000);
         assertEquals(term, requireNonNull(successor.status()).term());
 
-        cluster.node(1).diskDelayNs = MILLISECONDS.toNanos(1);
+        String problem = requireNonNull(successor.status()).problem();
+        assertTrue(problem.contains("keeps the lead, since node 1 takes"), problem);
+
+        // Slow, but not too slow.
+        cluster.node(1).diskDelayNs = MILLISECONDS.toNanos(120);
         cluster.await("the preferred node to lead", () -> cluster.leader() == cluster.node(1));
     }
 }
