@@ -5,6 +5,7 @@ import io.driftwood.client.BadArgumentException;
 import io.driftwood.client.ClosedException;
 import io.driftwood.client.Driftwood;
 import io.driftwood.client.FreedException;
+import io.driftwood.client.Message;
 import io.driftwood.client.OutcomeUnknownException;
 import io.driftwood.client.OverloadedException;
 import io.driftwood.client.Ref;
@@ -23,6 +24,7 @@ import io.driftwood.freight.WrongAnswerException;
 import io.driftwood.freight.Zipf;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -209,7 +211,8 @@ final class ReplanRunner {
 
     private void receive(Ref handOffs) {
         TypedScope scope = schema.scope();
-        var dealt = scope.raw().async().receive(handOffs, WAIT).handle((message, failure) -> {
+        orDie(nextMessage(scope, handOffs).handle((message, failure) -> {
+            if (failure != null && Retry.cause(failure) instanceof ClosedException) return false;
             // If the channel is out of reach, its messages will keep.
             if (failure != null && !isMiss(Retry.cause(failure))) throw Retry.cause(failure);
             if (failure == null && message.isPresent())
@@ -217,12 +220,16 @@ final class ReplanRunner {
             else scope.close();
             receive(handOffs);
             return true;
-        });
-        // The worker may leave while the receive waits, or between its message and the next receive.
-        orDie(dealt.exceptionally(failure -> {
-            if (Retry.cause(failure) instanceof ClosedException) return false;
-            throw Retry.cause(failure);
         }));
+    }
+
+    /** The worker may leave while a receive waits, or between a message and the next receive. */
+    private static CompletableFuture<Optional<Message>> nextMessage(TypedScope scope, Ref handOffs) {
+        try {
+            return scope.raw().async().receive(handOffs, WAIT);
+        } catch (ClosedException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     private void deal(TypedScope scope, Object message) {
