@@ -14,7 +14,7 @@ it (`DoubtedEnd`), and until a copy has caught up it is no proof for `recover`, 
 be saved.
 
 **Tests.** `RefilledDiskTest.norDoesOneWhoseLastBatchIsDamagedWithItsRecord` fails without the fix; `butThatOneDoesOnceItHasCaughtUp` guards the other
-side. The simulator's operator in `lost-majority` used to accept no loss. It now accepts one for a group with such a copy, and for no other. After forcing such a directory, it says `--all-started`, as status asks; seed 138 failed for want of that. The
+side. The simulator's operator in `lost-majority` used to accept no loss. It now accepts one for a group with such a copy, if the run did crash that disk in a write of the record or damage it, and for no other. After forcing such a directory, it says `--all-started`, as status asks; seed 138 failed for want of that. The
 checks of data are unchanged, so nothing may be lost even then.
 
 **Cost.** If a node is gone for good, and a power cut tears a survivor's last write, `recover --gone` needs `--accept-loss` though nothing is lost,

@@ -38,6 +38,7 @@ public final class SimulatedDisk {
     private int readErrorPercent;
     private boolean readErrorsAtStart;
     private boolean hasRotted;
+    private boolean hasCutAnEndRecord;
 
     public SimulatedDisk(RandomGenerator random) {
         this.random = random;
@@ -53,6 +54,7 @@ public final class SimulatedDisk {
     /** Cuts the power. Nothing more completes; unsynced writes are kept, lost or torn, and unsynced files may go. */
     public void crash() {
         mounted = null;
+        files.forEach((name, file) -> hasCutAnEndRecord |= name.startsWith("record-end") && file.couldBeTorn());
         files.values().removeIf(file -> !file.wasEverSynced() && random.nextBoolean());
         for (SimulatedFile file : files.values()) file.crash(random, BLOCK_BYTES);
     }
@@ -62,6 +64,7 @@ public final class SimulatedDisk {
         var copy = new SimulatedDisk(random);
         files.forEach((name, file) -> copy.files.put(name, file.copy()));
         copy.hasRotted = hasRotted;
+        copy.hasCutAnEndRecord = hasCutAnEndRecord;
         copy.roomBytes = roomBytes;
         copy.setLatencyNs(minLatencyNs, maxLatencyNs);
         return copy;
@@ -126,6 +129,11 @@ public final class SimulatedDisk {
             else synced.files.remove(name);
         });
         return Storage.open(synced.mount(stopped), stopped, settings);
+    }
+
+    /** S12. Whether the record of the log's end could rightly have been found torn. */
+    public boolean mayHaveTornItsEnd() {
+        return hasCutAnEndRecord || hasRotted;
     }
 
     /** Whether anything on it could rightly be called damaged. */

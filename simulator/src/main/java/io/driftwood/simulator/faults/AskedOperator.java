@@ -78,6 +78,7 @@ final class AskedOperator {
     boolean isInDoubt(int group) {
         return cluster.leaderOf(group) == null
                 && cluster.machines().stream()
+                        .filter(machine -> machine.disk().mayHaveTornItsEnd())
                         .map(machine -> machine.member(group))
                         .anyMatch(member -> member != null && member.endInDoubt());
     }
