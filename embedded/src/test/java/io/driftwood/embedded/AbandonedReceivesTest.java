@@ -14,7 +14,6 @@ import io.driftwood.client.Ref;
 import io.driftwood.client.Scope;
 import io.driftwood.client.UnreturnedMessagesException;
 import io.driftwood.testing.KnownBug;
-import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -233,10 +232,11 @@ class AbandonedReceivesTest {
     static final class Exiting {
         private Exiting() {}
 
-        static void main(String[] seeds) throws IOException {
-            abandonOne(Driftwood.connect(seeds), "exiting");
+        static void main(String[] seeds) throws Exception {
+            Runnable giveUp = beginToReadOne(Driftwood.connect(seeds), "exiting");
             System.out.println("kept");
             System.in.transferTo(OutputStream.nullOutputStream());
+            giveUp.run(); // Only now, or the message would be back before its shard went away.
         }
     }
 
